@@ -1,0 +1,147 @@
+package quillstone.model.cluster;
+
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.StringJoiner;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import quillstone.model.wire.Codec;
+import quillstone.model.wire.WireReader;
+import quillstone.model.wire.WireWriter;
+
+/** An immutable set of shard numbers. */
+public final class ShardSet implements Iterable<Integer> {
+  public static final int MAX_SHARDS = 16_384;
+  public static final ShardSet EMPTY = new ShardSet(new BitSet());
+
+  /** Runs of neighbours, so that a copyset's shards take a few bytes. */
+  public static final Codec<ShardSet> CODEC = Codec.of(ShardSet::write, ShardSet::read);
+
+  private final BitSet bits;
+
+  private ShardSet(BitSet bits) {
+    this.bits = bits;
+  }
+
+  public static ShardSet of(int... shards) {
+    var bits = new BitSet();
+    for (int shard : shards) {
+      bits.set(shard);
+    }
+    return new ShardSet(bits);
+  }
+
+  public static ShardSet copyOf(BitSet shards) {
+    return new ShardSet((BitSet) shards.clone());
+  }
+
+  /** The shards from {@code from} up to, but not including, {@code to}. */
+  public static ShardSet range(int from, int to) {
+    return EMPTY.edited(bits -> bits.set(from, to));
+  }
+
+  public boolean contains(int shard) {
+    return bits.get(shard);
+  }
+
+  public boolean containsAll(ShardSet other) {
+    return other.minus(this).isEmpty();
+  }
+
+  public boolean intersects(ShardSet other) {
+    return bits.intersects(other.bits);
+  }
+
+  public boolean isEmpty() {
+    return bits.isEmpty();
+  }
+
+  public int size() {
+    return bits.cardinality();
+  }
+
+  /** The first shard at or after {@code from}, or -1. */
+  public int next(int from) {
+    return bits.nextSetBit(from);
+  }
+
+  /** The first number at or after {@code from} that is not in the set. */
+  public int nextAbsent(int from) {
+    return bits.nextClearBit(from);
+  }
+
+  public ShardSet union(ShardSet other) {
+    return isEmpty() ? other : edited(copy -> copy.or(other.bits));
+  }
+
+  public ShardSet intersect(ShardSet other) {
+    return edited(copy -> copy.and(other.bits));
+  }
+
+  public ShardSet minus(ShardSet other) {
+    return intersects(other) ? edited(copy -> copy.andNot(other.bits)) : this;
+  }
+
+  public ShardSet filter(IntPredicate keep) {
+    return of(stream().filter(keep).toArray());
+  }
+
+  public IntStream stream() {
+    return bits.stream();
+  }
+
+  @Override
+  public Iterator<Integer> iterator() {
+    return stream().iterator();
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof ShardSet set && bits.equals(set.bits);
+  }
+
+  @Override
+  public int hashCode() {
+    return bits.hashCode();
+  }
+
+  /** The form that coverage uses, such as {@code 0-411,413}. Empty for the empty set. */
+  @Override
+  public String toString() {
+    var text = new StringJoiner(",");
+    for (int start = next(0); start >= 0; start = next(nextAbsent(start))) {
+      int last = nextAbsent(start) - 1;
+      text.add(last == start ? Integer.toString(start) : start + "-" + last);
+    }
+    return text.toString();
+  }
+
+  private ShardSet edited(Consumer<BitSet> edit) {
+    var copy = (BitSet) bits.clone();
+    edit.accept(copy);
+    return new ShardSet(copy);
+  }
+
+  private static void write(WireWriter out, ShardSet set) {
+    int end = 0;
+    for (int start = set.next(0); start >= 0; start = set.next(end)) {
+      int gap = start - end;
+      end = set.nextAbsent(start);
+      out.number(end - start);
+      out.number(gap);
+    }
+    out.number(0);
+  }
+
+  private static ShardSet read(WireReader in) {
+    var bits = new BitSet();
+    int end = 0;
+    int length;
+    while ((length = in.below(MAX_SHARDS - end + 1)) > 0) {
+      end += length + in.below(MAX_SHARDS - end - length + 1);
+      bits.set(end - length, end);
+    }
+    return new ShardSet(bits);
+  }
+}

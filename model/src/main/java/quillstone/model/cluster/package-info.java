@@ -1,0 +1,2 @@
+/** Nodes, shards, and where each shard's replicas live. */
+package quillstone.model.cluster;

@@ -1,0 +1,24 @@
+package quillstone.model.document;
+
+/**
+ * One version of one id.
+ *
+ * @param body the JSON source of a put, the JSON receipt of a takedown, and empty for a delete
+ */
+public record Change(Key key, Version version, byte[] body) {
+  /** The state of an id that was never written. */
+  public static Change absent(Key key) {
+    return new Change(key, Version.NONE, new byte[0]);
+  }
+
+  public Action action() {
+    if (version.takenDown()) {
+      return Action.TAKEDOWN;
+    }
+    return body.length == 0 ? Action.DELETE : Action.PUT;
+  }
+
+  public Head head() {
+    return new Head(key, version, action() == Action.PUT);
+  }
+}

@@ -1,0 +1,16 @@
+package quillstone.model.document;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A coordinator's writes and linearizable reads. Any thread may call it. Each future completes
+ * normally within the timeout, with one outcome for each item, in order.
+ */
+public interface Documents {
+  /** Writes of one id apply in the order given. */
+  CompletableFuture<List<Outcome>> write(List<Write> writes, long timeoutNanos);
+
+  /** Each outcome is {@link Outcome.Found} or {@link Outcome.Refused}. */
+  CompletableFuture<List<Outcome>> get(List<String> ids, long timeoutNanos);
+}

@@ -1,0 +1,31 @@
+package quillstone.model.document;
+
+/**
+ * Orders the changes of one id. A takedown is above everything else.
+ *
+ * @param external the caller's own version number, or 0 if none was ever given
+ */
+public record Version(boolean takenDown, long external, Stamp stamp)
+    implements Comparable<Version> {
+  /** The version of an id that was never written. */
+  public static final Version NONE = new Version(false, 0, new Stamp(0, 0, 0));
+
+  @Override
+  public int compareTo(Version other) {
+    if (takenDown != other.takenDown) {
+      return Boolean.compare(takenDown, other.takenDown);
+    }
+    return external != other.external
+        ? Long.compare(external, other.external)
+        : stamp.compareTo(other.stamp);
+  }
+
+  public boolean isAbove(Version other) {
+    return compareTo(other) > 0;
+  }
+
+  /** The {@code _version} that clients see. */
+  public long number() {
+    return external != 0 ? external : stamp.clock();
+  }
+}

@@ -1,0 +1,12 @@
+package quillstone.model.freshness;
+
+import java.util.concurrent.CompletableFuture;
+
+/** A coordinator's source of evidence. Any thread may call it. */
+public interface EvidenceSource {
+  /**
+   * Gathers evidence that holds for every query that arrived before this call, and for all their
+   * hedges. It always completes, within a few tens of milliseconds at worst.
+   */
+  CompletableFuture<Evidence> gather();
+}

@@ -1,0 +1,58 @@
+package quillstone.model.schema;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The indexed fields, and BM25's parameters. */
+public record Mapping(List<Field> fields, float k1, float b) {
+  public static final Mapping DEFAULT =
+      new Mapping(
+          List.of(
+              Field.of("title", Type.TEXT),
+              Field.of("body", Type.TEXT),
+              Field.of("kind", Type.KEYWORD),
+              Field.of("source", Type.KEYWORD),
+              Field.of("published", Type.DATE)),
+          1.2f,
+          0.75f);
+
+  /** How a field is indexed. Dates are epoch milliseconds, and doubles are sortable longs. */
+  public enum Type {
+    TEXT,
+    KEYWORD,
+    DATE,
+    LONG,
+    DOUBLE
+  }
+
+  /** How text is cut into terms. */
+  public enum Analysis {
+    STANDARD,
+    ENGLISH
+  }
+
+  /**
+   * One indexed field.
+   *
+   * @param name what queries call it, such as {@code body.exact}
+   * @param path where its values are in the source, such as {@code body}
+   */
+  public record Field(String name, String path, Type type, Analysis analysis) {
+    public static Field of(String name, Type type) {
+      return new Field(name, name, type, Analysis.STANDARD);
+    }
+  }
+
+  public Mapping {
+    fields = List.copyOf(fields);
+  }
+
+  public @Nullable Field field(String name) {
+    for (Field field : fields) {
+      if (field.name().equals(name)) {
+        return field;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,31 @@
+package quillstone.model.search;
+
+import java.util.List;
+
+/**
+ * The text to return with each hit, taken from exactly the version that was ranked.
+ *
+ * @param includes paths of the source to keep, where * is any text; empty keeps all
+ */
+public record Fetch(
+    boolean source, List<String> includes, List<String> excludes, List<Highlight> highlights) {
+  public static final Fetch NOTHING = new Fetch(false, List.of(), List.of(), List.of());
+  public static final Fetch SOURCE = new Fetch(true, List.of(), List.of(), List.of());
+
+  /**
+   * Snippets of one text field.
+   *
+   * @param fragments the most snippets to return, or 0 for the whole field as one
+   */
+  public record Highlight(
+      String field,
+      int fragmentChars,
+      int fragments,
+      String preTag,
+      String postTag,
+      boolean escapeHtml) {}
+
+  public static Fetch only(String... paths) {
+    return new Fetch(true, List.of(paths), List.of(), List.of());
+  }
+}

@@ -1,0 +1,77 @@
+package quillstone.model.search;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What a task found in some set of shards. */
+public sealed interface Finding {
+  /**
+   * The best hits, in {@link HitOrder}.
+   *
+   * @param total live matches: all of them if {@code totalExact}, and otherwise a lower bound
+   * @param facets for each facet of the search, the count of every bucket that has a match
+   */
+  record Ranked(List<Hit> hits, long total, boolean totalExact, List<Map<Value, Long>> facets)
+      implements Finding {
+    private Ranked plus(Ranked other, Search search) {
+      var allFacets = new ArrayList<Map<Value, Long>>(facets.size());
+      for (int i = 0; i < facets.size(); i++) {
+        var counts = new LinkedHashMap<>(facets.get(i));
+        other.facets.get(i).forEach((bucket, count) -> counts.merge(bucket, count, Long::sum));
+        allFacets.add(counts);
+      }
+      return new Ranked(
+          best(hits, other.hits, new HitOrder(search.sort()), search.limit()),
+          total + other.total,
+          totalExact && other.totalExact,
+          allFacets);
+    }
+
+    private static List<Hit> best(List<Hit> a, List<Hit> b, Comparator<Hit> order, int limit) {
+      int size = Math.min(limit, a.size() + b.size());
+      var merged = new ArrayList<Hit>(size);
+      int i = 0;
+      int j = 0;
+      while (merged.size() < size) {
+        boolean fromA = j == b.size() || (i < a.size() && order.compare(a.get(i), b.get(j)) <= 0);
+        merged.add(fromA ? a.get(i++) : b.get(j++));
+      }
+      return merged;
+    }
+  }
+
+  record Measured(Statistics statistics) implements Finding {}
+
+  /**
+   * The task is past a limit of work, such as too many facet buckets. No replica would do better.
+   */
+  record Rejected(String reason) implements Finding {}
+
+  /** The finding of a task over no shards. */
+  static Finding empty(Task task) {
+    return switch (task) {
+      case Task.Rank rank ->
+          new Ranked(
+              List.of(),
+              0,
+              true,
+              rank.search().facets().stream().map(_ -> Map.<Value, Long>of()).toList());
+      case Task.Measure _ -> new Measured(Statistics.NONE);
+    };
+  }
+
+  /** Joins the findings of one task over two disjoint sets of shards. */
+  static Finding merge(Task task, Finding a, Finding b) {
+    if (a instanceof Rejected || b instanceof Rejected) {
+      return a instanceof Rejected ? a : b;
+    }
+    return switch (task) {
+      case Task.Rank rank -> ((Ranked) a).plus((Ranked) b, rank.search());
+      case Task.Measure _ ->
+          new Measured(((Measured) a).statistics.plus(((Measured) b).statistics));
+    };
+  }
+}

@@ -1,0 +1,50 @@
+package quillstone.model.search;
+
+import java.util.List;
+
+/**
+ * A query whose text has been analyzed. Each case matches and scores as the Lucene query of the
+ * same name does under BM25. {@link Term} and {@link Phrase} are the only ones that need
+ * statistics; the other leaves score 1.
+ */
+public sealed interface Query {
+  /** A term of a text or keyword field. */
+  record Term(String field, String text) implements Query {}
+
+  /** Two or more terms at these relative positions. */
+  record Phrase(String field, List<String> terms, List<Integer> positions, int slop)
+      implements Query {}
+
+  /** With no must or filter clause, at least one should clause has to match. */
+  record Bool(
+      List<Query> must,
+      List<Query> should,
+      List<Query> filter,
+      List<Query> mustNot,
+      int minimumShouldMatch)
+      implements Query {}
+
+  /** The best clause's score, plus the others' times the tie breaker. */
+  record DisMax(List<Query> clauses, float tieBreaker) implements Query {}
+
+  record Boost(Query query, float boost) implements Query {}
+
+  record ConstantScore(Query query) implements Query {}
+
+  /** Any of these terms of a text or keyword field. */
+  record Terms(String field, List<String> texts) implements Query {}
+
+  /** A date or number from min to max, both included, in the form that the mapping indexes. */
+  record Range(String field, long min, long max) implements Query {}
+
+  /** A term that fits the pattern: * is any text, ? is one character, and \ escapes. */
+  record Wildcard(String field, String pattern) implements Query {}
+
+  record Ids(List<String> ids) implements Query {}
+
+  record Exists(String field) implements Query {}
+
+  record MatchAll() implements Query {}
+
+  record MatchNone() implements Query {}
+}

@@ -1,0 +1,26 @@
+package quillstone.model.search;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a client wants to find.
+ *
+ * @param limit how many of the best hits: from + size
+ * @param sort empty for best score first; ties always go to the id with the lower UTF-8 bytes
+ * @param after one value for each sort key: only hits strictly after them are wanted
+ * @param countUpTo matches must be counted exactly up to this many; 0 asks for no count
+ */
+public record Search(
+    Query query,
+    int limit,
+    List<SortKey> sort,
+    @Nullable List<Value> after,
+    long countUpTo,
+    List<Facet> facets,
+    Fetch fetch) {
+  /** The best hits by score, and nothing more. */
+  public static Search top(Query query, int limit, Fetch fetch) {
+    return new Search(query, limit, List.of(), null, 0, List.of(), fetch);
+  }
+}

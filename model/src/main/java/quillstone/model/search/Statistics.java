@@ -1,0 +1,45 @@
+package quillstone.model.search;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * What BM25 needs to know of the collection. Only live documents count, so every replica of a shard
+ * gives the same numbers.
+ *
+ * @param documentFrequencies how many documents hold each term
+ */
+public record Statistics(Map<String, Field> fields, Map<Query.Term, Long> documentFrequencies) {
+  public static final Statistics NONE = new Statistics(Map.of(), Map.of());
+
+  /** How many documents have a term in the field, and how many terms they have there in all. */
+  public record Field(long documents, long terms) {
+    Field plus(Field other) {
+      return new Field(documents + other.documents, terms + other.terms);
+    }
+  }
+
+  /** The statistics of two disjoint sets of shards together. */
+  public Statistics plus(Statistics other) {
+    var allFields = new LinkedHashMap<>(fields);
+    other.fields.forEach((name, field) -> allFields.merge(name, field, Field::plus));
+    var allTerms = new LinkedHashMap<>(documentFrequencies);
+    other.documentFrequencies.forEach((term, count) -> allTerms.merge(term, count, Long::sum));
+    return new Statistics(allFields, allTerms);
+  }
+
+  /** Lucene's inverse document frequency. Old statistics may lack a term that now has matches. */
+  public float idf(Query.Term term) {
+    long holders = Math.max(1, documentFrequencies.getOrDefault(term, 0L));
+    Field field = fields.get(term.field());
+    long documents = Math.max(holders, field == null ? 0 : field.documents);
+    return (float) Math.log(1 + (documents - holders + 0.5) / (holders + 0.5));
+  }
+
+  public float averageLength(String fieldName) {
+    Field field = fields.get(fieldName);
+    return field == null || field.documents == 0
+        ? 1
+        : (float) (field.terms / (double) field.documents);
+  }
+}

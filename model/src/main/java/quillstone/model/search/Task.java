@@ -1,0 +1,17 @@
+package quillstone.model.search;
+
+import java.util.List;
+
+/** Work that is scattered over shards. */
+public sealed interface Task {
+  /**
+   * Finds the best hits, and answers with {@link Finding.Ranked}.
+   *
+   * @param floor when sorting by score, hits that score below it are not wanted; 0 for no floor. It
+   *     changes no count and no facet.
+   */
+  record Rank(Search search, Statistics statistics, float floor) implements Task {}
+
+  /** Counts these terms and their fields, and answers with {@link Finding.Measured}. */
+  record Measure(List<Query.Term> terms) implements Task {}
+}

@@ -1,0 +1,36 @@
+package quillstone.model.store;
+
+import java.util.List;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.search.Finding;
+import quillstone.model.search.Task;
+
+/** Runs tasks on a node's shards. Any thread may call it, and no call blocks. */
+public interface ShardSearcher {
+  /** One task, and the way back to whoever asked. Its methods may be called on any thread. */
+  interface Job {
+    Task task();
+
+    ShardSet shards();
+
+    /**
+     * True once the answer is no longer wanted: cancelled, or out of time. Cheap enough to poll.
+     */
+    boolean abandoned();
+
+    /** Gives the finding for exactly these shards, each searched in full. */
+    void answer(ShardSet covered, Finding finding);
+
+    /** Gives up on these shards: they are not held, the job was abandoned, or the search failed. */
+    void decline(ShardSet shards);
+  }
+
+  /**
+   * Answers or declines each shard of each job exactly once, in one piece or several.
+   *
+   * <p>Invariant: a finding reflects every {@link ShardStore#apply} that completed before this
+   * call, and holds at most one version of an id. A shard dropped after this call is declined or
+   * answered from what it held, even if it has been created again. Freshness proofs rest on both.
+   */
+  void search(List<? extends Job> jobs);
+}

@@ -1,0 +1,50 @@
+package quillstone.model.store;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Change;
+import quillstone.model.document.Head;
+import quillstone.model.document.Key;
+
+/**
+ * The greatest version of every id in the shards that a node holds, deletion records included. Any
+ * thread may call it, and no call blocks. A call sees the effect of every call whose future
+ * completed before it began. A call that names a shard that is not held fails.
+ *
+ * <p>A crash may take each shard back as far as the last {@link #checkpoint}. Replication's log
+ * holds the rest.
+ */
+public interface ShardStore {
+  /**
+   * The shards that are held and intact. One whose files fail their checksums is not among them.
+   */
+  ShardSet shards();
+
+  /** Names a listener for shards found corrupt while running. By then they are no longer held. */
+  void onLoss(Consumer<ShardSet> listener);
+
+  /** Durably starts to hold these shards, empty. Those already held stay as they are. */
+  CompletableFuture<Void> create(ShardSet shards);
+
+  /** Durably forgets these shards and removes their files. */
+  CompletableFuture<Void> drop(ShardSet shards);
+
+  /** Keeps each change that is above the held version. Completes once all are searchable. */
+  CompletableFuture<Void> apply(List<Change> changes);
+
+  /** The head of each key, in order: {@link Head#absent} for an id never written. */
+  CompletableFuture<List<Head>> heads(List<Key> keys);
+
+  /** The state of each key, in order: {@link Change#absent} for an id never written. */
+  CompletableFuture<List<Change>> read(List<Key> keys);
+
+  /**
+   * Up to {@code limit} heads with ids above {@code afterId}, in the order of their UTF-8 bytes.
+   */
+  CompletableFuture<List<Head>> scan(int shard, String afterId, int limit);
+
+  /** Makes durable everything whose {@link #apply} had completed. It may take many seconds. */
+  CompletableFuture<Void> checkpoint();
+}

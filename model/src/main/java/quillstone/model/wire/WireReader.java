@@ -1,0 +1,83 @@
+package quillstone.model.wire;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+
+/** Reads what {@link WireWriter} wrote. Bad bytes give a {@link MalformedException}. */
+public final class WireReader {
+  /** Deeper than any valid message, and far too shallow to exhaust a stack. */
+  private static final int MAX_DEPTH = 200;
+
+  private final ByteBuffer buffer;
+  private int depth;
+
+  public WireReader(ByteBuffer buffer) {
+    this.buffer = buffer;
+  }
+
+  public long number() {
+    long raw = 0;
+    for (int shift = 0; shift < Long.SIZE && buffer.hasRemaining(); shift += 7) {
+      byte next = buffer.get();
+      raw |= (next & 0x7FL) << shift;
+      if (next >= 0) {
+        return (raw >>> 1) ^ -(raw & 1);
+      }
+    }
+    throw new MalformedException("a number is cut off or too long");
+  }
+
+  public int intNumber() {
+    long value = number();
+    if (value != (int) value) {
+      throw new MalformedException(value + " does not fit 32 bits");
+    }
+    return (int) value;
+  }
+
+  /** Reads a number from 0 up to, but not including, the bound. */
+  public int below(int bound) {
+    long value = number();
+    if (value < 0 || value >= bound) {
+      throw new MalformedException(value + " is outside 0 to " + (bound - 1));
+    }
+    return (int) value;
+  }
+
+  /** Reads a count of items of one byte or more, so that a false count allocates nothing. */
+  public int count() {
+    long count = number();
+    if (count < 0 || count > buffer.remaining()) {
+      throw new MalformedException(count + " items cannot fit " + buffer.remaining() + " bytes");
+    }
+    return (int) count;
+  }
+
+  public byte[] bytes() {
+    byte[] value = new byte[count()];
+    buffer.get(value);
+    return value;
+  }
+
+  public String string() {
+    return new String(bytes(), UTF_8);
+  }
+
+  /** Fails unless every byte has been read. */
+  public void expectEnd() {
+    if (buffer.hasRemaining()) {
+      throw new MalformedException(buffer.remaining() + " bytes follow the value");
+    }
+  }
+
+  void descend() {
+    if (++depth > MAX_DEPTH) {
+      throw new MalformedException("values nest deeper than " + MAX_DEPTH);
+    }
+  }
+
+  void ascend() {
+    depth--;
+  }
+}

@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>quillstone</groupId>
+    <artifactId>quillstone</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>quillstone-system-tests</artifactId>
+  <description>Tests of running clusters, through the command line and HTTP.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>quillstone</groupId>
+      <artifactId>quillstone-cli</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>quillstone</groupId>
+      <artifactId>quillstone-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
