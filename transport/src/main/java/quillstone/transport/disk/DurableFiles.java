@@ -1,0 +1,45 @@
+package quillstone.transport.disk;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.apache.lucene.util.IOUtils;
+
+/**
+ * Blocking file operations that survive a power loss. A new name is durable once its folder is
+ * synced.
+ */
+public final class DurableFiles {
+  private static final String SCRATCH_SUFFIX = ".new";
+
+  private DurableFiles() {}
+
+  public static void createFolders(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      Path parent = parent(folder);
+      createFolders(parent);
+      Files.createDirectories(folder);
+      IOUtils.fsync(parent, true);
+    }
+  }
+
+  /** Sets the file's whole content. A reader, or a crash, finds the old content or the new. */
+  public static void replace(Path file, byte[] content) throws IOException {
+    Path scratch = file.resolveSibling(file.getFileName() + SCRATCH_SUFFIX);
+    Files.write(scratch, content);
+    IOUtils.fsync(scratch, false);
+    Files.move(scratch, file, ATOMIC_MOVE);
+    IOUtils.fsync(parent(file), true);
+  }
+
+  static boolean isScratch(Path file) {
+    return file.toString().endsWith(SCRATCH_SUFFIX);
+  }
+
+  private static Path parent(Path path) {
+    return requireNonNull(path.toAbsolutePath().getParent());
+  }
+}

@@ -1,0 +1,203 @@
+package quillstone.transport.disk;
+
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import org.apache.lucene.util.IOUtils;
+import quillstone.model.runtime.Disk;
+import quillstone.model.runtime.DiskGate;
+
+/**
+ * A folder on a real disk. One thread makes every change, in order, and owns the open files. Reads
+ * have their own thread, so that a stalled fsync does not hold them up.
+ */
+public final class FileDisk implements Disk, AutoCloseable {
+  /** The JDK copies through a native buffer of the size asked for, and keeps it for the thread. */
+  private static final int CHUNK_BYTES = 1 << 20;
+
+  private interface Step {
+    void run() throws IOException;
+  }
+
+  private final Path folder;
+  private final FileStore device;
+  private final DiskGate gate;
+  private final ExecutorService writer;
+  private final ExecutorService reader;
+  private final Map<String, FileChannel> appending = new HashMap<>();
+  private final Set<String> durablyNamed = new HashSet<>();
+
+  public FileDisk(Path folder, DiskGate gate) throws IOException {
+    DurableFiles.createFolders(folder);
+    this.folder = folder;
+    this.device = Files.getFileStore(folder);
+    this.gate = gate;
+    this.writer = thread(folder.getFileName() + "-write");
+    this.reader = thread(folder.getFileName() + "-read");
+  }
+
+  @Override
+  public CompletableFuture<List<FileInfo>> list() {
+    return submit(
+        writer,
+        () -> {
+          var files = new ArrayList<FileInfo>();
+          try (var paths = Files.list(folder)) {
+            for (Path path : paths.filter(p -> !DurableFiles.isScratch(p)).sorted().toList()) {
+              files.add(new FileInfo(path.getFileName().toString(), Files.size(path)));
+            }
+          }
+          return files;
+        });
+  }
+
+  @Override
+  public CompletableFuture<byte[]> read(String name, long offset, int length) {
+    return submit(
+        reader,
+        () -> {
+          try (var file = FileChannel.open(folder.resolve(name), READ)) {
+            byte[] bytes = new byte[Math.clamp(file.size() - offset, 0, length)];
+            for (int done = 0; done < bytes.length; ) {
+              int read = file.read(chunk(bytes, done), offset + done);
+              if (read < 0) {
+                throw new IOException(name + " was cut short while it was being read");
+              }
+              done += read;
+            }
+            return bytes;
+          }
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> append(String name, byte[] bytes) {
+    return change(
+        () -> {
+          FileChannel file = open(name);
+          for (int done = 0; done < bytes.length; ) {
+            done += file.write(chunk(bytes, done));
+          }
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> sync(String name) {
+    return change(
+        () -> {
+          open(name).force(false);
+          if (!durablyNamed.contains(name)) {
+            IOUtils.fsync(folder, true);
+            durablyNamed.add(name);
+          }
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> truncate(String name, long bytes) {
+    return change(() -> open(name).truncate(bytes).force(true));
+  }
+
+  @Override
+  public CompletableFuture<Void> replace(String name, byte[] bytes) {
+    return change(
+        () -> {
+          forget(name);
+          DurableFiles.replace(folder.resolve(name), bytes);
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> delete(String name) {
+    return change(
+        () -> {
+          forget(name);
+          Files.deleteIfExists(folder.resolve(name));
+          IOUtils.fsync(folder, true);
+        });
+  }
+
+  @Override
+  public CompletableFuture<Space> space() {
+    return submit(reader, () -> new Space(device.getUsableSpace(), device.getTotalSpace()));
+  }
+
+  /**
+   * Closes the files once the queued changes are made. It does not wait, as the disk may be
+   * stalled.
+   */
+  @Override
+  public void close() {
+    writer.execute(() -> IOUtils.closeWhileHandlingException(appending.values()));
+    writer.shutdown();
+    reader.shutdown();
+  }
+
+  private FileChannel open(String name) throws IOException {
+    FileChannel file = appending.get(name);
+    if (file == null) {
+      file = FileChannel.open(folder.resolve(name), CREATE, WRITE, APPEND);
+      appending.put(name, file);
+    }
+    return file;
+  }
+
+  private void forget(String name) throws IOException {
+    durablyNamed.remove(name);
+    IOUtils.close(appending.remove(name));
+  }
+
+  private CompletableFuture<Void> change(Step step) {
+    return submit(
+        writer,
+        () -> {
+          gate.pass();
+          step.run();
+          return null;
+        });
+  }
+
+  private static <T> CompletableFuture<T> submit(ExecutorService thread, Callable<T> work) {
+    var result = new CompletableFuture<T>();
+    try {
+      thread.execute(
+          () -> {
+            try {
+              result.complete(work.call());
+            } catch (Exception e) {
+              result.completeExceptionally(e);
+            }
+          });
+    } catch (RejectedExecutionException e) {
+      result.completeExceptionally(new IOException("the disk is closed", e));
+    }
+    return result;
+  }
+
+  private static ByteBuffer chunk(byte[] bytes, int from) {
+    return ByteBuffer.wrap(bytes, from, Math.min(CHUNK_BYTES, bytes.length - from));
+  }
+
+  private static ExecutorService thread(String name) {
+    return Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).daemon().factory());
+  }
+}

@@ -1,0 +1,2 @@
+/** Real files behind {@link quillstone.model.runtime.Disk}. */
+package quillstone.transport.disk;

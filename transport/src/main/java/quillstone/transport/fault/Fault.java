@@ -1,0 +1,25 @@
+package quillstone.transport.fault;
+
+import java.util.Set;
+import quillstone.model.cluster.NodeId;
+
+/** Something that can be made to go wrong on one node. */
+public sealed interface Fault {
+  /** Drops the traffic from these peers, to them, or both. */
+  record Cut(Set<NodeId> peers, boolean in, boolean out) implements Fault {}
+
+  /** Blocks every write and fsync. */
+  record DiskStall() implements Fault {}
+
+  /** Drops the changes sent to this node's replicas. */
+  record Lag() implements Fault {}
+
+  /** Makes each search of one shard late, independently, with probability {@code share}. */
+  record SlowShards(double share, long delayMillis) implements Fault {
+    public SlowShards {
+      if (!(share >= 0 && share <= 1) || delayMillis < 0) {
+        throw new IllegalArgumentException("share must be from 0 to 1, and delay_ms at least 0");
+      }
+    }
+  }
+}

@@ -1,0 +1,25 @@
+package quillstone.transport.net;
+
+import quillstone.model.runtime.Protocol;
+
+/** One of the connections between two nodes. A large message delays only its own lane. */
+enum Lane {
+  CONTROL(8 << 20),
+  SEARCH(32 << 20),
+  BULK(128 << 20);
+
+  /** While this much waits for one peer, further messages to it are dropped. */
+  final int maxQueuedBytes;
+
+  Lane(int maxQueuedBytes) {
+    this.maxQueuedBytes = maxQueuedBytes;
+  }
+
+  static Lane of(Protocol.Traffic traffic) {
+    return switch (traffic) {
+      case CONTROL -> CONTROL;
+      case SEARCH -> SEARCH;
+      case CHANGES, BULK -> BULK;
+    };
+  }
+}

@@ -1,0 +1,115 @@
+package quillstone.transport.net;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.NodeId;
+import quillstone.transport.thread.SocketThreads;
+
+/** Opens and accepts a node's connections. */
+final class Sockets {
+  private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
+
+  /**
+   * TCP doubles its wait at each retry, so a connection that has lived through a partition may stay
+   * silent for as long again. It is dropped instead, and a new one is tried.
+   */
+  private static final int UNACKNOWLEDGED_LIMIT_MILLIS = 3_000;
+
+  private final SocketThreads threads;
+  private final Connection.Sink sink;
+  private final ChannelGroup open;
+
+  /** Looking up a name blocks, so it is kept off the event loops. */
+  private final ExecutorService resolver =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("resolver").daemon().factory());
+
+  Sockets(SocketThreads threads, Connection.Sink sink) {
+    this.threads = threads;
+    this.sink = sink;
+    this.open = new DefaultChannelGroup(threads.group().next(), true);
+  }
+
+  void bind(Address address) throws IOException {
+    ChannelFuture bound =
+        threads
+            .server()
+            .childHandler(pipeline(null))
+            .bind(address.resolve())
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "cannot listen on " + address + ": " + bound.cause().getMessage(), bound.cause());
+    }
+    open.add(bound.channel());
+  }
+
+  CompletableFuture<Channel> dial(Address address, Hello hello, EventLoop loop) {
+    if (resolver.isShutdown()) {
+      return CompletableFuture.failedFuture(new IOException("the network is closed"));
+    }
+    return CompletableFuture.supplyAsync(address::resolve, resolver)
+        .thenCompose(resolved -> connect(resolved, hello, loop));
+  }
+
+  void close() {
+    resolver.shutdown();
+    open.close().awaitUninterruptibly(CONNECT_TIMEOUT_MILLIS);
+  }
+
+  private CompletableFuture<Channel> connect(
+      InetSocketAddress address, Hello hello, EventLoop loop) {
+    if (address.isUnresolved()) {
+      return CompletableFuture.failedFuture(new IOException("unknown host " + address));
+    }
+    var result = new CompletableFuture<Channel>();
+    ChannelFuture connecting =
+        threads
+            .client()
+            .clone(loop)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .handler(pipeline(hello.to()))
+            .connect(address);
+    var _ =
+        connecting.addListener(
+            _ -> {
+              if (connecting.isSuccess()) {
+                Channel channel = connecting.channel();
+                ByteBuffer frame = hello.toFrame();
+                var _ =
+                    channel.writeAndFlush(
+                        channel.alloc().ioBuffer().writeInt(frame.remaining()).writeBytes(frame));
+                result.complete(channel);
+              } else {
+                result.completeExceptionally(connecting.cause());
+              }
+            });
+    return result;
+  }
+
+  private ChannelInitializer<Channel> pipeline(@Nullable NodeId peer) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+        channel
+            .config()
+            .setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_LIMIT_MILLIS);
+        channel.pipeline().addLast(Frames.splitter(), new Connection(sink, peer));
+        open.add(channel);
+      }
+    };
+  }
+}
