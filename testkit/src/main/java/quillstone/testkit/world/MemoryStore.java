@@ -1,0 +1,142 @@
+package quillstone.testkit.world;
+
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Change;
+import quillstone.model.document.Head;
+import quillstone.model.document.Key;
+import quillstone.model.store.ShardStore;
+
+/**
+ * One process's view of the shards on a drive. A call takes effect at a random moment before its
+ * future completes, so calls that overlap take effect in any order.
+ */
+public final class MemoryStore implements ShardStore {
+  private final Drive drive;
+  private final SimLoop background;
+  private Delay latency = Delay.between(10 * Delay.MICROS, 200 * Delay.MICROS);
+  private Delay checkpointLatency = Delay.between(Delay.MILLIS, 20 * Delay.MILLIS);
+
+  MemoryStore(Drive drive, SimLoop background) {
+    this.drive = drive;
+    this.background = background;
+  }
+
+  /** Drawn once before a call takes effect and once after. It is 0.01 to 0.2 ms at first. */
+  public void setLatency(Delay latency) {
+    this.latency = latency;
+  }
+
+  /** It is 1 to 20 ms at first. */
+  public void setCheckpointLatency(Delay latency) {
+    checkpointLatency = latency;
+  }
+
+  public boolean holds(int shard) {
+    return drive.shards.containsKey(shard);
+  }
+
+  /** What the shard holds at this instant, deletion records included, in order of id. */
+  public List<Change> contents(int shard) {
+    return held(shard).contents();
+  }
+
+  /** The state of the key at this instant. */
+  public Change peek(Key key) {
+    Change change = held(key.shard()).current.get(key.id());
+    return change == null ? Change.absent(key) : change;
+  }
+
+  /** Applies the change at once, creating its shard if need be. For setting up a test. */
+  public void preload(Change change) {
+    drive.shards.computeIfAbsent(change.key().shard(), _ -> new MemoryShard()).apply(change);
+  }
+
+  /** Holds the shards at once. For setting up a test. */
+  public void preload(ShardSet shards) {
+    shards.forEach(shard -> drive.shards.computeIfAbsent(shard, _ -> new MemoryShard()));
+  }
+
+  @Override
+  public ShardSet shards() {
+    return ShardSet.of(drive.shards.keySet().stream().mapToInt(Integer::intValue).toArray());
+  }
+
+  @Override
+  public void onLoss(Consumer<ShardSet> listener) {
+    drive.onLoss(lost -> background.schedule(drawLatency(), () -> listener.accept(lost)));
+  }
+
+  @Override
+  public CompletableFuture<Void> create(ShardSet shards) {
+    return durably(drawLatency(), () -> preload(shards));
+  }
+
+  @Override
+  public CompletableFuture<Void> drop(ShardSet shards) {
+    return durably(drawLatency(), () -> shards.forEach(drive.shards::remove));
+  }
+
+  @Override
+  public CompletableFuture<Void> apply(List<Change> changes) {
+    return later(
+            () -> {
+              changes.forEach(change -> held(change.key().shard()).apply(change));
+              return changes;
+            })
+        .thenAccept(_ -> {});
+  }
+
+  @Override
+  public CompletableFuture<List<Head>> heads(List<Key> keys) {
+    return later(() -> keys.stream().map(key -> peek(key).head()).toList());
+  }
+
+  @Override
+  public CompletableFuture<List<Change>> read(List<Key> keys) {
+    return later(() -> keys.stream().map(this::peek).toList());
+  }
+
+  @Override
+  public CompletableFuture<List<Head>> scan(int shard, String afterId, int limit) {
+    return later(
+        () ->
+            held(shard).current.tailMap(afterId, false).values().stream()
+                .limit(limit)
+                .map(Change::head)
+                .toList());
+  }
+
+  @Override
+  public CompletableFuture<Void> checkpoint() {
+    List<Runnable> saves =
+        drive.shards.values().stream().map(MemoryShard::prepareCheckpoint).toList();
+    return durably(
+        checkpointLatency.nanos(background.random()), () -> saves.forEach(Runnable::run));
+  }
+
+  private MemoryShard held(int number) {
+    MemoryShard shard = drive.shards.get(number);
+    if (shard == null) {
+      throw new IllegalStateException("shard " + number + " is not held");
+    }
+    return shard;
+  }
+
+  private CompletableFuture<Void> durably(long delayNanos, Drive.Operation operation) {
+    return background
+        .later(() -> delayNanos, () -> operation)
+        .thenCompose(due -> drive.submit(background, due));
+  }
+
+  private <T> CompletableFuture<T> later(Callable<T> work) {
+    return background.later(this::drawLatency, work);
+  }
+
+  private long drawLatency() {
+    return latency.nanos(background.random());
+  }
+}
