@@ -36,8 +36,13 @@ public record Mapping(List<Field> fields, float k1, float b) {
    *
    * @param name what queries call it, such as {@code body.exact}
    * @param path where its values are in the source, such as {@code body}
+   * @param ignoreAbove a keyword with more characters than this is stored but not indexed
    */
-  public record Field(String name, String path, Type type, Analysis analysis) {
+  public record Field(String name, String path, Type type, Analysis analysis, int ignoreAbove) {
+    public Field(String name, String path, Type type, Analysis analysis) {
+      this(name, path, type, analysis, Integer.MAX_VALUE);
+    }
+
     public static Field of(String name, Type type) {
       return new Field(name, name, type, Analysis.STANDARD);
     }

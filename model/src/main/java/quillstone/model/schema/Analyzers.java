@@ -1,0 +1,70 @@
+package quillstone.model.schema;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.DelegatingAnalyzerWrapper;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.en.EnglishAnalyzer;
+import org.apache.lucene.analysis.standard.StandardAnalyzer;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
+
+/** Cuts text into terms as OpenSearch does, for indexing and for queries alike. Thread-safe. */
+public final class Analyzers {
+  /** The positions left empty between a field's values, so that no phrase spans two. */
+  public static final int POSITION_GAP = 100;
+
+  private static final Analyzer STANDARD = new StandardAnalyzer();
+  private static final Analyzer ENGLISH = new EnglishAnalyzer();
+
+  /** A term and its place in the text. Stop words leave gaps, and no two terms share a place. */
+  public record Token(String term, int position) {}
+
+  private Analyzers() {}
+
+  /** An analyzer that treats each text field as the mapping says, with the gap between values. */
+  public static Analyzer of(Mapping mapping) {
+    return new DelegatingAnalyzerWrapper(Analyzer.PER_FIELD_REUSE_STRATEGY) {
+      @Override
+      protected Analyzer getWrappedAnalyzer(String name) {
+        Mapping.Field field = mapping.field(name);
+        return field == null ? STANDARD : of(field.analysis());
+      }
+
+      @Override
+      public int getPositionIncrementGap(String name) {
+        return POSITION_GAP;
+      }
+    };
+  }
+
+  /** The shared analyzer of one value. It knows no gap, and must not be closed. */
+  public static Analyzer of(Mapping.Analysis analysis) {
+    return switch (analysis) {
+      case STANDARD -> STANDARD;
+      case ENGLISH -> ENGLISH;
+    };
+  }
+
+  /** The first {@code limit} terms of one value. */
+  public static List<Token> tokens(Mapping.Analysis analysis, String text, int limit) {
+    var tokens = new ArrayList<Token>();
+    try (TokenStream stream = of(analysis).tokenStream("", text)) {
+      var term = stream.addAttribute(CharTermAttribute.class);
+      var step = stream.addAttribute(PositionIncrementAttribute.class);
+      stream.reset();
+      int position = -1;
+      while (tokens.size() < limit && stream.incrementToken()) {
+        position += step.getPositionIncrement();
+        tokens.add(new Token(term.toString(), position));
+      }
+      stream.end();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return tokens;
+  }
+}

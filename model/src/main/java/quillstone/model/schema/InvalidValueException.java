@@ -1,0 +1,8 @@
+package quillstone.model.schema;
+
+/** A source or a value does not fit the mapping. The message tells its sender what to fix. */
+public final class InvalidValueException extends RuntimeException {
+  public InvalidValueException(String message) {
+    super(message, null, false, false);
+  }
+}

@@ -1,0 +1,173 @@
+package quillstone.model.schema;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.util.BytesRef;
+import quillstone.model.schema.Mapping.Field;
+
+/**
+ * Reads the values of a mapping's fields out of a JSON source. Thread-safe.
+ *
+ * <p>Invariant: a source that passes {@link #validate} parses on every replica, and Lucene accepts
+ * its values. Otherwise an acknowledged write could never be applied.
+ */
+public final class SourceParser {
+  /** Keeps positions, with the gaps between values, far below Lucene's limit of 2^31. */
+  public static final int MAX_VALUES = 100_000;
+
+  /** Takes values in the order of the source. Nulls are left out, and arrays are flattened. */
+  public interface Sink {
+    /** One value of a text or keyword field. */
+    void text(Field field, String value);
+
+    /** One value of a date, long or double field, in the form that the mapping indexes. */
+    void number(Field field, long value);
+  }
+
+  private static final Sink DISCARD =
+      new Sink() {
+        @Override
+        public void text(Field field, String value) {}
+
+        @Override
+        public void number(Field field, long value) {}
+      };
+
+  private final Map<String, List<Field>> fieldsByPath = new HashMap<>();
+  private final Set<String> objectPaths = new HashSet<>();
+
+  public SourceParser(Mapping mapping) {
+    for (Field field : mapping.fields()) {
+      String path = field.path();
+      fieldsByPath.computeIfAbsent(path, _ -> new ArrayList<>()).add(field);
+      for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
+        objectPaths.add(path.substring(0, dot));
+      }
+    }
+  }
+
+  /** Throws {@link InvalidValueException} unless the source can be stored and indexed. */
+  public void validate(byte[] source) {
+    try {
+      // Sources are copied raw into responses, and Jackson lets some malformed UTF-8 through.
+      var _ = UTF_8.newDecoder().decode(ByteBuffer.wrap(source));
+    } catch (CharacterCodingException e) {
+      throw new InvalidValueException("the document is not valid UTF-8");
+    }
+    parse(source, DISCARD);
+  }
+
+  /** Gives the sink every value of every mapped field. */
+  public void parse(byte[] source, Sink sink) {
+    try (JsonParser json = Json.FACTORY.createParser(source)) {
+      if (json.nextToken() != JsonToken.START_OBJECT) {
+        throw new InvalidValueException("a document must be a JSON object");
+      }
+      new Walk(json, sink).object("");
+      if (json.nextToken() != null) {
+        throw new InvalidValueException("more JSON follows the end of the document");
+      }
+    } catch (JsonProcessingException e) {
+      throw new InvalidValueException("the document is not valid JSON: " + e.getOriginalMessage());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private final class Walk {
+    private final JsonParser json;
+    private final Sink sink;
+    private int values;
+
+    Walk(JsonParser json, Sink sink) {
+      this.json = json;
+      this.sink = sink;
+    }
+
+    void object(String prefix) throws IOException {
+      while (json.nextToken() == JsonToken.FIELD_NAME) {
+        String path = prefix.isEmpty() ? json.currentName() : prefix + json.currentName();
+        json.nextToken();
+        List<Field> fields = fieldsByPath.getOrDefault(path, List.of());
+        if (fields.isEmpty() && !objectPaths.contains(path)) {
+          json.skipChildren();
+        } else {
+          value(path, fields);
+        }
+      }
+    }
+
+    /** Reads a value of these fields or, if there are none, an object that holds some. */
+    private void value(String path, List<Field> fields) throws IOException {
+      JsonToken token = json.currentToken();
+      if (token == JsonToken.START_ARRAY) {
+        while (json.nextToken() != JsonToken.END_ARRAY) {
+          value(path, fields);
+        }
+      } else if (token == JsonToken.START_OBJECT) {
+        if (!fields.isEmpty()) {
+          throw new InvalidValueException("field [" + path + "] takes a value, not an object");
+        }
+        object(path + ".");
+      } else if (token != JsonToken.VALUE_NULL) {
+        if (fields.isEmpty()) {
+          throw new InvalidValueException("field [" + path + "] takes an object, not a value");
+        }
+        String text = json.getText();
+        for (Field field : fields) {
+          scalar(field, text);
+        }
+      }
+    }
+
+    private void scalar(Field field, String text) {
+      if (++values > MAX_VALUES) {
+        throw new InvalidValueException("a document may index at most " + MAX_VALUES + " values");
+      }
+      try {
+        switch (field.type()) {
+          case TEXT -> sink.text(field, text);
+          case KEYWORD -> {
+            if (text.length() <= field.ignoreAbove()) {
+              sink.text(field, keyword(text));
+            }
+          }
+          case DATE -> sink.number(field, Dates.parse(text));
+          case LONG, DOUBLE -> {
+            if (!text.isEmpty()) {
+              boolean whole = field.type() == Mapping.Type.LONG;
+              sink.number(field, whole ? Numbers.whole(text) : Numbers.sortable(text));
+            }
+          }
+        }
+      } catch (InvalidValueException e) {
+        throw new InvalidValueException(
+            "failed to parse field [" + field.name() + "]: " + e.getMessage());
+      }
+    }
+  }
+
+  /** The keyword as Lucene will hold it, where half a surrogate pair becomes U+FFFD. */
+  private static String keyword(String text) {
+    var bytes = new BytesRef(text);
+    if (bytes.length > IndexWriter.MAX_TERM_LENGTH) {
+      throw new InvalidValueException(
+          "a keyword may have " + IndexWriter.MAX_TERM_LENGTH + " bytes, not " + bytes.length);
+    }
+    return bytes.utf8ToString();
+  }
+}
