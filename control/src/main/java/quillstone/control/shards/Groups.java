@@ -1,0 +1,57 @@
+package quillstone.control.shards;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardMap.Copyset;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.freshness.Mark;
+
+/**
+ * The groups at one moment, in order of their first shard. No shard is in two of them.
+ *
+ * @param revision the latest view of any group. Views and boot numbers are drawn from it
+ */
+public record Groups(long revision, List<Group> list) {
+  public Groups {
+    list = list.stream().sorted(Comparator.comparingInt(g -> g.shards().next(0))).toList();
+  }
+
+  /** The shards of each three nodes. */
+  public List<Copyset> copysets() {
+    var byMembers = new LinkedHashMap<List<NodeId>, ShardSet>();
+    list.forEach(group -> byMembers.merge(group.members(), group.shards(), ShardSet::union));
+    return byMembers.entrySet().stream().map(e -> new Copyset(e.getKey(), e.getValue())).toList();
+  }
+
+  public List<Mark> marks() {
+    return list.stream()
+        .flatMap(group -> group.seats().stream())
+        .map(Seat::mark)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  /** The groups that the older state lacks. */
+  public List<Group> changedSince(Groups older) {
+    var known = new HashSet<>(older.list);
+    return list.stream().filter(group -> !known.contains(group)).toList();
+  }
+
+  /** This state, with the given groups in place of whatever held their shards. */
+  public Groups with(long newRevision, List<Group> changed) {
+    ShardSet replaced = changed.stream().map(Group::shards).reduce(ShardSet.EMPTY, ShardSet::union);
+    var all = new ArrayList<>(changed);
+    for (Group group : list) {
+      ShardSet kept = group.shards().minus(replaced);
+      if (!kept.isEmpty()) {
+        all.add(kept.equals(group.shards()) ? group : group.about(kept));
+      }
+    }
+    return new Groups(newRevision, all);
+  }
+}

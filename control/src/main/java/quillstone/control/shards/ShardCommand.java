@@ -1,0 +1,58 @@
+package quillstone.control.shards;
+
+import java.util.List;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.freshness.LogPosition;
+import quillstone.model.freshness.Mark;
+
+/**
+ * A change to the {@link ShardLedger}. Each is safe if it is applied late or twice. One that names
+ * a view leaves alone the shards that are in another.
+ */
+public sealed interface ShardCommand {
+  /**
+   * A node has started. It gets a boot number, and each of its groups a new view.
+   *
+   * @param after a revision read since this process began, which no earlier process can name
+   * @param logEnd where the log on its disk ends
+   * @param intact the shards whose files it found
+   */
+  record Boot(NodeId node, long after, LogPosition logEnd, ShardSet intact)
+      implements ShardCommand {}
+
+  /** A member has recovered, and serves from now on. */
+  record Recovered(NodeId node, long view, ShardSet shards, LogPosition logEnd)
+      implements ShardCommand {}
+
+  /** A running member found its copy corrupt, and must recover it in a new view. */
+  record Lost(NodeId node, long view, ShardSet shards) implements ShardCommand {}
+
+  /** Where a node's durable log ends, so that an older disk can be told at its next start. */
+  record Report(NodeId node, LogPosition logEnd) implements ShardCommand {}
+
+  /** Marks for writes that are about to be acknowledged. */
+  record AddMarks(List<MarkInView> marks) implements ShardCommand {}
+
+  /** A mark, and the view in which its two positions were given. */
+  record MarkInView(long view, Mark mark) {}
+
+  /** A serving member durably holds all that {@code holder} held at {@code reached}. */
+  record ClearMark(NodeId node, long view, ShardSet shards, NodeId holder, LogPosition reached)
+      implements ShardCommand {}
+
+  /** Starts to copy {@code from}'s replicas to another node. Shards already moving stay put. */
+  record BeginMove(ShardSet shards, NodeId from, NodeId to) implements ShardCommand {}
+
+  /** Gives up moves whose target has not yet taken its seat. */
+  record CancelMove(ShardSet shards) implements ShardCommand {}
+
+  /** The target of a move has copied the shards, and takes its seat. */
+  record TakeSeat(NodeId node, long boot, long view, ShardSet shards) implements ShardCommand {}
+
+  /**
+   * The operator's override for shards without a serving majority: go on from this member's copy,
+   * though acknowledged writes, takedowns among them, may be missing from it.
+   */
+  record Trust(ShardSet shards, NodeId node) implements ShardCommand {}
+}

@@ -1,0 +1,49 @@
+package quillstone.control.shards;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardMap.Copyset;
+import quillstone.model.freshness.LogPosition;
+
+/**
+ * All that the controllers know about shards. Nodes learn the groups. The logs change with every
+ * report, and stay at the controllers.
+ */
+public record ShardLedger(Groups groups, Map<NodeId, NodeLog> logs) {
+  /** A node's latest boot, and the furthest that its log is known to have reached. */
+  public record NodeLog(long boot, LogPosition reported) {
+    static final NodeLog UNSEEN = new NodeLog(0, LogPosition.START);
+  }
+
+  /** The state after a command, and the command's outcome. */
+  public record Applied(ShardLedger ledger, ShardOutcome outcome) {}
+
+  /** A new cluster, in which no node has started. */
+  public static ShardLedger initial(List<Copyset> copysets) {
+    List<Group> groups = copysets.stream().map(ShardLedger::newGroup).toList();
+    return new ShardLedger(new Groups(1, groups), Collections.emptySortedMap());
+  }
+
+  public Applied apply(ShardCommand command) {
+    return new Transition(this).apply(command);
+  }
+
+  NodeLog logOf(NodeId node) {
+    return logs.getOrDefault(node, NodeLog.UNSEEN);
+  }
+
+  ShardLedger with(NodeId node, NodeLog log) {
+    var edited = new TreeMap<>(logs);
+    edited.put(node, log);
+    return new ShardLedger(groups, Collections.unmodifiableMap(edited));
+  }
+
+  private static Group newGroup(Copyset copyset) {
+    List<Seat> seats =
+        copyset.nodes().stream().map(node -> new Seat(node, 0, Seat.Status.NEW, null)).toList();
+    return new Group(copyset.shards(), 1, seats, null, null, false);
+  }
+}

@@ -1,0 +1,19 @@
+package quillstone.control.shards;
+
+import java.util.List;
+import quillstone.model.cluster.ShardSet;
+
+/** What became of a {@link ShardCommand}. */
+public sealed interface ShardOutcome {
+  /** The node's boot number. */
+  record Booted(long boot) implements ShardOutcome {}
+
+  /** For each mark in order, whether it was committed. One from an old view is not. */
+  record Marked(List<Boolean> committed) implements ShardOutcome {}
+
+  /** The shards that the command changed, which may be none. */
+  record Changed(ShardSet shards) implements ShardOutcome {}
+
+  /** Nothing changed. */
+  record Rejected(String why) implements ShardOutcome {}
+}

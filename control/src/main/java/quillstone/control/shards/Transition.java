@@ -1,0 +1,263 @@
+package quillstone.control.shards;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import quillstone.control.shards.Group.Handover;
+import quillstone.control.shards.Group.Move;
+import quillstone.control.shards.Seat.Status;
+import quillstone.control.shards.ShardCommand.AddMarks;
+import quillstone.control.shards.ShardCommand.BeginMove;
+import quillstone.control.shards.ShardCommand.Boot;
+import quillstone.control.shards.ShardCommand.CancelMove;
+import quillstone.control.shards.ShardCommand.ClearMark;
+import quillstone.control.shards.ShardCommand.Lost;
+import quillstone.control.shards.ShardCommand.MarkInView;
+import quillstone.control.shards.ShardCommand.Recovered;
+import quillstone.control.shards.ShardCommand.Report;
+import quillstone.control.shards.ShardCommand.TakeSeat;
+import quillstone.control.shards.ShardCommand.Trust;
+import quillstone.control.shards.ShardLedger.Applied;
+import quillstone.control.shards.ShardLedger.NodeLog;
+import quillstone.control.shards.ShardOutcome.Booted;
+import quillstone.control.shards.ShardOutcome.Changed;
+import quillstone.control.shards.ShardOutcome.Marked;
+import quillstone.control.shards.ShardOutcome.Rejected;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.freshness.LogPosition;
+import quillstone.model.freshness.Mark;
+
+/** The application of one command: the controllers' rules. */
+final class Transition {
+  private static final ShardSet ALL = ShardSet.range(0, ShardSet.MAX_SHARDS);
+
+  private ShardLedger ledger;
+
+  /** The view of every group that this command moves to a new one. */
+  private final long nextView;
+
+  Transition(ShardLedger before) {
+    ledger = before;
+    nextView = before.groups().revision() + 1;
+  }
+
+  Applied apply(ShardCommand command) {
+    ShardOutcome outcome =
+        switch (command) {
+          case Boot boot -> boot(boot);
+          case Recovered recovered -> recovered(recovered);
+          case Lost lost -> lost(lost);
+          case Report(NodeId node, LogPosition logEnd) -> report(node, logEnd);
+          case AddMarks(List<MarkInView> marks) -> addMarks(marks);
+          case ClearMark clear -> clearMark(clear);
+          case BeginMove move -> beginMove(move);
+          case CancelMove(ShardSet shards) ->
+              edit(shards, group -> group.move() != null, g -> g.with(null, g.leaving()));
+          case TakeSeat take -> takeSeat(take);
+          case Trust trust -> trust(trust);
+        };
+    return new Applied(ledger, outcome);
+  }
+
+  private ShardOutcome boot(Boot boot) {
+    NodeId node = boot.node();
+    NodeLog log = ledger.logOf(node);
+    if (log.boot() > boot.after()) {
+      return new Rejected(node + " has started since this request was made");
+    }
+    if (boot.logEnd().boot() >= nextView) {
+      return new Rejected(
+          "the log of " + node + " is from another cluster, or the controllers lost their state");
+    }
+    boolean diskIsOld = boot.logEnd().isBefore(log.reported());
+    ShardSet intact = diskIsOld ? ShardSet.EMPTY : boot.intact();
+    Predicate<Group> seated = group -> group.seatOf(node) != null;
+    edit(intact, seated, g -> g.inView(nextView).withSeat(node, s -> s.booted(nextView, true)));
+    edit(
+        ALL.minus(intact),
+        seated,
+        g -> g.inView(nextView).withSeat(node, s -> s.booted(nextView, false)));
+    ledger = ledger.with(node, new NodeLog(nextView, log.reported()));
+    setGroups(nextView, ledger.groups().list());
+    return new Booted(nextView);
+  }
+
+  private ShardOutcome recovered(Recovered done) {
+    NodeId node = done.node();
+    report(node, done.logEnd());
+    Changed changed =
+        edit(
+            done.shards(),
+            g -> g.view() == done.view() && has(g, node, seat -> !seat.serving()),
+            group -> {
+              Group after = group.withSeat(node, seat -> seat.with(Status.SERVING));
+              if (after.leaving() != null && after.leaving().successor().equals(node)) {
+                after = after.with(after.move(), null);
+              }
+              return after.servingCount() >= Group.MAJORITY ? after.withOverride(false) : after;
+            });
+    mergeGroupsAtRest();
+    return changed;
+  }
+
+  private ShardOutcome lost(Lost lost) {
+    return edit(
+        lost.shards(),
+        group -> group.view() == lost.view() && group.seatOf(lost.node()) != null,
+        g -> g.inView(nextView).withSeat(lost.node(), seat -> seat.booted(seat.boot(), false)));
+  }
+
+  private ShardOutcome report(NodeId node, LogPosition logEnd) {
+    NodeLog log = ledger.logOf(node);
+    if (logEnd.boot() == log.boot() && log.reported().isBefore(logEnd)) {
+      ledger = ledger.with(node, new NodeLog(log.boot(), logEnd));
+    }
+    return new Changed(ShardSet.EMPTY);
+  }
+
+  private ShardOutcome addMarks(List<MarkInView> marks) {
+    var committed = new ArrayList<Boolean>();
+    var groups = new ArrayList<>(ledger.groups().list());
+    for (MarkInView added : marks) {
+      Mark mark = added.mark();
+      Predicate<Group> touched = group -> group.shards().intersects(mark.shards());
+      // A mark from an old view may name a disk that has since been wiped, and the replica that
+      // recovered without seeing it would never make up for it.
+      boolean current = groups.stream().filter(touched).allMatch(g -> g.view() == added.view());
+      if (current) {
+        groups.replaceAll(
+            g ->
+                touched.test(g)
+                    ? g.withSeat(mark.against(), seat -> seat.marked(mark.about(g.shards())))
+                    : g);
+      }
+      committed.add(current);
+    }
+    setGroups(ledger.groups().revision(), groups);
+    return new Marked(committed);
+  }
+
+  private ShardOutcome clearMark(ClearMark clear) {
+    ShardSet cleared = ShardSet.EMPTY;
+    var groups = new ArrayList<Group>();
+    for (Group group : ledger.groups().list()) {
+      Seat seat = group.seatOf(clear.node());
+      Mark mark = seat == null ? null : seat.mark();
+      // A report from an old view may speak of a disk that has since been wiped.
+      boolean current = group.view() == clear.view();
+      if (current && mark != null && mark.isMetBy(clear.holder(), clear.reached())) {
+        cleared = cleared.union(mark.shards().intersect(clear.shards()));
+        groups.add(group.withSeat(clear.node(), s -> s.withoutMarksOn(clear.shards())));
+      } else {
+        groups.add(group);
+      }
+    }
+    setGroups(ledger.groups().revision(), groups);
+    mergeGroupsAtRest();
+    return new Changed(cleared);
+  }
+
+  private ShardOutcome beginMove(BeginMove begin) {
+    return edit(
+        begin.shards(),
+        group ->
+            group.move() == null
+                && group.seatOf(begin.from()) != null
+                && group.seatOf(begin.to()) == null
+                // Until the last newcomer counts, the members before it may still form a quorum, so
+                // no other seat may change hands. A newcomer that never counted may be replaced.
+                && (group.leaving() == null || group.leaving().successor().equals(begin.from())),
+        group -> group.with(new Move(begin.from(), begin.to()), group.leaving()));
+  }
+
+  private ShardOutcome takeSeat(TakeSeat take) {
+    NodeId node = take.node();
+    if (take.boot() != ledger.logOf(node).boot()) {
+      return new Rejected(node + " has started again");
+    }
+    return edit(
+        take.shards(),
+        group -> group.view() == take.view() && group.isIncoming(node) && keepsAServingSeat(group),
+        group -> {
+          NodeId from = requireNonNull(group.move()).from();
+          NodeId former = group.leaving() == null ? from : group.leaving().former();
+          boolean noOldQuorum = group.overridden() || former.equals(node);
+          return group
+              .inView(nextView)
+              .withSeat(from, seat -> seat.handedTo(node, take.boot()))
+              .with(null, noOldQuorum ? null : new Handover(former, node));
+        });
+  }
+
+  /** A newcomer recovers from a member that stays, so one of those must have a good copy. */
+  private static boolean keepsAServingSeat(Group group) {
+    NodeId from = requireNonNull(group.move()).from();
+    return group.seats().stream().anyMatch(seat -> seat.serving() && !seat.node().equals(from));
+  }
+
+  private ShardOutcome trust(Trust trust) {
+    UnaryOperator<Seat> restart =
+        seat -> {
+          Status status = seat.node().equals(trust.node()) ? Status.TRUSTED : Status.INCOMPLETE;
+          return new Seat(seat.node(), seat.boot(), status, null);
+        };
+    return edit(
+        trust.shards(),
+        group -> group.servingCount() < Group.MAJORITY && group.seatOf(trust.node()) != null,
+        g -> g.inView(nextView).withSeats(restart).with(g.move(), null).withOverride(true));
+  }
+
+  /** Undoes the splitting that moves cause. A merged group starts a new view. */
+  private void mergeGroupsAtRest() {
+    var groups = new ArrayList<Group>();
+    var resting = new LinkedHashMap<List<Seat>, Group>();
+    for (Group group : ledger.groups().list()) {
+      if (group.atRest()) {
+        resting.merge(
+            group.seats(),
+            group,
+            (a, b) ->
+                new Group(a.shards().union(b.shards()), nextView, a.seats(), null, null, false));
+      } else {
+        groups.add(group);
+      }
+    }
+    groups.addAll(resting.values());
+    if (groups.size() < ledger.groups().list().size()) {
+      setGroups(nextView, groups);
+    }
+  }
+
+  /** Edits the given shards in the groups that qualify, splitting a group where it must. */
+  private Changed edit(ShardSet shards, Predicate<Group> qualifies, UnaryOperator<Group> change) {
+    var edited = new ArrayList<Group>();
+    ShardSet changed = ShardSet.EMPTY;
+    long revision = ledger.groups().revision();
+    for (Group group : ledger.groups().list()) {
+      if (group.shards().intersects(shards) && qualifies.test(group)) {
+        Group after = change.apply(group.about(shards));
+        edited.add(after);
+        changed = changed.union(after.shards());
+        revision = Math.max(revision, after.view());
+      }
+    }
+    if (!edited.isEmpty()) {
+      ledger = new ShardLedger(ledger.groups().with(revision, edited), ledger.logs());
+    }
+    return new Changed(changed);
+  }
+
+  private void setGroups(long revision, List<Group> groups) {
+    ledger = new ShardLedger(new Groups(revision, groups), ledger.logs());
+  }
+
+  private static boolean has(Group group, NodeId node, Predicate<Seat> test) {
+    Seat seat = group.seatOf(node);
+    return seat != null && test.test(seat);
+  }
+}
