@@ -1,0 +1,181 @@
+package quillstone.client;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
+
+/** One request's attempts, from the first until the answer. Owned by the client's thread. */
+final class Call {
+  /** Attempts that reach a server. Those that cannot even connect cost nothing, and don't count. */
+  private static final int MAX_ATTEMPTS = 3;
+
+  private static final int UNAVAILABLE = 503;
+  private static final int TOO_MANY_REQUESTS = 429;
+
+  private final Request request;
+  private final CompletableFuture<Response> result;
+  private final Router router;
+  private final List<ConnectionPool> pools;
+  private final ScheduledExecutorService timers;
+  private final long deadlineNanos;
+  private final BitSet tried = new BitSet();
+  private final List<Attempt> out = new ArrayList<>(2);
+  private int delivered;
+  private @Nullable Response refusal;
+  private @Nullable Future<?> timer;
+
+  Call(
+      Request request,
+      CompletableFuture<Response> result,
+      Router router,
+      List<ConnectionPool> pools,
+      ScheduledExecutorService timers) {
+    this.request = request;
+    this.result = result;
+    this.router = router;
+    this.pools = pools;
+    this.timers = timers;
+    this.deadlineNanos = System.nanoTime() + request.timeout().toNanos();
+  }
+
+  void start() {
+    long nowNanos = System.nanoTime();
+    armTimer(nowNanos);
+    attempt(router.pick(tried, nowNanos), nowNanos);
+  }
+
+  private boolean isRead() {
+    return request.kind() == Request.Kind.READ;
+  }
+
+  private boolean mayHedge() {
+    return isRead() && router.hedging() && !result.isDone() && mayTryAgain();
+  }
+
+  private boolean mayTryAgain() {
+    return delivered + out.size() < MAX_ATTEMPTS;
+  }
+
+  private void attempt(int coordinator, long nowNanos) {
+    var attempt = new Attempt(coordinator, nowNanos);
+    tried.set(coordinator);
+    out.add(attempt);
+    router.sent(coordinator, nowNanos);
+    pools.get(coordinator).send(attempt);
+  }
+
+  private void armTimer(long nowNanos) {
+    long leftNanos = deadlineNanos - nowNanos;
+    long waitNanos = mayHedge() ? Math.min(leftNanos, router.hedgeDelayNanos()) : leftNanos;
+    timer = timers.schedule(this::onTimer, waitNanos, NANOSECONDS);
+  }
+
+  private void onTimer() {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - deadlineNanos >= 0) {
+      // The losers of a hedge are left until now, as closing them would cost a connection each.
+      for (Attempt attempt : List.copyOf(out)) {
+        pools.get(attempt.coordinator).abandon(attempt, "no answer within " + timeoutText());
+      }
+      return;
+    }
+    armTimer(nowNanos);
+    int target = mayHedge() ? router.pickHedge(tried, nowNanos) : Router.NONE;
+    if (target != Router.NONE) {
+      attempt(target, nowNanos);
+    }
+  }
+
+  private String timeoutText() {
+    return request.timeout().toMillis() + " ms";
+  }
+
+  /** Starts another attempt if none is out. Returns whether the call is still waiting for one. */
+  private boolean keepTrying(long nowNanos) {
+    if (out.isEmpty() && !result.isDone() && mayTryAgain() && nowNanos - deadlineNanos < 0) {
+      int next = router.pick(tried, nowNanos);
+      if (next != Router.NONE) {
+        attempt(next, nowNanos);
+        return true;
+      }
+    }
+    return !out.isEmpty();
+  }
+
+  private void stopTimerIfIdle() {
+    if (out.isEmpty() && timer != null) {
+      timer.cancel(false);
+    }
+  }
+
+  private final class Attempt implements Exchange {
+    final int coordinator;
+    final long startNanos;
+
+    Attempt(int coordinator, long startNanos) {
+      this.coordinator = coordinator;
+      this.startNanos = startNanos;
+    }
+
+    @Override
+    public Request request() {
+      return request;
+    }
+
+    @Override
+    public void answered(Response response) {
+      long nowNanos = System.nanoTime();
+      out.remove(this);
+      delivered++;
+      router.answered(coordinator, nowNanos);
+      if (isRead() && response.ok()) {
+        router.readTook(nowNanos - startNanos);
+      }
+      // A 429 is never retried, since that would feed the overload, but it does not beat an
+      // attempt that is still out.
+      boolean waiting =
+          switch (response.status()) {
+            case UNAVAILABLE -> {
+              refusal = response;
+              yield keepTrying(nowNanos);
+            }
+            case TOO_MANY_REQUESTS -> {
+              refusal = response;
+              yield !out.isEmpty();
+            }
+            default -> false;
+          };
+      if (!waiting) {
+        stopTimerIfIdle();
+        result.complete(response);
+      }
+    }
+
+    @Override
+    public void failed(String reason, boolean sent) {
+      long nowNanos = System.nanoTime();
+      out.remove(this);
+      delivered += sent ? 1 : 0;
+      router.failed(coordinator, nowNanos);
+      // Such a write may yet take effect. Sending it again could apply it twice, and an earlier
+      // refusal no longer describes the call.
+      boolean inDoubt = sent && !isRead();
+      if (!inDoubt && keepTrying(nowNanos)) {
+        return;
+      }
+      stopTimerIfIdle();
+      if (refusal != null && !inDoubt) {
+        result.complete(refusal);
+      } else {
+        String message = pools.get(coordinator).address() + ": " + reason;
+        result.completeExceptionally(new NoAnswerException(message, delivered > 0));
+      }
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package quillstone.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Talks to a cluster through any of its coordinators. Any thread may call it.
+ *
+ * <p>A future gives the server's {@link Response}, whatever its status, or fails with {@link
+ * NoAnswerException}. Futures complete on the client's one thread, so never block in a callback.
+ */
+public final class Client implements AutoCloseable {
+  private final EventLoopGroup thread;
+  private final EventLoop loop;
+  private final List<ConnectionPool> pools;
+  private final Router router;
+  private final String collectionPath;
+  private final Set<CompletableFuture<Response>> unanswered = ConcurrentHashMap.newKeySet();
+
+  /** Connects lazily: this never fails because a coordinator is down. */
+  public Client(ClientOptions options) {
+    boolean epoll = Epoll.isAvailable();
+    thread =
+        new MultiThreadIoEventLoopGroup(
+            1,
+            new DefaultThreadFactory("quillstone-client", true),
+            epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    loop = thread.next();
+    Bootstrap sockets =
+        new Bootstrap()
+            .group(loop)
+            .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class);
+    pools =
+        options.coordinators().stream()
+            .map(address -> new ConnectionPool(sockets, address, options))
+            .toList();
+    router = new Router(pools.size(), options.hedging(), new SplittableRandom());
+    collectionPath = "/" + Request.escape(options.collection());
+  }
+
+  public CompletableFuture<Response> send(Request request) {
+    var result = new CompletableFuture<Response>();
+    unanswered.add(result);
+    var _ = result.whenComplete((_, _) -> unanswered.remove(result));
+    try {
+      loop.execute(() -> new Call(request, result, router, pools, loop).start());
+    } catch (RejectedExecutionException e) {
+      result.completeExceptionally(new NoAnswerException("the client is closed", false));
+    }
+    return result;
+  }
+
+  /** Searches with a request body such as {@code {"query": {"match": {"body": "habeas"}}}}. */
+  public CompletableFuture<Response> search(String json) {
+    return send(Request.read(collectionPath + "/_search", json.getBytes(UTF_8)));
+  }
+
+  public CompletableFuture<Response> get(String id) {
+    return send(Request.read(documentPath(id)));
+  }
+
+  public CompletableFuture<Response> put(String id, byte[] source) {
+    return send(Request.write("PUT", documentPath(id), source));
+  }
+
+  /** Puts the document unless the stored version is this one or a higher one. */
+  public CompletableFuture<Response> put(String id, byte[] source, long externalVersion) {
+    return send(Request.write("PUT", versionedPath(id, externalVersion), source));
+  }
+
+  public CompletableFuture<Response> delete(String id) {
+    return send(Request.write("DELETE", documentPath(id), new byte[0]));
+  }
+
+  public CompletableFuture<Response> delete(String id, long externalVersion) {
+    return send(Request.write("DELETE", versionedPath(id, externalVersion), new byte[0]));
+  }
+
+  /** Deletes the id for good. */
+  public CompletableFuture<Response> takedown(String id, String reason) {
+    String body = JsonNodeFactory.instance.objectNode().put("reason", reason).toString();
+    String target = collectionPath + "/_takedown/" + Request.escape(id);
+    return send(Request.write("POST", target, body.getBytes(UTF_8)));
+  }
+
+  /** Sends the lines of a {@code _bulk} request. Each action has its own status in the answer. */
+  public CompletableFuture<Response> bulk(byte[] ndjson) {
+    return send(Request.write("POST", collectionPath + "/_bulk", ndjson));
+  }
+
+  /** The escaped path of the collection, such as {@code /archive}. */
+  public String collectionPath() {
+    return collectionPath;
+  }
+
+  /** How many hedges this client has sent. */
+  public long hedges() {
+    return router.hedges();
+  }
+
+  /** Closes the connections and fails the calls that are still out. */
+  @Override
+  public void close() {
+    var stopped = thread.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    if (!loop.inEventLoop()) {
+      stopped.awaitUninterruptibly();
+    }
+    for (var result : unanswered) {
+      result.completeExceptionally(new NoAnswerException("the client was closed", true));
+    }
+  }
+
+  private String documentPath(String id) {
+    return collectionPath + "/_doc/" + Request.escape(id);
+  }
+
+  private String versionedPath(String id, long version) {
+    return documentPath(id) + "?version_type=external&version=" + version;
+  }
+}

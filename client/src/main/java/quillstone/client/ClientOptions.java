@@ -1,0 +1,67 @@
+package quillstone.client;
+
+import io.netty.handler.ssl.SslContext;
+import java.net.URI;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where and how a {@link Client} connects.
+ *
+ * @param coordinators addresses such as {@code http://127.0.0.1:9400}
+ * @param collection the collection's name
+ * @param hedging whether slow reads are also sent to another coordinator
+ * @param tls whom to trust at https addresses, or null for the JDK's own trust store
+ * @param apiKey sent as {@code Authorization: ApiKey ...}, or null
+ */
+public record ClientOptions(
+    List<URI> coordinators,
+    String collection,
+    boolean hedging,
+    @Nullable SslContext tls,
+    @Nullable String apiKey) {
+  public ClientOptions {
+    coordinators = List.copyOf(coordinators);
+    if (coordinators.isEmpty()) {
+      throw new IllegalArgumentException("give at least one coordinator's address");
+    }
+    for (URI address : coordinators) {
+      boolean http = "http".equals(address.getScheme()) || "https".equals(address.getScheme());
+      if (!http || address.getHost() == null || address.getRawPath().length() > 1) {
+        throw new IllegalArgumentException(
+            "an address must look like http://host:port, not " + address);
+      }
+    }
+  }
+
+  /** Hedged reads of the collection {@code archive}, with no API key. */
+  public static ClientOptions of(List<URI> coordinators) {
+    return new ClientOptions(coordinators, "archive", true, null, null);
+  }
+
+  public ClientOptions withCoordinators(List<URI> addresses) {
+    return new ClientOptions(addresses, collection, hedging, tls, apiKey);
+  }
+
+  public ClientOptions withCollection(String name) {
+    return new ClientOptions(coordinators, name, hedging, tls, apiKey);
+  }
+
+  public ClientOptions withHedging(boolean on) {
+    return new ClientOptions(coordinators, collection, on, tls, apiKey);
+  }
+
+  public ClientOptions withTls(@Nullable SslContext context) {
+    return new ClientOptions(coordinators, collection, hedging, context, apiKey);
+  }
+
+  public ClientOptions withApiKey(@Nullable String key) {
+    return new ClientOptions(coordinators, collection, hedging, tls, key);
+  }
+
+  /** Leaves out the API key. */
+  @Override
+  public String toString() {
+    return collection + " at " + coordinators;
+  }
+}

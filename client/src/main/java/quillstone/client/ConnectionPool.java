@@ -1,0 +1,246 @@
+package quillstone.client;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keep-alive connections to one coordinator. Each carries one request at a time, so that a slow
+ * answer delays no other. Owned by the client's thread.
+ */
+final class ConnectionPool {
+  /** Enough for 4,000 requests a second that each take the whole 250 ms. Others wait. */
+  private static final int MAX_CONNECTIONS = 1024;
+
+  /** Past this, a request fails at once, unsent. */
+  private static final int MAX_WAITING = 16_384;
+
+  private static final int MAX_RESPONSE_BYTES = 512 << 20;
+  private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
+
+  private final Bootstrap sockets;
+  private final URI address;
+  private final int port;
+  private final @Nullable SslContext tls;
+  private final @Nullable String authorization;
+  private final ArrayDeque<Connection> idle = new ArrayDeque<>();
+  private final Map<Exchange, Connection> busy = new HashMap<>();
+  private final SequencedSet<Exchange> waiting = new LinkedHashSet<>();
+
+  ConnectionPool(Bootstrap sockets, URI address, ClientOptions options) {
+    boolean secure = address.getScheme().equals("https");
+    this.sockets =
+        sockets.clone().option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
+    this.address = address;
+    this.port = address.getPort() >= 0 ? address.getPort() : secure ? 443 : 80;
+    this.tls =
+        secure ? Objects.requireNonNullElseGet(options.tls(), ConnectionPool::systemTls) : null;
+    this.authorization = options.apiKey() == null ? null : "ApiKey " + options.apiKey();
+  }
+
+  URI address() {
+    return address;
+  }
+
+  void send(Exchange exchange) {
+    Connection connection = idle.pollLast();
+    if (connection != null) {
+      connection.take(exchange);
+      connection.write();
+    } else if (busy.size() < MAX_CONNECTIONS) {
+      new Connection().open(exchange);
+    } else if (waiting.size() < MAX_WAITING) {
+      waiting.add(exchange);
+    } else {
+      exchange.failed("too many requests are waiting", false);
+    }
+  }
+
+  /** Fails the exchange now, and makes sure that it is not sent later. */
+  void abandon(Exchange exchange, String reason) {
+    Connection connection = busy.get(exchange);
+    if (connection != null) {
+      connection.fail(reason);
+    } else if (waiting.remove(exchange)) {
+      exchange.failed(reason, false);
+    }
+  }
+
+  private void sendNextWaiting() {
+    if (!waiting.isEmpty()) {
+      send(waiting.removeFirst());
+    }
+  }
+
+  private FullHttpRequest encode(Request request) {
+    var message =
+        new DefaultFullHttpRequest(
+            HttpVersion.HTTP_1_1,
+            HttpMethod.valueOf(request.method()),
+            request.target(),
+            Unpooled.wrappedBuffer(request.body()));
+    message
+        .headers()
+        .add(HttpHeaderNames.HOST, address.getRawAuthority())
+        .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
+        .addInt(HttpHeaderNames.CONTENT_LENGTH, request.body().length);
+    if (authorization != null) {
+      message.headers().add(HttpHeaderNames.AUTHORIZATION, authorization);
+    }
+    return message;
+  }
+
+  private static SslContext systemTls() {
+    try {
+      return SslContextBuilder.forClient().build();
+    } catch (SSLException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private final class Connection extends SimpleChannelInboundHandler<FullHttpResponse> {
+    private @Nullable Channel channel;
+    private @Nullable Exchange exchange;
+    private boolean sent;
+
+    void take(Exchange next) {
+      exchange = next;
+      sent = false;
+      busy.put(next, this);
+    }
+
+    void open(Exchange first) {
+      take(first);
+      ChannelFuture connecting =
+          sockets.clone().handler(new Pipeline(this)).connect(address.getHost(), port);
+      channel = connecting.channel();
+      connecting.addListener(
+          done -> {
+            if (!done.isSuccess()) {
+              fail(done.cause());
+            } else if (tls == null) {
+              write();
+            }
+          });
+    }
+
+    void write() {
+      if (exchange != null && channel != null) {
+        try {
+          FullHttpRequest message = encode(exchange.request());
+          sent = true;
+          var _ = channel.writeAndFlush(message, channel.voidPromise());
+        } catch (IllegalArgumentException e) {
+          fail(e);
+        }
+      }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event instanceof SslHandshakeCompletionEvent handshake) {
+        if (handshake.isSuccess()) {
+          write();
+        } else {
+          fail(handshake.cause());
+        }
+      }
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpResponse message) {
+      if (exchange == null || message.decoderResult().isFailure()) {
+        fail("the answer is not valid HTTP");
+        return;
+      }
+      Exchange done = exchange;
+      exchange = null;
+      busy.remove(done);
+      if (HttpUtil.isKeepAlive(message)) {
+        idle.addLast(this);
+      } else {
+        var _ = context.close();
+      }
+      sendNextWaiting();
+      done.answered(new Response(message.status().code(), ByteBufUtil.getBytes(message.content())));
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      fail("the connection closed");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      fail(cause);
+    }
+
+    void fail(Throwable cause) {
+      fail(Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
+    }
+
+    void fail(String reason) {
+      Exchange lost = exchange;
+      exchange = null;
+      idle.remove(this);
+      if (channel != null && channel.isRegistered()) {
+        var _ = channel.close();
+      }
+      if (lost != null) {
+        busy.remove(lost);
+        lost.failed(reason, sent);
+        // Not called directly: a long queue to a dead address would fail in one deep recursion.
+        if (!waiting.isEmpty()) {
+          sockets.config().group().execute(ConnectionPool.this::sendNextWaiting);
+        }
+      }
+    }
+  }
+
+  private final class Pipeline extends ChannelInitializer<Channel> {
+    private final Connection connection;
+
+    Pipeline(Connection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    protected void initChannel(Channel channel) {
+      if (tls != null) {
+        channel.pipeline().addLast(tls.newHandler(channel.alloc(), address.getHost(), port));
+      }
+      channel
+          .pipeline()
+          .addLast(new HttpClientCodec(), new HttpObjectAggregator(MAX_RESPONSE_BYTES), connection);
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package quillstone.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLEncoder;
+import java.time.Duration;
+
+/**
+ * One HTTP request.
+ *
+ * @param target the path and query, already escaped: see {@link #escape}
+ * @param body JSON or NDJSON, or empty
+ * @param timeout how long the client waits, over all its attempts
+ */
+public record Request(Kind kind, String method, String target, byte[] body, Duration timeout) {
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
+  /** What the client may do to get an answer. */
+  public enum Kind {
+    /** Changes nothing, so it is hedged when slow and sent again after a failure. */
+    READ,
+    /** Sent again only if it never left the client, or was refused with a 503. */
+    WRITE
+  }
+
+  public Request {
+    if (!target.startsWith("/") || !target.chars().allMatch(c -> c > ' ' && c < 127)) {
+      throw new IllegalArgumentException("not an escaped path: " + target);
+    }
+  }
+
+  /** A GET without a body. */
+  public static Request read(String target) {
+    return new Request(Kind.READ, "GET", target, new byte[0], DEFAULT_TIMEOUT);
+  }
+
+  /** A POST that changes nothing, such as a search. */
+  public static Request read(String target, byte[] body) {
+    return new Request(Kind.READ, "POST", target, body, DEFAULT_TIMEOUT);
+  }
+
+  public static Request write(String method, String target, byte[] body) {
+    return new Request(Kind.WRITE, method, target, body, DEFAULT_TIMEOUT);
+  }
+
+  public Request withTimeout(Duration limit) {
+    return new Request(kind, method, target, body, limit);
+  }
+
+  /** Escapes any text for use as one path segment or one parameter value. */
+  public static String escape(String text) {
+    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+  }
+}

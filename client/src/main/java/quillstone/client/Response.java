@@ -1,0 +1,30 @@
+package quillstone.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/** A server's answer, whatever its status. */
+public record Response(int status, byte[] body) {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  /** Whether the status is 2xx. */
+  public boolean ok() {
+    return status / 100 == 2;
+  }
+
+  public String text() {
+    return new String(body, UTF_8);
+  }
+
+  public JsonNode json() {
+    try {
+      return JSON.readTree(body);
+    } catch (IOException e) {
+      throw new UncheckedIOException("the answer with status " + status + " is not JSON", e);
+    }
+  }
+}
