@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>quillstone</groupId>
+      <artifactId>quillstone-model</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>quillstone</groupId>
       <artifactId>quillstone-client</artifactId>
     </dependency>
     <dependency>

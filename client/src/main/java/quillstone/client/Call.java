@@ -50,6 +50,11 @@ final class Call {
     attempt(router.pick(tried, nowNanos), nowNanos);
   }
 
+  /** Gives up on the call. Any thread may do this. */
+  void abort() {
+    result.completeExceptionally(new NoAnswerException("the client was closed", true));
+  }
+
   private boolean isRead() {
     return request.kind() == Request.Kind.READ;
   }

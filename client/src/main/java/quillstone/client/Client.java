@@ -33,7 +33,7 @@ public final class Client implements AutoCloseable {
   private final List<ConnectionPool> pools;
   private final Router router;
   private final String collectionPath;
-  private final Set<CompletableFuture<Response>> unanswered = ConcurrentHashMap.newKeySet();
+  private final Set<Call> unanswered = ConcurrentHashMap.newKeySet();
 
   /** Connects lazily: this never fails because a coordinator is down. */
   public Client(ClientOptions options) {
@@ -58,10 +58,11 @@ public final class Client implements AutoCloseable {
 
   public CompletableFuture<Response> send(Request request) {
     var result = new CompletableFuture<Response>();
-    unanswered.add(result);
-    var _ = result.whenComplete((_, _) -> unanswered.remove(result));
+    var call = new Call(request, result, router, pools, loop);
+    unanswered.add(call);
+    var _ = result.whenComplete((_, _) -> unanswered.remove(call));
     try {
-      loop.execute(() -> new Call(request, result, router, pools, loop).start());
+      loop.execute(call::start);
     } catch (RejectedExecutionException e) {
       result.completeExceptionally(new NoAnswerException("the client is closed", false));
     }
@@ -123,9 +124,7 @@ public final class Client implements AutoCloseable {
     if (!loop.inEventLoop()) {
       stopped.awaitUninterruptibly();
     }
-    for (var result : unanswered) {
-      result.completeExceptionally(new NoAnswerException("the client was closed", true));
-    }
+    unanswered.forEach(Call::abort);
   }
 
   private String documentPath(String id) {

@@ -1,0 +1,31 @@
+package quillstone.bench.workload;
+
+/** A condition on a field other than the text. It adds nothing to the score. */
+public sealed interface Filter {
+  boolean accepts(Document document);
+
+  /** The field {@code kind} has this value. */
+  record Kind(String value) implements Filter {
+    @Override
+    public boolean accepts(Document document) {
+      return value.equals(document.kind());
+    }
+  }
+
+  /** The field {@code source} has this value. */
+  record Source(String value) implements Filter {
+    @Override
+    public boolean accepts(Document document) {
+      return value.equals(document.source());
+    }
+  }
+
+  /** Published on or between these days, counted from 1970. */
+  record Published(int firstDay, int lastDay) implements Filter {
+    @Override
+    public boolean accepts(Document document) {
+      Integer day = document.publishedDay();
+      return day != null && firstDay <= day && day <= lastDay;
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package quillstone.bench.workload;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** An endless, seeded stream of queries, which counts its repeats. For one thread. */
+public final class QueryMix {
+  /** How often queries repeat. */
+  public enum Kind {
+    /** Four queries in ten repeat an earlier one, chosen by Zipf's law. */
+    BUSY,
+    /** No query is asked twice, unless the corpus is too small to yield a new one. */
+    UNIQUE
+  }
+
+  private static final double BUSY_REPEAT_SHARE = 0.4;
+
+  /** Repeats come from this many earlier queries, which new ones replace at random. */
+  private static final int MAX_POPULAR = 200_000;
+
+  /** With a full pool, the top query is then 1% of the repeats. */
+  private static final double POPULARITY_OFFSET = 10;
+
+  private static final int DRAWS_PER_DOCUMENT = 4;
+  private static final int DRAWS_PER_SHAPE = 64;
+  private static final int SHAPES_PER_QUERY = 8;
+
+  private final Kind kind;
+  private final Share share;
+  private final Dice dice;
+  private final QueryDrawer drawer;
+  private final List<TextQuery> given;
+  private final SeenSet seen = new SeenSet();
+  private final List<TextQuery> popular = new ArrayList<>();
+  private long repeats;
+
+  /** Queries drawn from the first {@code documents} documents of the corpus. */
+  public QueryMix(Kind kind, Corpus corpus, long documents, long seed) {
+    this(kind, corpus, documents, seed, Share.ALL, List.of());
+  }
+
+  /**
+   * One driver's queries. No two drivers draw the same one.
+   *
+   * @param given if not empty, queries are picked from these at random, and repeat as they may
+   */
+  public QueryMix(
+      Kind kind, Corpus corpus, long documents, long seed, Share share, List<TextQuery> given) {
+    this.kind = kind;
+    this.share = share;
+    this.dice = new Dice(Dice.hash(seed, share.index()));
+    this.drawer = new QueryDrawer(corpus, documents, dice);
+    this.given = given;
+  }
+
+  public TextQuery next() {
+    if (!given.isEmpty()) {
+      return counted(given.get(dice.below(given.size())));
+    }
+    if (kind == Kind.UNIQUE) {
+      return fresh();
+    }
+    if (!popular.isEmpty() && dice.chance(BUSY_REPEAT_SHARE)) {
+      return counted(popular.get((int) dice.zipf(popular.size(), POPULARITY_OFFSET)));
+    }
+    TextQuery query = fresh();
+    if (popular.size() < MAX_POPULAR) {
+      popular.add(query);
+    } else {
+      popular.set(dice.below(MAX_POPULAR), query);
+    }
+    return query;
+  }
+
+  /** How many of the queries so far had been returned before. */
+  public long repeats() {
+    return repeats;
+  }
+
+  private TextQuery counted(TextQuery query) {
+    repeats += seen.add(query.fingerprint()) ? 0 : 1;
+    return query;
+  }
+
+  private TextQuery fresh() {
+    TextQuery last = null;
+    for (int shapes = 0; shapes < SHAPES_PER_QUERY; shapes++) {
+      QueryDrawer.Shape shape = drawer.shape();
+      for (int draws = 0; draws < DRAWS_PER_SHAPE; draws += DRAWS_PER_DOCUMENT) {
+        Document document = drawer.anyDocument();
+        for (int i = 0; i < DRAWS_PER_DOCUMENT * share.count(); i++) {
+          TextQuery query = drawer.draw(shape, document);
+          if (query == null) {
+            break;
+          }
+          last = query;
+          long fingerprint = query.fingerprint();
+          if (share.owns(fingerprint) && seen.add(fingerprint)) {
+            return query;
+          }
+        }
+      }
+    }
+    if (last == null) {
+      throw new IllegalStateException("the documents have too little text to draw queries from");
+    }
+    return counted(last);
+  }
+}
