@@ -1,0 +1,106 @@
+package quillstone.postings.recent;
+
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.schema.Mapping;
+import quillstone.postings.analysis.AnalyzedDocument;
+import quillstone.postings.row.FieldNumbers;
+import quillstone.postings.row.Row;
+import quillstone.postings.row.RowWriter;
+import quillstone.postings.row.TermDictionary;
+
+/**
+ * An append-only index on the heap. Any thread may call it.
+ *
+ * <p>Invariant: what has been written to an array never changes, and an array grows by being
+ * copied. A snapshot therefore needs only the current arrays and counts, and readers take no lock.
+ */
+public final class RecentIndex {
+  /** A posting has 16 bits for its document. */
+  public static final int MAX_DOCUMENTS = 1 << 16;
+
+  /** Stops a run of huge documents long before a dictionary's numbers or arrays run out. */
+  private static final long MAX_BYTES = 512L << 20;
+
+  private static final int ARRAY_OVERHEAD_BYTES = 24;
+
+  private final FieldNumbers fields;
+  private final TermDictionary terms = new TermDictionary(1024);
+  private final RecentField[] byField;
+  private final Row cursor = new Row();
+  private final RowWriter writer = new RowWriter();
+  private final BytesRef scratch = new BytesRef();
+  private int[][] postings = new int[0][];
+  private short[][] rows = new short[0][];
+  private int size;
+  private long arrayBytes;
+  private @Nullable RecentReader reader;
+
+  public RecentIndex(Mapping mapping) {
+    fields = new FieldNumbers(mapping);
+    byField = new RecentField[fields.size()];
+    for (int field = 0; field < byField.length; field++) {
+      byField[field] = new RecentField();
+    }
+  }
+
+  /** Adds a document, unless {@link #isFull}, and returns its number: 0, 1, 2 and so on. */
+  public synchronized int add(AnalyzedDocument document) {
+    if (size == MAX_DOCUMENTS) {
+      throw new IllegalStateException("the index is full");
+    }
+    int[] numbers = new int[document.terms().size()];
+    for (int local = 0; local < numbers.length; local++) {
+      numbers[local] = terms.add(document.terms(), local, scratch);
+    }
+    postings = ArrayUtil.grow(postings, terms.size());
+    for (int local = 0; local < numbers.length; local++) {
+      post(numbers[local], document.terms().fieldOf(local), document.frequencies()[local]);
+    }
+    writer.renumber(cursor.wrap(document.row()), local -> numbers[local]);
+    rows = ArrayUtil.grow(rows, size + 1);
+    rows[size] = writer.finish();
+    arrayBytes += ARRAY_OVERHEAD_BYTES + 2L * rows[size].length;
+    cursor.wrap(document.row());
+    while (cursor.nextField()) {
+      byField[cursor.field()].addDocument(size, cursor.length());
+    }
+    reader = null;
+    return size++;
+  }
+
+  public synchronized boolean isFull() {
+    return size == MAX_DOCUMENTS || bytesUsed() >= MAX_BYTES;
+  }
+
+  public synchronized long bytesUsed() {
+    return arrayBytes + terms.bytesUsed() + 8L * postings.length;
+  }
+
+  /** Every document added so far, for Lucene's queries. */
+  public synchronized RecentReader snapshot() {
+    if (reader == null) {
+      reader = new RecentReader(contents());
+    }
+    return reader;
+  }
+
+  /** Every document added so far. */
+  public synchronized RecentSnapshot contents() {
+    var frozen = new RecentField[byField.length];
+    for (int field = 0; field < frozen.length; field++) {
+      frozen[field] = byField[field].snapshot();
+    }
+    return new RecentSnapshot(fields, terms.snapshot(), frozen, postings, rows, size);
+  }
+
+  private void post(int term, int field, int frequency) {
+    if (postings[term] == null) {
+      byField[field].addTerm(term);
+      arrayBytes += ARRAY_OVERHEAD_BYTES;
+    }
+    byField[field].addPosting();
+    arrayBytes += GrowingList.append(postings, term, size, frequency);
+  }
+}

@@ -1,0 +1,98 @@
+package quillstone.postings.recent;
+
+import quillstone.postings.row.Codes;
+import quillstone.postings.row.FieldNumbers;
+import quillstone.postings.row.Row;
+import quillstone.postings.row.TermDictionary;
+
+/** What a {@link RecentIndex} held at one moment. Thread-safe. */
+public final class RecentSnapshot {
+  private final FieldNumbers fields;
+  private final TermDictionary terms;
+  private final RecentField[] byField;
+  private final int[][] postings;
+  private final short[][] rows;
+  private final int size;
+
+  RecentSnapshot(
+      FieldNumbers fields,
+      TermDictionary terms,
+      RecentField[] byField,
+      int[][] postings,
+      short[][] rows,
+      int size) {
+    this.fields = fields;
+    this.terms = terms;
+    this.byField = byField;
+    this.postings = postings;
+    this.rows = rows;
+    this.size = size;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public FieldNumbers fields() {
+    return fields;
+  }
+
+  public TermDictionary terms() {
+    return terms;
+  }
+
+  public short[] row(int document) {
+    return rows[document];
+  }
+
+  /** A field's length in Lucene's one-byte form. */
+  public byte norm(int field, int document) {
+    return byField[field].norm(document);
+  }
+
+  /** The documents that hold a term of {@link #terms}. */
+  public Holders holders(int term) {
+    return new Holders(term);
+  }
+
+  RecentField field(int field) {
+    return byField[field];
+  }
+
+  /** One term's documents, in rising order. */
+  public final class Holders {
+    private final int term;
+    private final int[] list;
+    private final int count;
+
+    private Holders(int term) {
+      this.term = term;
+      list = GrowingList.of(postings, term);
+      count = GrowingList.count(list, size);
+    }
+
+    public int count() {
+      return count;
+    }
+
+    public int document(int index) {
+      return GrowingList.document(list[index + 1]);
+    }
+
+    public int frequency(int index) {
+      int frequency = GrowingList.frequency(list[index + 1]);
+      return frequency < GrowingList.MAX_FREQUENCY ? frequency : countInRow(document(index));
+    }
+
+    /** The first index, not before {@code from}, whose document is not below the target. */
+    int seek(int from, int target) {
+      return GrowingList.seek(list, from + 1, count, target) - 1;
+    }
+
+    private int countInRow(int document) {
+      var row = new Row().wrap(rows[document]);
+      short[] codes = new short[2];
+      return row.seek(terms.fieldOf(term)) ? row.count(codes, Codes.write(term, codes, 0)) : 0;
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package quillstone.postings.row;
+
+import java.util.Arrays;
+import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorSpecies;
+import org.apache.lucene.util.ArrayUtil;
+
+/**
+ * A reusable cursor over one row, owned by one thread.
+ *
+ * <p>A row is a part for each field that has a value. A part is a header (the field's number and
+ * kind, its size in units, its length) and then either {@link Codes} or numbers in rising order.
+ */
+public final class Row {
+  static final int HEADER_UNITS = 5;
+  static final int NUMBER_UNITS = 4;
+  static final int NUMERIC = 0x8000;
+
+  private static final VectorSpecies<Short> UNITS = ShortVector.SPECIES_PREFERRED;
+
+  private short[] units = new short[0];
+  private short[] buffer = units;
+  private int limit;
+  private int start;
+  private int end;
+  private int at;
+
+  /** Moves to before the first part of this row. */
+  public Row wrap(short[] row) {
+    return open(row, row.length);
+  }
+
+  /** Like {@link #wrap}, for a row that the caller then copies into the array returned. */
+  public short[] buffer(int size) {
+    // The spare room lets the last vector of a count be read whole.
+    buffer = ArrayUtil.grow(buffer, size + UNITS.length() * 2);
+    open(buffer, size);
+    return buffer;
+  }
+
+  /** Moves to the next part, if there is one. */
+  public boolean nextField() {
+    if (end == limit) {
+      return false;
+    }
+    start = end + HEADER_UNITS;
+    end = start + integer(start - 4);
+    at = start;
+    return true;
+  }
+
+  /** Moves to the field's part, if it has one. */
+  public boolean seek(int field) {
+    end = 0;
+    while (nextField()) {
+      if (field() == field) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public int field() {
+    return units[start - HEADER_UNITS] & (NUMERIC - 1);
+  }
+
+  public boolean isNumeric() {
+    return (units[start - HEADER_UNITS] & NUMERIC) != 0;
+  }
+
+  /** How many terms or numbers the part holds. */
+  public int length() {
+    return integer(start - 2);
+  }
+
+  public long number(int index) {
+    int first = start + index * NUMBER_UNITS;
+    return (long) integer(first) << 32 | Integer.toUnsignedLong(integer(first + 2));
+  }
+
+  public boolean hasToken() {
+    return at < end;
+  }
+
+  /** A term's number, or minus the width of a gap. */
+  public int nextToken() {
+    int unit = Short.toUnsignedInt(units[at++]);
+    if (unit >= Codes.FIRST_LEAD) {
+      return Codes.term(unit, units[at++]);
+    }
+    return unit >= Codes.FIRST_TERM ? unit - Codes.FIRST_TERM : -unit;
+  }
+
+  /** How often the part holds these {@link Codes}: a term's frequency, or an exact phrase's. */
+  public int count(short[] codes, int size) {
+    int last = size - 1;
+    int stop = end - last;
+    int wholeVectorsStop = Math.min(stop, units.length - last - UNITS.length() + 1);
+    int count = 0;
+    int from = start;
+    for (; from < wholeVectorsStop; from += UNITS.length()) {
+      long hits =
+          ShortVector.fromArray(UNITS, units, from).eq(codes[0]).toLong()
+              & ShortVector.fromArray(UNITS, units, from + last).eq(codes[last]).toLong()
+              & -1L >>> Math.max(0, Long.SIZE - (stop - from));
+      if (size <= 2) {
+        count += Long.bitCount(hits);
+        continue;
+      }
+      for (; hits != 0; hits &= hits - 1) {
+        count += occurs(codes, size, from + Long.numberOfTrailingZeros(hits));
+      }
+    }
+    for (; from < stop; from++) {
+      count += units[from] == codes[0] ? occurs(codes, size, from) : 0;
+    }
+    return count;
+  }
+
+  private int occurs(short[] codes, int size, int from) {
+    return Arrays.equals(units, from, from + size, codes, 0, size) ? 1 : 0;
+  }
+
+  private Row open(short[] row, int size) {
+    units = row;
+    limit = size;
+    end = 0;
+    return this;
+  }
+
+  private int integer(int index) {
+    return units[index] << 16 | Short.toUnsignedInt(units[index + 1]);
+  }
+}

@@ -1,0 +1,138 @@
+package quillstone.postings.row;
+
+import java.util.Arrays;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.StringHelper;
+
+/**
+ * Numbers the terms of all fields from 0, in order of arrival. One thread adds. Others may read a
+ * {@link #snapshot} meanwhile, which Lucene's {@code BytesRefHash} does not allow.
+ */
+public final class TermDictionary {
+  public static final int ABSENT = -1;
+
+  /** For each term: its hash, its field, and where its bytes start. The next term's end them. */
+  private static final int STRIDE = 3;
+
+  /** Open addressing. A slot holds a hash above a term's number plus one, or 0 if it is free. */
+  private long[] slots;
+
+  private int[] entries;
+  private byte[] bytes;
+  private int size;
+
+  public TermDictionary(int expectedTerms) {
+    this(
+        new long[Integer.highestOneBit(expectedTerms + 1) * 4],
+        new int[(expectedTerms + 1) * STRIDE],
+        new byte[expectedTerms * 8],
+        0);
+  }
+
+  private TermDictionary(long[] slots, int[] entries, byte[] bytes, int size) {
+    this.slots = slots;
+    this.entries = entries;
+    this.bytes = bytes;
+    this.size = size;
+  }
+
+  /** The seed differs in each process, so that no client can prepare terms that collide. */
+  public static int hash(int field, BytesRef text) {
+    return StringHelper.murmurhash3_x86_32(text, StringHelper.GOOD_FAST_HASH_SEED + field);
+  }
+
+  /** The terms so far, for reading only. It shares the arrays, whose old entries never change. */
+  public TermDictionary snapshot() {
+    return new TermDictionary(slots, entries, bytes, size);
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public int hashOf(int term) {
+    return entries[term * STRIDE];
+  }
+
+  public int fieldOf(int term) {
+    return entries[term * STRIDE + 1];
+  }
+
+  /** Points {@code view} at the term's bytes, and returns it. */
+  public BytesRef textOf(int term, BytesRef view) {
+    view.bytes = bytes;
+    view.offset = start(term);
+    view.length = start(term + 1) - view.offset;
+    return view;
+  }
+
+  /** The term's number, or {@link #ABSENT}. */
+  public int find(int field, BytesRef text, int hash) {
+    int mask = slots.length - 1;
+    long slot;
+    for (int at = hash & mask; (slot = slots[at]) != 0; at = (at + 1) & mask) {
+      int term = (int) slot - 1;
+      if ((int) (slot >>> 32) == hash && term < size && holds(term, field, text)) {
+        return term;
+      }
+    }
+    return ABSENT;
+  }
+
+  /** The term's number, which is the old {@link #size} if the term is new. */
+  public int add(int field, BytesRef text, int hash) {
+    int found = find(field, text, hash);
+    if (found != ABSENT) {
+      return found;
+    }
+    int start = start(size);
+    bytes = ArrayUtil.grow(bytes, Math.addExact(start, text.length));
+    System.arraycopy(text.bytes, text.offset, bytes, start, text.length);
+    entries = ArrayUtil.grow(entries, (size + 2) * STRIDE);
+    entries[size * STRIDE] = hash;
+    entries[size * STRIDE + 1] = field;
+    entries[(size + 1) * STRIDE + 2] = start + text.length;
+    place(size++);
+    if (size * 2 > slots.length) {
+      slots = new long[slots.length * 2];
+      for (int term = 0; term < size; term++) {
+        place(term);
+      }
+    }
+    return size - 1;
+  }
+
+  /** Adds a term of another dictionary, with {@code view} as scratch. */
+  public int add(TermDictionary other, int term, BytesRef view) {
+    return add(other.fieldOf(term), other.textOf(term, view), other.hashOf(term));
+  }
+
+  public long bytesUsed() {
+    return 8L * slots.length + 4L * entries.length + bytes.length;
+  }
+
+  private int start(int term) {
+    return entries[term * STRIDE + 2];
+  }
+
+  private boolean holds(int term, int field, BytesRef text) {
+    return fieldOf(term) == field
+        && Arrays.equals(
+            bytes,
+            start(term),
+            start(term + 1),
+            text.bytes,
+            text.offset,
+            text.offset + text.length);
+  }
+
+  private void place(int term) {
+    int mask = slots.length - 1;
+    int at = hashOf(term) & mask;
+    while (slots[at] != 0) {
+      at = (at + 1) & mask;
+    }
+    slots[at] = (long) hashOf(term) << 32 | (term + 1);
+  }
+}
