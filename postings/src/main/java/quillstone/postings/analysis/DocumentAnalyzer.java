@@ -1,5 +1,6 @@
 package quillstone.postings.analysis;
 
+import com.carrotsearch.hppc.LongArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -10,7 +11,6 @@ import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.LongsRefBuilder;
 import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.SourceParser;
@@ -42,7 +42,7 @@ public final class DocumentAnalyzer {
 
   /** Gathers each field's tokens or numbers, since a source may interleave its fields' values. */
   private final class Draft implements SourceParser.Sink {
-    private final Map<Integer, LongsRefBuilder> values = new TreeMap<>();
+    private final Map<Integer, LongArrayList> values = new TreeMap<>();
     private final TermDictionary terms;
     private int[] frequencies;
 
@@ -54,17 +54,17 @@ public final class DocumentAnalyzer {
     @Override
     public void text(Mapping.Field field, String value) {
       int number = fields.of(field.name());
-      LongsRefBuilder tokens = valuesOf(number);
+      LongArrayList tokens = valuesOf(number);
       if (fields.isKeyword(number)) {
         int term = term(number, new BytesRef(value));
         if (frequencies[term] == 0) {
           frequencies[term] = 1;
-          tokens.append(term);
+          tokens.add(term);
         }
         return;
       }
-      if (tokens.length() > 0) {
-        tokens.append(-Analyzers.POSITION_GAP);
+      if (!tokens.isEmpty()) {
+        tokens.add(-Analyzers.POSITION_GAP);
       }
       try (TokenStream stream = Analyzers.of(field.analysis()).tokenStream("", value)) {
         read(stream, number, tokens);
@@ -75,30 +75,30 @@ public final class DocumentAnalyzer {
 
     @Override
     public void number(Mapping.Field field, long value) {
-      valuesOf(fields.of(field.name())).append(value);
+      valuesOf(fields.of(field.name())).add(value);
     }
 
     AnalyzedDocument finish() {
       var row = new RowWriter();
-      values.forEach((field, gathered) -> write(row, field, gathered.longs(), gathered.length()));
+      values.forEach((field, gathered) -> write(row, field, gathered.buffer, gathered.size()));
       return new AnalyzedDocument(fields, terms, frequencies, row.finish());
     }
 
-    private void read(TokenStream stream, int field, LongsRefBuilder tokens) throws IOException {
+    private void read(TokenStream stream, int field, LongArrayList tokens) throws IOException {
       var text = stream.getAttribute(TermToBytesRefAttribute.class);
       var step = stream.addAttribute(PositionIncrementAttribute.class);
       stream.reset();
       while (stream.incrementToken()) {
         if (step.getPositionIncrement() > 1) {
-          tokens.append(1L - step.getPositionIncrement());
+          tokens.add(1L - step.getPositionIncrement());
         }
         int term = term(field, text.getBytesRef());
         frequencies[term]++;
-        tokens.append(term);
+        tokens.add(term);
       }
       stream.end();
       if (step.getPositionIncrement() > 0) {
-        tokens.append(-step.getPositionIncrement());
+        tokens.add(-step.getPositionIncrement());
       }
     }
 
@@ -124,8 +124,8 @@ public final class DocumentAnalyzer {
       return term;
     }
 
-    private LongsRefBuilder valuesOf(int field) {
-      return values.computeIfAbsent(field, _ -> new LongsRefBuilder());
+    private LongArrayList valuesOf(int field) {
+      return values.computeIfAbsent(field, _ -> new LongArrayList());
     }
   }
 }

@@ -4,11 +4,12 @@ import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.SmallFloat;
+import org.jspecify.annotations.Nullable;
 import quillstone.postings.row.TermDictionary;
 
 /** One field's terms, norms and totals. The index's lock guards all but a {@link #snapshot}. */
 final class RecentField {
-  private final SortedTerms sorted;
+  private final @Nullable SortedTerms sorted;
   private int[] terms = new int[0];
   private int termCount;
   private byte[] norms = new byte[0];
@@ -20,8 +21,13 @@ final class RecentField {
     this(new SortedTerms());
   }
 
-  private RecentField(SortedTerms sorted) {
+  private RecentField(@Nullable SortedTerms sorted) {
     this.sorted = sorted;
+  }
+
+  /** A field whose terms will be added in the order of their bytes. */
+  static RecentField presorted() {
+    return new RecentField(null);
   }
 
   RecentField snapshot() {
@@ -74,7 +80,9 @@ final class RecentField {
 
   /** The field's terms in the order of their bytes. */
   int[] sortedTerms(TermDictionary dictionary) {
-    return sorted.upTo(terms, termCount, dictionary);
+    return sorted == null
+        ? Arrays.copyOf(terms, termCount)
+        : sorted.upTo(terms, termCount, dictionary);
   }
 
   /** The index of the text among sorted terms, or minus one minus where it would go. */

@@ -1,12 +1,9 @@
 package quillstone.postings.recent;
 
-import org.apache.lucene.index.PostingsEnum;
-import org.apache.lucene.util.BytesRef;
-import org.jspecify.annotations.Nullable;
 import quillstone.postings.row.Row;
 
 /** One term's postings for Lucene. Positions are not stored: they are read off the row. */
-final class RecentPostings extends PostingsEnum {
+final class RecentPostings extends PlainPostings {
   private final RecentSnapshot snapshot;
   private final int term;
   private final RecentSnapshot.Holders holders;
@@ -59,21 +56,6 @@ final class RecentPostings extends PostingsEnum {
       position += token < 0 ? -token : 1;
     } while (token != term);
     return position;
-  }
-
-  @Override
-  public int startOffset() {
-    return -1;
-  }
-
-  @Override
-  public int endOffset() {
-    return -1;
-  }
-
-  @Override
-  public @Nullable BytesRef getPayload() {
-    return null;
   }
 
   private int moveTo(int next) {

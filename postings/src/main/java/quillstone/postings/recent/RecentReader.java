@@ -1,10 +1,8 @@
 package quillstone.postings.recent;
 
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.index.BinaryDocValues;
 import org.apache.lucene.index.ByteVectorValues;
 import org.apache.lucene.index.DocValuesSkipIndexType;
@@ -18,6 +16,7 @@ import org.apache.lucene.index.LeafMetaData;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.PointValues;
+import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.SortedDocValues;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.index.SortedSetDocValues;
@@ -30,7 +29,6 @@ import org.apache.lucene.index.VectorSimilarityFunction;
 import org.apache.lucene.search.AcceptDocs;
 import org.apache.lucene.search.KnnCollector;
 import org.apache.lucene.util.Bits;
-import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.Version;
 import org.jspecify.annotations.Nullable;
 import quillstone.postings.row.FieldNumbers;
@@ -43,48 +41,35 @@ import quillstone.postings.row.Row;
  */
 public final class RecentReader extends LeafReader {
   private final RecentSnapshot snapshot;
+  private final IntFunction<PostingsEnum> postings;
   private final FieldNumbers fields;
   private volatile @Nullable FieldInfos fieldInfos;
 
   RecentReader(RecentSnapshot snapshot) {
+    this(snapshot, term -> new RecentPostings(snapshot, term));
+  }
+
+  /**
+   * @param postings opens the postings of a term of the snapshot's dictionary
+   */
+  RecentReader(RecentSnapshot snapshot, IntFunction<PostingsEnum> postings) {
     this.snapshot = snapshot;
+    this.postings = postings;
     fields = snapshot.fields();
   }
 
-  /** Whether the source gave the field a value, even a text with no terms. */
-  public boolean has(int document, String field) {
-    return row(document).seek(fields.of(field));
+  /**
+   * A reader of only these documents, renumbered from 0, for {@code IndexWriter.addIndexes}. The
+   * first slice of a snapshot sorts its terms. After that the cost is that of the slice's tokens.
+   */
+  public LeafReader slice(int[] risingDocuments) {
+    return new Slice(snapshot, risingDocuments).reader();
   }
 
   /** How many terms, distinct keywords or numbers the field has. */
   public int length(int document, String field) {
     Row row = row(document);
     return row.seek(fields.of(field)) ? row.length() : 0;
-  }
-
-  /** A text field's terms, with the gaps that stop words and further values leave. */
-  public TokenStream tokens(int document, String field) {
-    return new RowTokens(snapshot.terms(), row(document), fields.of(field));
-  }
-
-  /** A keyword field's distinct values. */
-  public List<BytesRef> keywords(int document, String field) {
-    var values = new ArrayList<BytesRef>();
-    Row row = row(document);
-    if (row.seek(fields.of(field))) {
-      while (row.hasToken()) {
-        values.add(snapshot.terms().textOf(row.nextToken(), new BytesRef()));
-      }
-    }
-    return values;
-  }
-
-  /** A date or number field's values, in rising order. */
-  public long[] numbers(int document, String field) {
-    Row row = row(document);
-    return row.seek(fields.of(field))
-        ? IntStream.range(0, row.length()).mapToLong(row::number).toArray()
-        : new long[0];
   }
 
   @Override
@@ -102,7 +87,7 @@ public final class RecentReader extends LeafReader {
     int field = fields.of(name);
     return field == FieldNumbers.UNMAPPED || snapshot.field(field).termCount() == 0
         ? null
-        : new RecentTerms(snapshot, field);
+        : new RecentTerms(snapshot, field, postings);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package quillstone.postings.recent;
 
+import org.jspecify.annotations.Nullable;
 import quillstone.postings.row.Codes;
 import quillstone.postings.row.FieldNumbers;
 import quillstone.postings.row.Row;
@@ -13,6 +14,7 @@ public final class RecentSnapshot {
   private final int[][] postings;
   private final short[][] rows;
   private final int size;
+  private @Nullable TermOrder order;
 
   RecentSnapshot(
       FieldNumbers fields,
@@ -53,6 +55,13 @@ public final class RecentSnapshot {
   /** The documents that hold a term of {@link #terms}. */
   public Holders holders(int term) {
     return new Holders(term);
+  }
+
+  synchronized TermOrder order() {
+    if (order == null) {
+      order = TermOrder.of(this);
+    }
+    return order;
   }
 
   RecentField field(int field) {

@@ -1,5 +1,7 @@
 package quillstone.postings.recent;
 
+import java.io.IOException;
+import java.util.function.IntFunction;
 import org.apache.lucene.index.BaseTermsEnum;
 import org.apache.lucene.index.ImpactsEnum;
 import org.apache.lucene.index.PostingsEnum;
@@ -14,8 +16,10 @@ import quillstone.postings.row.TermDictionary;
 final class RecentTerms extends Terms {
   private final RecentSnapshot snapshot;
   private final int field;
+  private final IntFunction<PostingsEnum> postings;
 
-  RecentTerms(RecentSnapshot snapshot, int field) {
+  RecentTerms(RecentSnapshot snapshot, int field, IntFunction<PostingsEnum> postings) {
+    this.postings = postings;
     this.snapshot = snapshot;
     this.field = field;
   }
@@ -78,7 +82,7 @@ final class RecentTerms extends Terms {
     public boolean seekExact(BytesRef text) {
       term = terms.find(field, text, TermDictionary.hash(field, text));
       ord = UNKNOWN;
-      return term != TermDictionary.ABSENT;
+      return term != TermDictionary.ABSENT && docFreq() > 0;
     }
 
     @Override
@@ -115,22 +119,22 @@ final class RecentTerms extends Terms {
 
     @Override
     public int docFreq() {
-      return snapshot.holders(term).count();
+      return (int) postings.apply(term).cost();
     }
 
     @Override
-    public long totalTermFreq() {
-      RecentSnapshot.Holders holders = snapshot.holders(term);
+    public long totalTermFreq() throws IOException {
+      PostingsEnum holders = postings.apply(term);
       long total = 0;
-      for (int i = 0; i < holders.count(); i++) {
-        total += holders.frequency(i);
+      while (holders.nextDoc() != PostingsEnum.NO_MORE_DOCS) {
+        total += holders.freq();
       }
       return total;
     }
 
     @Override
     public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) {
-      return new RecentPostings(snapshot, term);
+      return postings.apply(term);
     }
 
     @Override
