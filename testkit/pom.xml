@@ -14,5 +14,10 @@
       <groupId>quillstone</groupId>
       <artifactId>quillstone-model</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.apache.lucene</groupId>
+      <artifactId>lucene-memory</artifactId>
+      <version>${lucene.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,154 @@
+package quillstone.testkit.search;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalDouble;
+import java.util.concurrent.ConcurrentHashMap;
+import quillstone.model.document.Action;
+import quillstone.model.document.Change;
+import quillstone.model.schema.Mapping;
+import quillstone.model.schema.SourceFilter;
+import quillstone.model.schema.SourceParser;
+import quillstone.model.search.Fetch;
+import quillstone.model.search.Finding;
+import quillstone.model.search.Hit;
+import quillstone.model.search.HitOrder;
+import quillstone.model.search.Query;
+import quillstone.model.search.Search;
+import quillstone.model.search.SortKey;
+import quillstone.model.search.Statistics;
+import quillstone.model.search.Task;
+import quillstone.model.search.Value;
+
+/**
+ * Answers tasks by reading every document. Each call takes the greatest change of every id, and
+ * skips the deletion records among them. It makes no highlights. Thread-safe.
+ */
+public final class BruteForce {
+  private final Mapping mapping;
+  private final SourceParser parser;
+  private final Map<Change, ParsedDocument> parsed = new ConcurrentHashMap<>();
+
+  public BruteForce(Mapping mapping) {
+    this.mapping = mapping;
+    this.parser = new SourceParser(mapping);
+  }
+
+  public Finding run(Task task, Collection<Change> documents) {
+    return switch (task) {
+      case Task.Rank rank -> rank(rank, documents);
+      case Task.Measure measure -> new Finding.Measured(measure(measure.terms(), documents));
+    };
+  }
+
+  /** Ranks on the statistics of these very documents. */
+  public Finding.Ranked search(Search search, Collection<Change> documents) {
+    return rank(new Task.Rank(search, statistics(search.query(), documents), 0), documents);
+  }
+
+  /** The statistics that the query needs. */
+  public Statistics statistics(Query query, Collection<Change> documents) {
+    var terms = new ArrayList<Query.Term>();
+    collectTerms(query, terms);
+    return measure(terms, documents);
+  }
+
+  /** Every term and each of their fields has an entry, even one that counts nothing. */
+  public Statistics measure(List<Query.Term> terms, Collection<Change> documents) {
+    List<ParsedDocument> live = live(documents);
+    var fields = new LinkedHashMap<String, Statistics.Field>();
+    var frequencies = new LinkedHashMap<Query.Term, Long>();
+    for (Query.Term term : terms) {
+      var contents = live.stream().map(document -> document.field(term.field())).toList();
+      fields.put(
+          term.field(),
+          new Statistics.Field(
+              contents.stream().filter(content -> content.length() > 0).count(),
+              contents.stream().mapToLong(ParsedDocument.Content::length).sum()));
+      frequencies.put(
+          term, contents.stream().filter(content -> content.terms().contains(term.text())).count());
+    }
+    return new Statistics(fields, frequencies);
+  }
+
+  /** The total is always exact. */
+  public Finding.Ranked rank(Task.Rank task, Collection<Change> documents) {
+    Search search = task.search();
+    var order = new HitOrder(search.sort());
+    var matches = new ArrayList<ParsedDocument>();
+    var hits = new ArrayList<Hit>();
+    for (ParsedDocument document : live(documents)) {
+      OptionalDouble score =
+          new Scoring(mapping, task.statistics(), document).score(search.query(), 1);
+      if (score.isPresent()) {
+        matches.add(document);
+        hits.add(hit(search, document, (float) score.getAsDouble()));
+      }
+    }
+    List<Value> after = search.after();
+    return new Finding.Ranked(
+        hits.stream()
+            .filter(hit -> !search.sort().isEmpty() || hit.score() >= task.floor())
+            .filter(hit -> after == null || order.compareValues(hit.sortValues(), after) > 0)
+            .sorted(order)
+            .limit(search.limit())
+            .toList(),
+        matches.size(),
+        true,
+        search.facets().stream().map(facet -> Buckets.count(facet, matches)).toList());
+  }
+
+  private List<ParsedDocument> live(Collection<Change> documents) {
+    return documents.stream()
+        .filter(change -> change.action() == Action.PUT)
+        .map(change -> parsed.computeIfAbsent(change, _ -> ParsedDocument.of(change, parser)))
+        .toList();
+  }
+
+  private static Hit hit(Search search, ParsedDocument document, float score) {
+    Change change = document.change();
+    Fetch fetch = search.fetch();
+    boolean scored =
+        search.sort().isEmpty()
+            || search.sort().stream().anyMatch(key -> key.field().equals(SortKey.SCORE));
+    return new Hit(
+        change.key().shard(),
+        document.id(),
+        change.version().number(),
+        scored ? score : Float.NaN,
+        search.sort().stream().map(key -> sortValue(key, document, score)).toList(),
+        fetch.source()
+            ? new SourceFilter(fetch.includes(), fetch.excludes()).apply(change.body())
+            : new byte[0],
+        Map.of());
+  }
+
+  private static Value sortValue(SortKey key, ParsedDocument document, float score) {
+    return switch (key.field()) {
+      case SortKey.SCORE -> new Value.Score(score);
+      case SortKey.ID -> new Value.Text(document.id());
+      default ->
+          document.field(key.field()).values.stream()
+              .min((a, b) -> HitOrder.compareValue(a, b, key.descending()))
+              .orElseGet(Value.Missing::new);
+    };
+  }
+
+  private static void collectTerms(Query query, List<Query.Term> terms) {
+    switch (query) {
+      case Query.Term term -> terms.add(term);
+      case Query.Phrase phrase ->
+          phrase.terms().forEach(text -> terms.add(new Query.Term(phrase.field(), text)));
+      case Query.Bool bool -> {
+        bool.must().forEach(clause -> collectTerms(clause, terms));
+        bool.should().forEach(clause -> collectTerms(clause, terms));
+      }
+      case Query.DisMax disMax -> disMax.clauses().forEach(clause -> collectTerms(clause, terms));
+      case Query.Boost boost -> collectTerms(boost.query(), terms);
+      default -> {} // The rest score 1, whatever they hold.
+    }
+  }
+}

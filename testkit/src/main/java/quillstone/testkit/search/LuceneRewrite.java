@@ -1,0 +1,126 @@
+package quillstone.testkit.search;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Function;
+import org.apache.lucene.index.MultiReader;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.BoostQuery;
+import org.apache.lucene.search.ConstantScoreQuery;
+import org.apache.lucene.search.DisjunctionMaxQuery;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.MatchNoDocsQuery;
+import org.apache.lucene.search.QueryVisitor;
+import quillstone.model.search.Query;
+
+/**
+ * Lucene flattens nested clauses and merges repeated ones before it searches, which can move a
+ * score's last bits. To predict them, give {@link BruteForce} the query as rewritten here.
+ */
+public final class LuceneRewrite {
+  private LuceneRewrite() {}
+
+  /** A query that matches the same documents, in the shape that Lucene would search. */
+  public static Query of(Query query) {
+    try {
+      return fromLucene(new IndexSearcher(new MultiReader()).rewrite(toLucene(query, Leaf::new)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Whether Lucene itself has no single score for the query. Given must clauses and a minimum of
+   * should clauses, it adds them up in another order in a segment that lacks some of the terms.
+   */
+  public static boolean roundsBySegment(Query query) {
+    return switch (query) {
+      case Query.Bool bool ->
+          (!bool.must().isEmpty() && bool.minimumShouldMatch() > 0)
+              || bool.must().stream().anyMatch(LuceneRewrite::roundsBySegment)
+              || bool.should().stream().anyMatch(LuceneRewrite::roundsBySegment);
+      case Query.DisMax best -> best.clauses().stream().anyMatch(LuceneRewrite::roundsBySegment);
+      case Query.Boost boost -> roundsBySegment(boost.query());
+      default -> false;
+    };
+  }
+
+  static org.apache.lucene.search.Query toLucene(
+      Query query, Function<Query, org.apache.lucene.search.Query> leaves) {
+    return switch (query) {
+      case Query.Bool bool -> {
+        var builder = new BooleanQuery.Builder();
+        bool.must().forEach(clause -> builder.add(toLucene(clause, leaves), Occur.MUST));
+        bool.should().forEach(clause -> builder.add(toLucene(clause, leaves), Occur.SHOULD));
+        bool.filter().forEach(clause -> builder.add(toLucene(clause, leaves), Occur.FILTER));
+        bool.mustNot().forEach(clause -> builder.add(toLucene(clause, leaves), Occur.MUST_NOT));
+        yield builder.setMinimumNumberShouldMatch(bool.minimumShouldMatch()).build();
+      }
+      case Query.DisMax(List<Query> clauses, float tieBreaker) ->
+          new DisjunctionMaxQuery(
+              clauses.stream().map(clause -> toLucene(clause, leaves)).toList(), tieBreaker);
+      case Query.Boost(Query inner, float boost) -> new BoostQuery(toLucene(inner, leaves), boost);
+      case Query.ConstantScore(Query inner) -> new ConstantScoreQuery(toLucene(inner, leaves));
+      case Query.MatchAll _ -> MatchAllDocsQuery.INSTANCE;
+      case Query.MatchNone _ -> MatchNoDocsQuery.INSTANCE;
+      default -> leaves.apply(query);
+    };
+  }
+
+  private static Query fromLucene(org.apache.lucene.search.Query query) {
+    return switch (query) {
+      case BooleanQuery bool ->
+          new Query.Bool(
+              fromLucene(bool.getClauses(Occur.MUST)),
+              fromLucene(bool.getClauses(Occur.SHOULD)),
+              fromLucene(bool.getClauses(Occur.FILTER)),
+              fromLucene(bool.getClauses(Occur.MUST_NOT)),
+              bool.getMinimumNumberShouldMatch());
+      case DisjunctionMaxQuery disMax ->
+          new Query.DisMax(fromLucene(disMax.getDisjuncts()), disMax.getTieBreakerMultiplier());
+      case BoostQuery boost -> new Query.Boost(fromLucene(boost.getQuery()), boost.getBoost());
+      case ConstantScoreQuery constant -> new Query.ConstantScore(fromLucene(constant.getQuery()));
+      case MatchAllDocsQuery _ -> new Query.MatchAll();
+      case MatchNoDocsQuery _ -> new Query.MatchNone();
+      case Leaf leaf -> leaf.query;
+      default -> throw new IllegalStateException("Lucene rewrote a query to " + query.getClass());
+    };
+  }
+
+  private static List<Query> fromLucene(Collection<org.apache.lucene.search.Query> clauses) {
+    return clauses.stream().map(LuceneRewrite::fromLucene).toList();
+  }
+
+  /** A query that Lucene can compare but not look into. */
+  private static final class Leaf extends org.apache.lucene.search.Query {
+    private final Query query;
+
+    Leaf(Query query) {
+      this.query = query;
+    }
+
+    @Override
+    public String toString(String field) {
+      return query.toString();
+    }
+
+    @Override
+    public void visit(QueryVisitor visitor) {
+      visitor.visitLeaf(this);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Leaf leaf && query.equals(leaf.query);
+    }
+
+    @Override
+    public int hashCode() {
+      return query.hashCode();
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package quillstone.testkit.search;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.TreeMap;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Change;
+import quillstone.model.runtime.Loop;
+import quillstone.model.store.ShardSearcher;
+import quillstone.testkit.world.Boot;
+import quillstone.testkit.world.Delay;
+import quillstone.testkit.world.MemoryStore;
+
+/**
+ * Searches a simulated node's store by brute force. It answers from what the shards held at the
+ * call, which is the oldest state that the contract allows.
+ */
+public final class MemorySearcher implements ShardSearcher {
+  private final BruteForce bruteForce;
+  private final MemoryStore store;
+  private final Loop worker;
+  private Delay latency = Delay.fixed(200 * Delay.MICROS);
+  private long shardSearches;
+
+  /** The shards of a job that finish at the same moment. */
+  private record Piece(BitSet shards, List<Change> documents) {}
+
+  public MemorySearcher(Boot boot, BruteForce bruteForce) {
+    this.bruteForce = bruteForce;
+    this.store = boot.store();
+    this.worker = boot.newLoop();
+  }
+
+  /** Drawn for each shard of each job, and 0.2 ms at first. Equal draws are answered together. */
+  public void setLatency(Delay latency) {
+    this.latency = latency;
+  }
+
+  /** How many searches of one shard it has been asked for. */
+  public long shardSearches() {
+    return shardSearches;
+  }
+
+  @Override
+  public void search(List<? extends Job> jobs) {
+    jobs.forEach(this::start);
+  }
+
+  private void start(Job job) {
+    shardSearches += job.shards().size();
+    ShardSet held = job.shards().filter(store::holds);
+    ShardSet absent = job.shards().minus(held);
+    if (!absent.isEmpty()) {
+      worker.execute(() -> job.decline(absent));
+    }
+    var piecesByDelay = new TreeMap<Long, Piece>();
+    for (int shard : held) {
+      Piece piece =
+          piecesByDelay.computeIfAbsent(
+              latency.nanos(worker.random()), _ -> new Piece(new BitSet(), new ArrayList<>()));
+      piece.shards().set(shard);
+      piece.documents().addAll(store.contents(shard));
+    }
+    piecesByDelay.forEach((delay, piece) -> worker.schedule(delay, () -> finish(job, piece)));
+  }
+
+  private void finish(Job job, Piece piece) {
+    ShardSet shards = ShardSet.copyOf(piece.shards());
+    if (job.abandoned()) {
+      job.decline(shards);
+    } else {
+      job.answer(shards, bruteForce.run(job.task(), piece.documents()));
+    }
+  }
+}

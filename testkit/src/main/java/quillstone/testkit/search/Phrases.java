@@ -1,0 +1,97 @@
+package quillstone.testkit.search;
+
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.index.memory.MemoryIndex;
+import org.apache.lucene.search.CollectionStatistics;
+import org.apache.lucene.search.PhraseQuery;
+import org.apache.lucene.search.TermStatistics;
+import org.apache.lucene.search.similarities.Similarity;
+import quillstone.model.search.Query;
+
+/** How often a phrase occurs in a field. */
+final class Phrases {
+  private static final Similarity SCORE_IS_FREQUENCY =
+      new Similarity() {
+        @Override
+        public SimScorer scorer(float boost, CollectionStatistics field, TermStatistics... terms) {
+          return new SimScorer() {
+            @Override
+            public float score(float frequency, long norm) {
+              return frequency;
+            }
+          };
+        }
+      };
+
+  private Phrases() {}
+
+  static float frequency(Query.Phrase phrase, ParsedDocument.Content content) {
+    if (!content.terms().containsAll(phrase.terms())) {
+      return 0;
+    }
+    return phrase.slop() == 0 ? exact(phrase, content) : sloppy(phrase, content);
+  }
+
+  static PhraseQuery toLucene(Query.Phrase phrase) {
+    var builder = new PhraseQuery.Builder().setSlop(phrase.slop());
+    for (int i = 0; i < phrase.terms().size(); i++) {
+      builder.add(new Term(phrase.field(), phrase.terms().get(i)), phrase.positions().get(i));
+    }
+    return builder.build();
+  }
+
+  private static long exact(Query.Phrase phrase, ParsedDocument.Content content) {
+    List<String> terms = phrase.terms();
+    List<Integer> offsets = phrase.positions();
+    return content.positions(terms.getFirst()).stream()
+        .map(position -> position - offsets.getFirst())
+        .filter(
+            start ->
+                IntStream.range(1, terms.size())
+                    .allMatch(
+                        i -> content.positions(terms.get(i)).contains(start + offsets.get(i))))
+        .count();
+  }
+
+  /** A sloppy frequency has no definition but what Lucene's matcher counts, so this asks it. */
+  private static float sloppy(Query.Phrase phrase, ParsedDocument.Content content) {
+    var termsByPosition = new TreeMap<Integer, String>();
+    for (String term : phrase.terms()) {
+      content.positions(term).forEach(position -> termsByPosition.put(position, term));
+    }
+    var index = new MemoryIndex();
+    index.setSimilarity(SCORE_IS_FREQUENCY);
+    index.addField(phrase.field(), new Replay(termsByPosition));
+    return index.search(toLucene(phrase));
+  }
+
+  private static final class Replay extends TokenStream {
+    private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
+    private final PositionIncrementAttribute step = addAttribute(PositionIncrementAttribute.class);
+    private final NavigableMap<Integer, String> termsByPosition;
+    private int position = -1;
+
+    Replay(NavigableMap<Integer, String> termsByPosition) {
+      this.termsByPosition = termsByPosition;
+    }
+
+    @Override
+    public boolean incrementToken() {
+      Map.Entry<Integer, String> next = termsByPosition.higherEntry(position);
+      if (next != null) {
+        term.setEmpty().append(next.getValue());
+        step.setPositionIncrement(next.getKey() - position);
+        position = next.getKey();
+      }
+      return next != null;
+    }
+  }
+}

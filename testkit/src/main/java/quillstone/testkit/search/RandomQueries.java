@@ -1,0 +1,178 @@
+package quillstone.testkit.search;
+
+import static quillstone.model.schema.Mapping.Type.DATE;
+import static quillstone.model.schema.Mapping.Type.DOUBLE;
+import static quillstone.model.schema.Mapping.Type.KEYWORD;
+import static quillstone.model.schema.Mapping.Type.LONG;
+import static quillstone.model.schema.Mapping.Type.TEXT;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.apache.lucene.util.NumericUtils;
+import quillstone.model.schema.Analyzers;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.Facet;
+import quillstone.model.search.Fetch;
+import quillstone.model.search.Hit;
+import quillstone.model.search.Query;
+import quillstone.model.search.Search;
+import quillstone.model.search.SortKey;
+
+/** Seeded searches of a {@link RandomCorpus} whose mapping has a text, a keyword and a date. */
+public final class RandomQueries {
+  private static final List<Float> BOOSTS = List.of(0f, 0.3f, 0.5f, 2f, 3f, 7.7f);
+  private static final List<String> PATTERNS =
+      List.of("*", "w1*", "fil*", "c?urt*", "*e*", "? 1", "d\\ *", "\\*");
+
+  private final RandomGenerator random;
+  private final RandomCorpus corpus;
+
+  public RandomQueries(RandomGenerator random, RandomCorpus corpus) {
+    this.random = random;
+    this.corpus = corpus;
+  }
+
+  /** An OR, an AND or a phrase, at times filtered. Lucene's rewriting leaves its scores alone. */
+  public Query plain() {
+    List<Query> terms = some(1, 6, () -> term(field(TEXT))).stream().distinct().toList();
+    Query query =
+        switch (random.nextInt(4)) {
+          case 0 -> phrase();
+          case 1 -> new Query.Bool(terms, List.of(), List.of(), List.of(), 0);
+          default -> new Query.Bool(List.of(), terms, List.of(), List.of(), 0);
+        };
+    if (random.nextInt(5) < 3) {
+      return query;
+    }
+    Query filter = random.nextBoolean() ? range() : term(field(KEYWORD));
+    return new Query.Bool(List.of(query), List.of(), List.of(filter), List.of(), 0);
+  }
+
+  /** Any case of {@link Query}, nested up to three deep. */
+  public Query any() {
+    return nested(random.nextInt(4));
+  }
+
+  /** The query with a random limit, sort, count, facets and fetch. */
+  public Search search(Query query) {
+    return new Search(
+        query,
+        corpus.pick(List.of(0, 1, 3, 20, 20, 100)),
+        random.nextInt(3) == 0 ? some(1, 3, this::sortKey) : List.of(),
+        null,
+        corpus.pick(List.of(0L, 0L, 5L, Long.MAX_VALUE)),
+        random.nextInt(4) == 0 ? some(1, 3, this::facet) : List.of(),
+        corpus.pick(List.of(Fetch.NOTHING, Fetch.SOURCE, Fetch.only("title"))));
+  }
+
+  /** The page of a sorted search that follows this hit. */
+  public static Search after(Search search, Hit hit) {
+    return new Search(
+        search.query(),
+        search.limit(),
+        search.sort(),
+        hit.sortValues(),
+        search.countUpTo(),
+        search.facets(),
+        search.fetch());
+  }
+
+  private Query nested(int depth) {
+    Supplier<Query> clause = () -> nested(random.nextInt(depth));
+    return switch (depth == 0 ? -1 : random.nextInt(10)) {
+      case -1 -> leaf();
+      case 0 -> new Query.ConstantScore(clause.get());
+      case 1 -> new Query.Boost(clause.get(), corpus.pick(BOOSTS));
+      case 2, 3 -> new Query.DisMax(some(1, 4, clause), corpus.pick(List.of(0f, 0.3f, 1f)));
+      case 4, 5 -> new Query.Bool(List.of(), some(1, 5, clause), List.of(), List.of(), 0);
+      default ->
+          new Query.Bool(
+              some(-1, 2, clause),
+              some(0, 4, clause),
+              some(-3, 2, clause),
+              some(-3, 2, clause),
+              Math.max(0, random.nextInt(-4, 3)));
+    };
+  }
+
+  private Query leaf() {
+    Mapping.Field field = field(TEXT, KEYWORD);
+    return switch (random.nextInt(20)) {
+      case 0, 1, 2 -> phrase();
+      case 3 -> new Query.Terms(field.name(), some(0, 4, () -> text(field)));
+      case 4, 5 -> range();
+      case 6 -> new Query.Wildcard(field.name(), corpus.pick(PATTERNS));
+      case 7 -> new Query.Ids(some(0, 8, corpus::anyId));
+      case 8 -> new Query.Exists(field(Mapping.Type.values()).name());
+      case 9 -> random.nextInt(3) == 0 ? new Query.MatchNone() : new Query.MatchAll();
+      case 10, 11 -> term(field);
+      default -> term(field(TEXT));
+    };
+  }
+
+  private Query term(Mapping.Field field) {
+    return new Query.Term(field.name(), text(field));
+  }
+
+  private String text(Mapping.Field field) {
+    if (field.type() == KEYWORD) {
+      return corpus.keyword();
+    }
+    var tokens = Analyzers.tokens(field.analysis(), corpus.word(), 1);
+    return tokens.isEmpty() ? "absent" : tokens.getFirst().term();
+  }
+
+  private Query phrase() {
+    Mapping.Field field = field(TEXT);
+    List<String> terms = some(2, random.nextInt(2, 5), () -> text(field));
+    var positions = new ArrayList<>(List.of(0));
+    while (positions.size() < terms.size()) {
+      positions.add(positions.getLast() + (random.nextInt(8) == 0 ? 2 : 1));
+    }
+    return new Query.Phrase(
+        field.name(), terms, positions, corpus.pick(List.of(0, 0, 0, 0, 1, 2, 5, 102)));
+  }
+
+  private Query range() {
+    Mapping.Field field = field(DATE, LONG, DOUBLE);
+    long one = number(field);
+    long other = number(field);
+    return new Query.Range(field.name(), Math.min(one, other), Math.max(one, other));
+  }
+
+  private long number(Mapping.Field field) {
+    if (field.type() == DOUBLE) {
+      return NumericUtils.doubleToSortableLong(corpus.fraction());
+    }
+    return field.type() == DATE ? corpus.date() : corpus.whole();
+  }
+
+  private SortKey sortKey() {
+    String field = field(KEYWORD, DATE, LONG, DOUBLE).name();
+    return new SortKey(
+        corpus.pick(List.of(SortKey.SCORE, SortKey.ID, field, field, field)), random.nextBoolean());
+  }
+
+  private Facet facet() {
+    return switch (random.nextInt(4)) {
+      case 0 -> new Facet.ByCalendar(field(DATE).name(), corpus.pick(List.of(Facet.Unit.values())));
+      case 1 -> new Facet.ByInterval(field(DATE).name(), 3_600_000L << random.nextInt(12));
+      default -> new Facet.ByValue(field(KEYWORD, DATE, LONG, DOUBLE).name());
+    };
+  }
+
+  private Mapping.Field field(Mapping.Type... types) {
+    return corpus.pick(
+        corpus.mapping().fields().stream()
+            .filter(field -> List.of(types).contains(field.type()))
+            .toList());
+  }
+
+  /** A minimum below zero makes an empty list more likely. */
+  private <T> List<T> some(int min, int max, Supplier<T> item) {
+    return Stream.generate(item).limit(Math.max(0, random.nextInt(min, max + 1))).toList();
+  }
+}

@@ -1,0 +1,125 @@
+package quillstone.testkit.search;
+
+import java.util.List;
+import java.util.OptionalDouble;
+import java.util.stream.DoubleStream;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.WildcardQuery;
+import org.apache.lucene.util.SmallFloat;
+import org.apache.lucene.util.automaton.Operations;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.Query;
+import quillstone.model.search.Statistics;
+import quillstone.model.search.Value;
+
+/**
+ * Scores one document by walking the query as it is written. Every score is a float. As in Lucene,
+ * boosts multiply on the way down, and each group of clauses is added up as doubles and then
+ * rounded.
+ */
+record Scoring(Mapping mapping, Statistics statistics, ParsedDocument document) {
+  private static final OptionalDouble NO_MATCH = OptionalDouble.empty();
+
+  /** Empty if the document does not match. */
+  OptionalDouble score(Query query, float boost) {
+    return switch (query) {
+      case Query.Term term ->
+          bm25(
+              term.field(),
+              boost * statistics.idf(term),
+              document.field(term.field()).positions(term.text()).size());
+      case Query.Phrase phrase ->
+          bm25(
+              phrase.field(),
+              boost * idf(phrase),
+              Phrases.frequency(phrase, document.field(phrase.field())));
+      case Query.Bool bool -> bool(bool, boost);
+      case Query.DisMax disMax -> disMax(disMax, boost);
+      case Query.Boost(Query inner, float factor) -> score(inner, factor * boost);
+      case Query.ConstantScore(Query inner) -> constant(matches(inner), boost);
+      case Query.Terms(String field, List<String> texts) ->
+          constant(texts.stream().anyMatch(document.field(field).terms()::contains), boost);
+      case Query.Range range -> constant(inRange(range), boost);
+      case Query.Wildcard wildcard -> constant(fits(wildcard), boost);
+      case Query.Ids(List<String> ids) -> constant(ids.contains(document.id()), boost);
+      case Query.Exists(String field) -> constant(!document.field(field).values.isEmpty(), boost);
+      case Query.MatchAll _ -> constant(true, boost);
+      case Query.MatchNone _ -> NO_MATCH;
+    };
+  }
+
+  private boolean matches(Query query) {
+    return score(query, 1).isPresent();
+  }
+
+  private static OptionalDouble constant(boolean matches, float boost) {
+    return matches ? OptionalDouble.of(boost) : NO_MATCH;
+  }
+
+  private float idf(Query.Phrase phrase) {
+    return sum(
+        phrase.terms().stream()
+            .mapToDouble(text -> statistics.idf(new Query.Term(phrase.field(), text)))
+            .toArray());
+  }
+
+  private OptionalDouble bm25(String name, float weight, float frequency) {
+    Mapping.Field field = mapping.field(name);
+    if (frequency == 0 || field == null) {
+      return NO_MATCH;
+    }
+    // Lucene keeps a text's length in one byte, and keeps none for a keyword.
+    float length =
+        field.type() == Mapping.Type.TEXT
+            ? SmallFloat.byte4ToInt(SmallFloat.intToByte4(document.field(name).length()))
+            : 1;
+    float b = mapping.b();
+    float inverseNorm =
+        1 / (mapping.k1() * ((1 - b) + b * length / statistics.averageLength(name)));
+    return OptionalDouble.of(weight - weight / (1 + frequency * inverseNorm));
+  }
+
+  private OptionalDouble bool(Query.Bool bool, float boost) {
+    double[] must = scores(bool.must(), boost);
+    double[] should = scores(bool.should(), boost);
+    boolean onlyOptional = bool.must().isEmpty() && bool.filter().isEmpty();
+    boolean matches =
+        must.length == bool.must().size()
+            && should.length >= Math.max(bool.minimumShouldMatch(), onlyOptional ? 1 : 0)
+            && bool.filter().stream().allMatch(this::matches)
+            && bool.mustNot().stream().noneMatch(this::matches);
+    return matches ? OptionalDouble.of(sum(must) + sum(should)) : NO_MATCH;
+  }
+
+  private OptionalDouble disMax(Query.DisMax disMax, float boost) {
+    double[] scores = DoubleStream.of(scores(disMax.clauses(), boost)).sorted().toArray();
+    if (scores.length == 0) {
+      return NO_MATCH;
+    }
+    double others = DoubleStream.of(scores).limit(scores.length - 1).sum();
+    return OptionalDouble.of((float) (scores[scores.length - 1] + others * disMax.tieBreaker()));
+  }
+
+  /** The scores of the clauses that match. */
+  private double[] scores(List<Query> clauses, float boost) {
+    return clauses.stream().flatMapToDouble(clause -> score(clause, boost).stream()).toArray();
+  }
+
+  private static float sum(double[] scores) {
+    return (float) DoubleStream.of(scores).sum();
+  }
+
+  private boolean inRange(Query.Range range) {
+    return document.field(range.field()).values.stream()
+        .anyMatch(v -> v instanceof Value.Numeric(long n) && range.min() <= n && n <= range.max());
+  }
+
+  private boolean fits(Query.Wildcard wildcard) {
+    var automaton =
+        WildcardQuery.toAutomaton(
+            new Term(wildcard.field(), wildcard.pattern()),
+            Operations.DEFAULT_DETERMINIZE_WORK_LIMIT);
+    return document.field(wildcard.field()).terms().stream()
+        .anyMatch(term -> Operations.run(automaton, term));
+  }
+}
