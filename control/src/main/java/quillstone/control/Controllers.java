@@ -2,9 +2,9 @@ package quillstone.control;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import quillstone.control.shards.ShardCommand;
+import quillstone.control.shards.ShardOutcome;
 import quillstone.control.state.ClusterState;
-import quillstone.control.status.ClusterStatus;
-import quillstone.control.status.ReplicaReport;
 import quillstone.model.runtime.Loop;
 
 /**
@@ -14,12 +14,11 @@ import quillstone.model.runtime.Loop;
  */
 public interface Controllers {
   /**
-   * The outcome of a command.
+   * What became of a command.
    *
-   * @param number unique to this command, and above that of every earlier one
    * @param state includes the command's effect, and perhaps later ones
    */
-  record Receipt(boolean accepted, long number, ClusterState state) {}
+  record Receipt(ShardOutcome outcome, ClusterState state) {}
 
   /** The last state that this node heard of. It may be stale, but it never goes back. */
   ClusterState state();
@@ -30,9 +29,6 @@ public interface Controllers {
   /** Gives a state that includes every command that took effect before this call. */
   CompletableFuture<ClusterState> read(long timeoutNanos);
 
-  /** Sets what this node's heartbeats say of its replicas. */
-  void report(ReplicaReport report);
-
-  /** Asks who is alive, and what each node last reported. Any one controller can answer. */
-  CompletableFuture<ClusterStatus> status(long timeoutNanos);
+  /** Sends the command until it is answered. It may take effect twice, or after the timeout. */
+  CompletableFuture<Receipt> submit(ShardCommand command, long timeoutNanos);
 }

@@ -1,6 +1,8 @@
 package quillstone.control.log;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.NodeId;
 
 /** One controller's part in the replicated log. The controller's loop calls it, and none blocks. */
 public interface Consensus {
@@ -12,7 +14,7 @@ public interface Consensus {
     /** The effect of every entry applied so far. */
     byte[] snapshot();
 
-    /** Skips forward to a snapshot, which may be another controller's. */
+    /** Takes the state of a snapshot, which may be another controller's. */
     void restore(byte[] snapshot);
   }
 
@@ -24,8 +26,16 @@ public interface Consensus {
 
   Standing standing();
 
-  /** Tells of a committed position that some node remembers, which exposes an old disk. */
-  default void witness(Position committed) {}
+  /** The leader that this controller follows or is, if it knows of one. */
+  default @Nullable NodeId leader() {
+    return null;
+  }
+
+  /** Names the cluster that the log turned out to be of. */
+  default void belongTo(long cluster) {}
+
+  /** Tells what a node remembers, which exposes an old disk. */
+  default void witness(Memory memory) {}
 
   /** Why this controller holds back from voting, in sentences for an operator. */
   default List<String> waits() {

@@ -1,12 +1,14 @@
 package quillstone.control.status;
 
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardSet;
 
 /**
- * The cluster as one controller sees it.
+ * The cluster as the controllers see it.
  *
  * @param leader the controllers' leader, or null while there is none
  * @param nodes in order of name
@@ -17,8 +19,19 @@ public record ClusterStatus(@Nullable NodeId leader, List<NodeStatus> nodes, Lis
    * One node.
    *
    * @param silentMillis since its last heartbeat, or since the controller started
-   * @param replicas its last report, which says nothing of the present unless it is alive
+   * @param replicas say nothing of the present unless it is alive
    */
   public record NodeStatus(
       Member member, boolean alive, long silentMillis, boolean draining, ReplicaReport replicas) {}
+
+  /** The shards that at least so many live nodes serve: 1 to search, 2 to write, 3 when whole. */
+  public ShardSet servedBy(int replicas) {
+    int[] counts = new int[ShardSet.MAX_SHARDS];
+    var enough = new BitSet();
+    nodes.stream()
+        .filter(NodeStatus::alive)
+        .flatMapToInt(node -> node.replicas().serving().stream())
+        .forEach(shard -> enough.set(shard, ++counts[shard] >= replicas));
+    return ShardSet.copyOf(enough);
+  }
 }

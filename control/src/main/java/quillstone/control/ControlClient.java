@@ -1,0 +1,192 @@
+package quillstone.control;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import quillstone.control.client.Inspections;
+import quillstone.control.client.Link;
+import quillstone.control.client.LocalCopy;
+import quillstone.control.client.MemoryFile;
+import quillstone.control.client.Reads;
+import quillstone.control.client.Submissions;
+import quillstone.control.shards.ShardCommand;
+import quillstone.control.state.ClusterState;
+import quillstone.control.state.Command;
+import quillstone.control.status.ClusterStatus;
+import quillstone.control.wire.Reply;
+import quillstone.control.wire.Request;
+import quillstone.model.cluster.Member;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.runtime.Disk;
+import quillstone.model.runtime.Loop;
+import quillstone.model.runtime.Network;
+
+/**
+ * A node's side of membership: it registers, sends heartbeats, and keeps the node's copy of the
+ * cluster state. Owned by the loop that it is given. Any thread may call its public methods.
+ */
+public final class ControlClient implements Controllers {
+  private final Loop loop;
+  private final Member self;
+  private final ControlSettings settings;
+  private final Link link;
+  private final MemoryFile memory;
+  private final LocalCopy copy;
+  private final Reads reads;
+  private final Submissions submissions;
+  private final Inspections inspections;
+  private final Timer readTimes;
+  private final Timer submitTimes;
+  private final CompletableFuture<ClusterState> joined = new CompletableFuture<>();
+
+  private ControlClient(
+      Loop loop,
+      Link link,
+      Disk disk,
+      Member self,
+      ControlSettings settings,
+      MeterRegistry meters) {
+    this.loop = loop;
+    this.self = self;
+    this.settings = settings;
+    this.link = link;
+    memory = new MemoryFile(loop, disk, self.id());
+    copy = new LocalCopy();
+    reads = new Reads(loop, link, copy, settings.retryNanos() / 4);
+    submissions = new Submissions(loop, link, copy, settings.retryNanos());
+    inspections = new Inspections(loop, link, settings.retryNanos());
+    readTimes = meters.timer("quillstone.control.reads");
+    submitTimes = meters.timer("quillstone.control.commands");
+  }
+
+  /** Starts to join. The disk is a folder for this client alone. */
+  public static ControlClient start(
+      Loop loop,
+      Network network,
+      Disk disk,
+      Member self,
+      List<NodeId> controllers,
+      ControlSettings settings,
+      MeterRegistry meters) {
+    var link = new Link(loop, network, controllers);
+    var client = new ControlClient(loop, link, disk, self, settings, meters);
+    network.listen(Reply.PROTOCOL, loop, client::receive);
+    loop.execute(() -> client.memory.load(client::beat, client.joined::completeExceptionally));
+    return client;
+  }
+
+  /**
+   * Completes once the cluster exists and lists this node. Only {@link #watch}, {@link #status} and
+   * {@link #acceptLoss} may be called before. It fails if the disk does not belong here.
+   */
+  public CompletableFuture<ClusterState> joined() {
+    return joined;
+  }
+
+  @Override
+  public ClusterState state() {
+    return copy.state();
+  }
+
+  @Override
+  public void watch(Loop on, Consumer<ClusterState> watcher) {
+    loop.execute(() -> copy.watch(on, watcher));
+  }
+
+  @Override
+  public CompletableFuture<ClusterState> read(long timeoutNanos) {
+    return timed(readTimes, onLoop(result -> reads.begin(result, timeoutNanos)));
+  }
+
+  @Override
+  public CompletableFuture<Receipt> submit(ShardCommand command, long timeoutNanos) {
+    return order(new Command.OnShards(command), timeoutNanos);
+  }
+
+  /** Starts or stops moving all replicas off a node. */
+  public CompletableFuture<Receipt> drain(NodeId node, boolean draining, long timeoutNanos) {
+    return order(new Command.Drain(node, draining), timeoutNanos);
+  }
+
+  /** Asks who is alive and what the cluster is waiting for. Any one controller can answer. */
+  public CompletableFuture<ClusterStatus> status(long timeoutNanos) {
+    return onLoop(result -> inspections.begin(Request.Inspect::new, result, timeoutNanos));
+  }
+
+  /** Tells the controllers that wait for lost entries to go on without them. */
+  public CompletableFuture<ClusterStatus> acceptLoss(long timeoutNanos) {
+    return onLoop(result -> inspections.begin(Request.AcceptLoss::new, result, timeoutNanos));
+  }
+
+  private CompletableFuture<Receipt> order(Command command, long timeoutNanos) {
+    return timed(submitTimes, onLoop(result -> submissions.begin(command, result, timeoutNanos)));
+  }
+
+  private <T> CompletableFuture<T> onLoop(Consumer<CompletableFuture<T>> begin) {
+    var result = new CompletableFuture<T>();
+    loop.execute(() -> begin.accept(result));
+    return result;
+  }
+
+  private <T> CompletableFuture<T> timed(Timer times, CompletableFuture<T> result) {
+    long began = loop.nanos();
+    var _ = result.whenComplete((_, _) -> times.record(loop.nanos() - began, NANOSECONDS));
+    return result;
+  }
+
+  private void beat() {
+    if (joined.isCompletedExceptionally()) {
+      return;
+    }
+    link.toAll(
+        new Request.Heartbeat(
+            self, memory.latest(copy.memory()), copy.memory().position(), submissions.boot()));
+    memory.keep(copy.memory(), this::joinIfListed);
+    loop.schedule(joined.isDone() ? settings.heartbeatNanos() : settings.retryNanos(), this::beat);
+  }
+
+  private void receive(NodeId from, Reply reply) {
+    switch (reply) {
+      case Reply.Update update -> updated(from, update);
+      case Reply.Reading reading -> reads.answered(from, reading);
+      case Reply.Outcome outcome -> submissions.answered(outcome);
+      case Reply.Inspection inspection -> inspections.answered(from, inspection);
+      case Reply.Foreign(long cluster) -> refused(cluster);
+    }
+    reads.finishThoseReached();
+  }
+
+  private void updated(NodeId from, Reply.Update update) {
+    // What an earlier process on this disk was sent may still arrive.
+    if (!memory.admits(update.delta().cluster())) {
+      return;
+    }
+    copy.take(update.delta());
+    if (update.fromLeader() && link.follow(from)) {
+      submissions.resendAll();
+    }
+    if (!joined.isDone()) {
+      memory.keep(copy.memory(), this::joinIfListed);
+      joinIfListed();
+    }
+  }
+
+  private void joinIfListed() {
+    if (!joined.isDone() && memory.hasCluster() && copy.lists(self)) {
+      joined.complete(copy.state());
+    }
+  }
+
+  private void refused(long cluster) {
+    if (memory.hasCluster() && !memory.admits(cluster)) {
+      var refusal = new IllegalStateException(memory.describeRefusal(cluster));
+      if (!joined.completeExceptionally(refusal) && !joined.isCompletedExceptionally()) {
+        throw refusal;
+      }
+    }
+  }
+}

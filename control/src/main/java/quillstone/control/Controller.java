@@ -1,0 +1,186 @@
+package quillstone.control;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import quillstone.control.log.Consensus;
+import quillstone.control.log.Position;
+import quillstone.control.log.Standing;
+import quillstone.control.server.Attendance;
+import quillstone.control.server.Caretaker;
+import quillstone.control.server.LedgerMachine;
+import quillstone.control.server.Proposals;
+import quillstone.control.server.Publisher;
+import quillstone.control.server.StatusReport;
+import quillstone.control.state.Ledger;
+import quillstone.control.status.ClusterStatus;
+import quillstone.control.wire.Reply;
+import quillstone.control.wire.Request;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.runtime.Loop;
+import quillstone.model.runtime.Network;
+
+/**
+ * One controller. It answers heartbeats and reads from the ledger that the log has given it, and
+ * while it leads, it turns commands into entries and looks after placement. Owned by its loop.
+ */
+public final class Controller {
+  private static final String NO_LEADER = "a controller has no leader: it needs a majority of them";
+
+  private final Loop loop;
+  private final NodeId self;
+  private final Network.Port<Reply> replies;
+  private final Network.Port<Request> forwards;
+  private final Consensus consensus;
+  private final ControlSettings settings;
+  private final Attendance attendance;
+  private final Publisher publisher;
+  private final Proposals proposals;
+  private final Caretaker caretaker;
+
+  /** The last term in which this controller took up the lead. */
+  private long ledTerm = -1;
+
+  private Controller(
+      Loop loop,
+      Network network,
+      Consensus consensus,
+      Founding founding,
+      ControlSettings settings,
+      MeterRegistry meters) {
+    this.loop = loop;
+    this.self = network.self();
+    this.replies = network.port(Reply.PROTOCOL);
+    this.forwards = network.port(Request.PROTOCOL);
+    this.consensus = consensus;
+    this.settings = settings;
+    attendance = new Attendance(settings);
+    publisher = new Publisher(replies, attendance);
+    proposals = new Proposals(loop, self, consensus, settings, meters);
+    caretaker = new Caretaker(loop, founding, settings, attendance, proposals::add);
+  }
+
+  public static void start(
+      Loop loop,
+      Network network,
+      Consensus consensus,
+      Founding founding,
+      ControlSettings settings,
+      MeterRegistry meters) {
+    var controller = new Controller(loop, network, consensus, founding, settings, meters);
+    loop.execute(
+        () -> {
+          consensus.start(new LedgerMachine(step -> loop.execute(() -> controller.applied(step))));
+          controller.tick();
+        });
+    network.listen(Request.PROTOCOL, loop, controller::receive);
+  }
+
+  private void tick() {
+    attendance.callRoll(publisher.ledger());
+    proposals.tick();
+    publisher.tick();
+    caretaker.tick(leads(), publisher.ledger());
+    loop.schedule(settings.heartbeatNanos(), this::tick);
+  }
+
+  private void receive(NodeId from, Request request) {
+    switch (request) {
+      case Request.Heartbeat heartbeat -> heard(from, heartbeat);
+      case Request.Read read -> {
+        if (isOfThisCluster(read.cluster())) {
+          publisher.answer(from, read, consensus.standing());
+        }
+      }
+      case Request.Submit submit -> {
+        if (isOfThisCluster(submit.cluster())) {
+          submitted(from, submit);
+        }
+      }
+      case Request.Inspect(long number) ->
+          replies.send(from, new Reply.Inspection(number, status()));
+      case Request.AcceptLoss(long number) -> {
+        consensus.acceptLoss();
+        replies.send(from, new Reply.Inspection(number, status()));
+      }
+    }
+  }
+
+  private void heard(NodeId from, Request.Heartbeat heartbeat) {
+    consensus.witness(heartbeat.memory());
+    boolean leading = leads();
+    Ledger ledger = publisher.ledger();
+    long cluster = ledger == null ? 0 : ledger.cluster();
+    if (heartbeat.memory().cluster() != 0 && heartbeat.memory().cluster() != cluster) {
+      if (leading && hasAppliedAllCommitted()) {
+        replies.send(from, new Reply.Foreign(cluster));
+      }
+      return;
+    }
+    attendance.heard(heartbeat);
+    if (leading) {
+      caretaker.welcome(heartbeat.member(), ledger);
+      publisher.update(from, true);
+    } else if (consensus.leader() != null) {
+      publisher.updateIfNeglected(from);
+    }
+  }
+
+  private void submitted(NodeId from, Request.Submit submit) {
+    boolean firstHand = from.equals(submit.order().ticket().origin());
+    if (firstHand) {
+      publisher.awaitOutcome(submit);
+    }
+    NodeId leader = consensus.leader();
+    if (leads()) {
+      proposals.add(submit.order());
+    } else if (firstHand && leader != null && !leader.equals(self)) {
+      // The node may be cut off from the leader alone.
+      forwards.send(leader, submit);
+    }
+  }
+
+  private void applied(LedgerMachine.Step step) {
+    Ledger ledger = step.ledger();
+    if (ledger != null) {
+      consensus.belongTo(ledger.cluster());
+    }
+    List<NodeId> affected = publisher.advance(step);
+    proposals.applied(step);
+    if (leads()) {
+      affected.forEach(node -> publisher.update(node, true));
+    }
+  }
+
+  /** Whether this controller leads. When that is news, it tells the nodes at once. */
+  private boolean leads() {
+    Standing standing = consensus.standing();
+    boolean leading = standing.rank() == Standing.Rank.LEADER;
+    if (leading && ledTerm != standing.term()) {
+      ledTerm = standing.term();
+      proposals.startTerm();
+      attendance.alive().forEach(member -> publisher.update(member.id(), true));
+    }
+    return leading;
+  }
+
+  /** Nodes are turned away only by a leader that is sure what cluster it holds, if any. */
+  private boolean hasAppliedAllCommitted() {
+    Position position = publisher.position();
+    Standing standing = consensus.standing();
+    return position.term() == standing.term() && position.index() >= standing.bound();
+  }
+
+  private boolean isOfThisCluster(long cluster) {
+    Ledger ledger = publisher.ledger();
+    return ledger != null && ledger.cluster() == cluster;
+  }
+
+  private ClusterStatus status() {
+    NodeId leader = leads() ? self : consensus.leader();
+    Ledger ledger = publisher.ledger();
+    var waits = new ArrayList<>(consensus.waits());
+    waits.addAll(leader == null ? List.of(NO_LEADER) : caretaker.waits(ledger));
+    return new StatusReport(attendance).of(leader, ledger, waits);
+  }
+}

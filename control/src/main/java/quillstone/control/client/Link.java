@@ -1,0 +1,80 @@
+package quillstone.control.client;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import quillstone.control.wire.Request;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.runtime.Loop;
+import quillstone.model.runtime.Network;
+
+/** The way to the controllers. */
+public final class Link {
+  private final Loop loop;
+  private final NodeId self;
+  private final Network.Port<Request> port;
+  private final List<NodeId> controllers;
+  private @Nullable NodeId leader;
+  private long lastNumber;
+
+  public Link(Loop loop, Network network, List<NodeId> controllers) {
+    this.loop = loop;
+    this.self = network.self();
+    this.port = network.port(Request.PROTOCOL);
+    this.controllers = List.copyOf(controllers);
+  }
+
+  public void toAll(Request request) {
+    for (NodeId controller : controllers) {
+      port.send(controller, request);
+    }
+  }
+
+  /** Notes who spoke as the leader, and returns whether that is news. */
+  public boolean follow(NodeId speaker) {
+    boolean news = !speaker.equals(leader);
+    leader = speaker;
+    return news;
+  }
+
+  void toLeader(Request request) {
+    if (leader == null) {
+      toAll(request);
+    } else {
+      port.send(leader, request);
+    }
+  }
+
+  /** The leader was slow to answer, so requests go to all until one speaks as the leader again. */
+  void doubtLeader() {
+    leader = null;
+  }
+
+  NodeId self() {
+    return self;
+  }
+
+  List<NodeId> controllers() {
+    return controllers;
+  }
+
+  /** Rises with each call, from a random start, so that no reply to an earlier process fits. */
+  long nextNumber() {
+    if (lastNumber == 0) {
+      lastNumber = loop.random().nextLong(1, Long.MAX_VALUE / 2);
+    }
+    return ++lastNumber;
+  }
+
+  /** Fails the result if its time runs out, and then runs {@code cleanUp}. */
+  void expire(CompletableFuture<?> result, long timeoutNanos, Runnable cleanUp) {
+    Loop.Timer timer =
+        loop.schedule(
+            timeoutNanos,
+            () ->
+                result.completeExceptionally(
+                    new TimeoutException("the controllers did not answer in time")));
+    loop.when(result, _ -> timer.cancel(), _ -> cleanUp.run());
+  }
+}

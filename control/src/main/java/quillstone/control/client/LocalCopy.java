@@ -1,0 +1,86 @@
+package quillstone.control.client;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quillstone.control.log.Memory;
+import quillstone.control.state.ClusterState;
+import quillstone.control.state.Delta;
+import quillstone.model.cluster.Member;
+import quillstone.model.runtime.Loop;
+
+/** The node's copy of the cluster state, and those who watch it. */
+public final class LocalCopy {
+  private record Watcher(Loop loop, Consumer<ClusterState> action, AtomicBoolean queued) {}
+
+  private final List<Watcher> watchers = new ArrayList<>();
+  private volatile @Nullable ClusterState state;
+  private Memory memory = Memory.BLANK;
+
+  /** Any thread may call it. */
+  public ClusterState state() {
+    ClusterState held = state;
+    if (held == null) {
+      throw new IllegalStateException("this node has not joined its cluster yet");
+    }
+    return held;
+  }
+
+  /** The cluster and position of the state. */
+  public Memory memory() {
+    return memory;
+  }
+
+  public boolean lists(Member member) {
+    return state != null && state().members().contains(member);
+  }
+
+  public void watch(Loop loop, Consumer<ClusterState> action) {
+    var watcher = new Watcher(loop, action, new AtomicBoolean());
+    watchers.add(watcher);
+    if (state != null) {
+      wake(watcher);
+    }
+  }
+
+  /** Applies the delta if it fits. One that leaves a gap is made up for at the next heartbeat. */
+  public void take(Delta delta) {
+    ClusterState before = state;
+    if (before == null ? delta.archive() == null : !fits(before, delta)) {
+      return;
+    }
+    state = before == null ? ClusterState.of(delta) : before.with(delta);
+    memory = new Memory(delta.cluster(), delta.position());
+    if (before == null
+        || !delta.groups().isEmpty()
+        || !delta.members().isEmpty()
+        || delta.revision() != before.groups().revision()) {
+      watchers.forEach(this::wake);
+    }
+  }
+
+  private boolean fits(ClusterState held, Delta delta) {
+    if (delta.cluster() != memory.cluster()) {
+      return false;
+    }
+    if (delta.position().era() > held.position().era()) {
+      throw new IllegalStateException(
+          "an operator accepted the loss of controller state that this node has acted on:"
+              + " start the node again");
+    }
+    return held.isAdvancedBy(delta);
+  }
+
+  /** At most one call waits on a watcher's loop, however busy that loop is. */
+  private void wake(Watcher watcher) {
+    if (watcher.queued.compareAndSet(false, true)) {
+      watcher.loop.execute(
+          () -> {
+            watcher.queued.set(false);
+            watcher.action.accept(state());
+          });
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package quillstone.control.client;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quillstone.control.log.Memory;
+import quillstone.control.log.StoredFormat;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.runtime.Disk;
+import quillstone.model.runtime.Loop;
+import quillstone.model.wire.Codec;
+import quillstone.model.wire.MalformedException;
+
+/**
+ * Ties a disk to one node of one cluster, and remembers how far the controllers' log had come, so
+ * that after a cold start the nodes can expose controllers with old disks.
+ */
+public final class MemoryFile {
+  private record Content(NodeId node, Memory memory) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(MemoryFile.class);
+  private static final String NAME = "membership";
+  private static final int MAX_BYTES = 4096;
+  private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final StoredFormat<Content> FORMAT =
+      new StoredFormat<>("the membership file", 1, Codec.of(Content.class));
+
+  private final Loop loop;
+  private final Disk disk;
+  private final NodeId self;
+  private Memory stored = Memory.BLANK;
+  private boolean loaded;
+  private boolean writing;
+
+  public MemoryFile(Loop loop, Disk disk, NodeId self) {
+    this.loop = loop;
+    this.disk = disk;
+    this.self = self;
+  }
+
+  public void load(Runnable onLoaded, Consumer<Throwable> onRefusal) {
+    Runnable done =
+        () -> {
+          loaded = true;
+          onLoaded.run();
+        };
+    loop.when(
+        disk.list(),
+        files -> {
+          if (files.stream().anyMatch(file -> file.name().equals(NAME))) {
+            loop.when(disk.read(NAME, 0, MAX_BYTES), b -> parse(b, done, onRefusal), onRefusal);
+          } else {
+            done.run();
+          }
+        },
+        onRefusal);
+  }
+
+  public boolean hasCluster() {
+    return stored.cluster() != 0;
+  }
+
+  /** Whether this disk may serve the cluster. */
+  public boolean admits(long cluster) {
+    return loaded && (!hasCluster() || stored.cluster() == cluster);
+  }
+
+  /** The later of what is stored and what is given. */
+  public Memory latest(Memory current) {
+    return current.position().reaches(stored.position()) ? current : stored;
+  }
+
+  /** Stores a later memory, unless a write is under way or was made a moment ago. */
+  public void keep(Memory current, Runnable onStored) {
+    if (writing || stored.position().reaches(current.position())) {
+      return;
+    }
+    writing = true;
+    loop.when(
+        disk.replace(NAME, FORMAT.encode(new Content(self, current))),
+        _ -> {
+          stored = current;
+          rest();
+          onStored.run();
+        },
+        failure -> {
+          LOG.warn("Cannot write the membership file: {}", failure.toString());
+          rest();
+        });
+  }
+
+  public String describeRefusal(long cluster) {
+    String theirs = cluster == 0 ? "no cluster" : "cluster " + Long.toHexString(cluster);
+    return ("the data folder of %s belongs to cluster %s, but its controllers hold %s:"
+            + " give it the right controllers, restore their folders, or give it an empty folder")
+        .formatted(self, Long.toHexString(stored.cluster()), theirs);
+  }
+
+  private void rest() {
+    loop.schedule(PERIOD_NANOS, () -> writing = false);
+  }
+
+  private void parse(byte[] bytes, Runnable onLoaded, Consumer<Throwable> onRefusal) {
+    try {
+      Content content = FORMAT.decode(bytes);
+      if (!content.node().equals(self)) {
+        onRefusal.accept(
+            new IllegalStateException(
+                "this data folder belongs to node " + content.node() + ", not to " + self));
+        return;
+      }
+      stored = content.memory();
+    } catch (MalformedException damage) {
+      LOG.warn("Writing the membership file afresh: {}", damage.getMessage());
+    } catch (StoredFormat.UnknownVersionException refusal) {
+      onRefusal.accept(refusal);
+      return;
+    }
+    onLoaded.run();
+  }
+}

@@ -1,0 +1,78 @@
+package quillstone.control.client;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import quillstone.control.Controllers.Receipt;
+import quillstone.control.shards.ShardOutcome;
+import quillstone.control.state.Command;
+import quillstone.control.wire.Order;
+import quillstone.control.wire.Reply;
+import quillstone.control.wire.Request;
+import quillstone.model.runtime.Loop;
+
+/** Commands on their way: sent to the leader, and to every controller once it seems slow. */
+public final class Submissions {
+  private record Pending(Order order, CompletableFuture<Receipt> result) {}
+
+  private final Loop loop;
+  private final Link link;
+  private final LocalCopy copy;
+  private final long retryNanos;
+  private final Map<Long, Pending> pending = new LinkedHashMap<>();
+  private long boot;
+
+  public Submissions(Loop loop, Link link, LocalCopy copy, long retryNanos) {
+    this.loop = loop;
+    this.link = link;
+    this.copy = copy;
+    this.retryNanos = retryNanos;
+  }
+
+  public void begin(Command command, CompletableFuture<Receipt> result, long timeoutNanos) {
+    long number = link.nextNumber();
+    var submission = new Pending(new Order(new Order.Ticket(link.self(), number), command), result);
+    pending.put(number, submission);
+    link.expire(result, timeoutNanos, () -> pending.remove(number));
+    sendUntilAnswered(submission);
+  }
+
+  public void answered(Reply.Outcome reply) {
+    Pending submission = pending.remove(reply.number());
+    if (submission == null) {
+      return;
+    }
+    // The delta starts where this node stood when it asked, so it always fits.
+    copy.take(reply.delta());
+    if (reply.outcome() instanceof ShardOutcome.Booted booted) {
+      boot = booted.boot();
+    }
+    submission.result.complete(new Receipt(reply.outcome(), copy.state()));
+  }
+
+  public void resendAll() {
+    pending.values().forEach(this::send);
+  }
+
+  /** The boot number that this process was given, or 0. */
+  public long boot() {
+    return boot;
+  }
+
+  private void sendUntilAnswered(Pending submission) {
+    send(submission);
+    loop.schedule(
+        retryNanos,
+        () -> {
+          if (!submission.result.isDone()) {
+            link.doubtLeader();
+            sendUntilAnswered(submission);
+          }
+        });
+  }
+
+  private void send(Pending submission) {
+    link.toLeader(
+        new Request.Submit(submission.order, copy.memory().cluster(), copy.memory().position()));
+  }
+}

@@ -1,0 +1,87 @@
+package quillstone.control.server;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quillstone.control.ControlSettings;
+import quillstone.control.Founding;
+import quillstone.control.placement.Layout;
+import quillstone.control.state.Command;
+import quillstone.control.state.Ledger;
+import quillstone.model.cluster.Member;
+import quillstone.model.cluster.Role;
+import quillstone.model.runtime.Loop;
+
+/** The commands that the leader gives of its own accord: creation, registration and repair. */
+public final class Caretaker {
+  private static final Logger LOG = LoggerFactory.getLogger(Caretaker.class);
+
+  private final Loop loop;
+  private final Founding founding;
+  private final ControlSettings settings;
+  private final Attendance attendance;
+  private final Consumer<Command> propose;
+  private boolean foundedThisTick;
+
+  public Caretaker(
+      Loop loop,
+      Founding founding,
+      ControlSettings settings,
+      Attendance attendance,
+      Consumer<Command> propose) {
+    this.loop = loop;
+    this.founding = founding;
+    this.settings = settings;
+    this.attendance = attendance;
+    this.propose = propose;
+  }
+
+  /** Acts, as the leader, on a node's heartbeat. */
+  public void welcome(Member member, @Nullable Ledger ledger) {
+    if (ledger == null) {
+      foundIfReady();
+      return;
+    }
+    Ledger.Enrolment enrolled = ledger.roster().get(member.id());
+    if (enrolled == null || !enrolled.member().equals(member)) {
+      propose.accept(new Command.Register(member));
+    }
+  }
+
+  public void tick(boolean leading, @Nullable Ledger ledger) {
+    foundedThisTick = false;
+  }
+
+  public List<String> waits(@Nullable Ledger ledger) {
+    if (ledger == null) {
+      return List.of(
+          "the cluster is created once %d data nodes are up, and %d are"
+              .formatted(founding.dataNodes(), dataNodes().size()));
+    }
+    return List.of();
+  }
+
+  private void foundIfReady() {
+    if (foundedThisTick || attendance.count() < founding.dataNodes()) {
+      return;
+    }
+    List<Member> dataNodes = dataNodes();
+    if (dataNodes.size() >= founding.dataNodes()) {
+      foundedThisTick = true;
+      int shards = founding.archive().shardCount();
+      LOG.info("Creating the cluster: {} shards on {} data nodes", shards, dataNodes.size());
+      propose.accept(
+          new Command.Found(
+              loop.random().nextLong(1, Long.MAX_VALUE),
+              founding.archive(),
+              attendance.alive(),
+              Layout.place(shards, dataNodes, founding.copysetsPerNode())));
+    }
+  }
+
+  private List<Member> dataNodes() {
+    return attendance.alive().stream().filter(member -> member.has(Role.DATA)).toList();
+  }
+}

@@ -1,0 +1,90 @@
+package quillstone.control.server;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quillstone.control.log.Consensus;
+import quillstone.control.log.Position;
+import quillstone.control.log.StoredFormat;
+import quillstone.control.shards.ShardOutcome;
+import quillstone.control.state.Command;
+import quillstone.control.state.Ledger;
+import quillstone.control.wire.Order;
+import quillstone.model.wire.Codec;
+
+/** Applies the log's entries to the ledger. Owned by whichever thread the log applies on. */
+public final class LedgerMachine implements Consensus.Machine {
+  /**
+   * The ledger after an entry or a snapshot.
+   *
+   * @param ledger null until the cluster is created
+   * @param continuous whether it follows from the previous step by one entry
+   */
+  public record Step(
+      Position position, @Nullable Ledger ledger, boolean continuous, List<Result> results) {}
+
+  /** What became of one order. */
+  public record Result(Order.Ticket ticket, ShardOutcome outcome) {}
+
+  /** One entry. Its orders are encoded one by one, so that the leader can bound its size. */
+  record Batch(List<byte[]> orders) {}
+
+  private record Snapshot(Position position, @Nullable Ledger ledger) {}
+
+  static final Codec<Order> ORDER = Codec.of(Order.class);
+  static final StoredFormat<Batch> ENTRY =
+      new StoredFormat<>("an entry of the controllers' log", 1, Codec.of(Batch.class));
+  private static final StoredFormat<Snapshot> SNAPSHOT =
+      new StoredFormat<>("the controllers' snapshot", 1, Codec.of(Snapshot.class));
+
+  private final Consumer<Step> onStep;
+  private Position position = Position.START;
+  private @Nullable Ledger ledger;
+
+  public LedgerMachine(Consumer<Step> onStep) {
+    this.onStep = onStep;
+  }
+
+  @Override
+  public void apply(Position next, byte[] entry) {
+    if (ledger != null && next.era() != position.era()) {
+      ledger = ledger.inEra(next.era());
+    }
+    position = next;
+    var results = new ArrayList<Result>();
+    if (entry.length > 0) {
+      for (byte[] encoded : ENTRY.decode(entry).orders()) {
+        Order order = ORDER.decode(encoded);
+        results.add(new Result(order.ticket(), apply(order.command())));
+      }
+    }
+    onStep.accept(new Step(position, ledger, true, results));
+  }
+
+  @Override
+  public byte[] snapshot() {
+    return SNAPSHOT.encode(new Snapshot(position, ledger));
+  }
+
+  @Override
+  public void restore(byte[] bytes) {
+    Snapshot snapshot = SNAPSHOT.decode(bytes);
+    position = snapshot.position();
+    ledger = snapshot.ledger();
+    onStep.accept(new Step(position, ledger, false, List.of()));
+  }
+
+  private ShardOutcome apply(Command command) {
+    if (ledger != null) {
+      Ledger.Applied applied = ledger.apply(command);
+      ledger = applied.ledger();
+      return applied.outcome();
+    }
+    if (command instanceof Command.Found found) {
+      ledger = Ledger.of(found);
+      return Ledger.DONE;
+    }
+    return new ShardOutcome.Rejected("the cluster does not exist yet");
+  }
+}

@@ -1,0 +1,110 @@
+package quillstone.control.server;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.DistributionSummary;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import quillstone.control.ControlSettings;
+import quillstone.control.log.Consensus;
+import quillstone.control.state.Command;
+import quillstone.control.wire.Order;
+import quillstone.control.wire.Order.Ticket;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.runtime.Loop;
+
+/**
+ * Gathers orders into entries, with one entry in flight: none waits on an idle log, and on a busy
+ * one all that came during an fsync share the next. An order may be dropped, since its sender
+ * repeats it.
+ */
+public final class Proposals {
+  /** Ten unanswered commands from each of 1,000 nodes. Past this, orders are dropped. */
+  private static final int MAX_QUEUED = 10_000;
+
+  private static final int ENTRY_BYTES = 256 << 10;
+
+  private final Loop loop;
+  private final NodeId self;
+  private final Consensus consensus;
+  private final long lostAfterNanos;
+  private final DistributionSummary entrySizes;
+  private final Counter dropped;
+  private final Map<Ticket, Order> queued = new LinkedHashMap<>();
+  private final Set<Ticket> inFlight = new HashSet<>();
+  private long proposedNanos;
+  private boolean flushQueued;
+
+  public Proposals(
+      Loop loop, NodeId self, Consensus consensus, ControlSettings settings, MeterRegistry meters) {
+    this.loop = loop;
+    this.self = self;
+    this.consensus = consensus;
+    this.lostAfterNanos = settings.silenceNanos() / 2;
+    this.entrySizes = meters.summary("quillstone.control.entry.commands");
+    this.dropped = meters.counter("quillstone.control.commands.dropped");
+  }
+
+  /** Adds a command of the controller's own, which awaits no answer. */
+  public void add(Command command) {
+    add(new Order(new Ticket(self, loop.random().nextLong()), command));
+  }
+
+  public void add(Order order) {
+    if (queued.size() >= MAX_QUEUED) {
+      dropped.increment();
+    } else if (!inFlight.contains(order.ticket())) {
+      queued.put(order.ticket(), order);
+      flushSoon();
+    }
+  }
+
+  public void applied(LedgerMachine.Step step) {
+    for (LedgerMachine.Result result : step.results()) {
+      inFlight.remove(result.ticket());
+      queued.remove(result.ticket());
+    }
+    flushSoon();
+  }
+
+  /** Drops what is left from an earlier time as leader. */
+  public void startTerm() {
+    inFlight.clear();
+    queued.clear();
+  }
+
+  public void tick() {
+    if (loop.nanos() - proposedNanos > lostAfterNanos) {
+      inFlight.clear();
+      flushSoon();
+    }
+  }
+
+  private void flushSoon() {
+    if (!flushQueued && inFlight.isEmpty() && !queued.isEmpty()) {
+      flushQueued = true;
+      loop.execute(this::flush);
+    }
+  }
+
+  private void flush() {
+    flushQueued = false;
+    var orders = new ArrayList<byte[]>();
+    for (int bytes = 0; bytes < ENTRY_BYTES && !queued.isEmpty(); ) {
+      var first = queued.values().iterator();
+      Order order = first.next();
+      first.remove();
+      inFlight.add(order.ticket());
+      orders.add(LedgerMachine.ORDER.encode(order));
+      bytes += orders.getLast().length;
+    }
+    if (!orders.isEmpty()) {
+      proposedNanos = loop.nanos();
+      entrySizes.record(orders.size());
+      consensus.propose(LedgerMachine.ENTRY.encode(new LedgerMachine.Batch(orders)));
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package quillstone.control.server;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import quillstone.control.log.Position;
+import quillstone.control.log.Standing;
+import quillstone.control.server.Attendance.Attendee;
+import quillstone.control.state.Delta;
+import quillstone.control.state.History;
+import quillstone.control.state.Ledger;
+import quillstone.control.wire.Order.Ticket;
+import quillstone.control.wire.Reply;
+import quillstone.control.wire.Request;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.runtime.Network;
+
+/** Holds the latest ledger, and sends each node the part of it that the node lacks. */
+public final class Publisher {
+  /** A node that has read, and may need entries that are in the log but not applied yet. */
+  private record Reader(Position known, long bound) {}
+
+  private final Network.Port<Reply> replies;
+  private final Attendance attendance;
+  private final Map<NodeId, Reader> readers = new LinkedHashMap<>();
+
+  /** Where each order's sender stood, for those asked in this period and in the one before. */
+  private Map<Ticket, Position> askers = new HashMap<>();
+
+  private Map<Ticket, Position> earlierAskers = new HashMap<>();
+
+  private Position position = Position.START;
+  private Position positionAtLastTick = Position.START;
+  private Position positionAtTickBefore = Position.START;
+  private @Nullable History history;
+
+  public Publisher(Network.Port<Reply> replies, Attendance attendance) {
+    this.replies = replies;
+    this.attendance = attendance;
+  }
+
+  public Position position() {
+    return position;
+  }
+
+  public @Nullable Ledger ledger() {
+    return history == null ? null : history.ledger();
+  }
+
+  /** Takes the next ledger, answers those who waited for it, and returns who else should hear. */
+  public List<NodeId> advance(LedgerMachine.Step step) {
+    position = step.position();
+    Ledger ledger = step.ledger();
+    List<NodeId> affected = List.of();
+    if (ledger == null) {
+      history = null;
+    } else if (history == null || !step.continuous()) {
+      history = new History(position, ledger);
+      affected = List.copyOf(ledger.roster().keySet());
+    } else {
+      affected = List.copyOf(history.advance(position, ledger));
+    }
+    step.results().forEach(this::sendOutcome);
+    readers.entrySet().removeIf(reader -> release(reader.getKey(), reader.getValue()));
+    return affected;
+  }
+
+  /** Sends the node whatever is new since it last spoke or was told. */
+  public void update(NodeId node, boolean asLeader) {
+    Attendee attendee = attendance.of(node);
+    Delta delta = attendee == null ? null : delta(node, attendee.known);
+    if (attendee != null && delta != null) {
+      replies.send(node, new Reply.Update(asLeader, delta));
+      attendee.known = attendee.known.max(position);
+    }
+  }
+
+  /** Updates a node that the leader has left behind for a whole period, perhaps by a cut. */
+  public void updateIfNeglected(NodeId node) {
+    Attendee attendee = attendance.of(node);
+    if (attendee != null && !attendee.known.reaches(positionAtTickBefore)) {
+      update(node, false);
+    }
+  }
+
+  public void answer(NodeId node, Request.Read read, Standing standing) {
+    Delta delta = read.known().reaches(position) ? null : delta(node, read.known());
+    replies.send(node, new Reply.Reading(read.round(), standing, delta));
+    if (standing.bound() > Math.max(position.index(), read.known().index())) {
+      readers.putIfAbsent(node, new Reader(read.known().max(position), standing.bound()));
+    }
+  }
+
+  public void awaitOutcome(Request.Submit submit) {
+    askers.put(submit.order().ticket(), submit.known());
+  }
+
+  /** Forgets orders that their senders have stopped repeating. */
+  public void tick() {
+    earlierAskers = askers;
+    askers = new HashMap<>();
+    positionAtTickBefore = positionAtLastTick;
+    positionAtLastTick = position;
+  }
+
+  private boolean release(NodeId node, Reader reader) {
+    if (position.index() < reader.bound) {
+      return false;
+    }
+    Delta delta = delta(node, reader.known);
+    if (delta != null) {
+      replies.send(node, new Reply.Update(false, delta));
+    }
+    return true;
+  }
+
+  private void sendOutcome(LedgerMachine.Result result) {
+    Ticket ticket = result.ticket();
+    Position earlier = earlierAskers.remove(ticket);
+    Position latest = askers.remove(ticket);
+    Position known = latest != null ? latest : earlier;
+    Delta delta = known == null ? null : delta(ticket.origin(), known);
+    if (delta != null) {
+      replies.send(ticket.origin(), new Reply.Outcome(ticket.number(), result.outcome(), delta));
+    }
+  }
+
+  private @Nullable Delta delta(NodeId node, Position known) {
+    if (history == null) {
+      return null;
+    }
+    Ledger.Enrolment enrolment = history.ledger().roster().get(node);
+    return enrolment == null ? null : history.since(known, enrolment.member());
+  }
+}

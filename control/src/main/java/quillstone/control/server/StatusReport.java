@@ -1,0 +1,105 @@
+package quillstone.control.server;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import quillstone.control.server.Attendance.Attendee;
+import quillstone.control.shards.Group;
+import quillstone.control.shards.Seat;
+import quillstone.control.state.Ledger;
+import quillstone.control.state.Ledger.Enrolment;
+import quillstone.control.status.ClusterStatus;
+import quillstone.control.status.ClusterStatus.NodeStatus;
+import quillstone.control.status.ReplicaReport;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardSet;
+
+/** Puts the ledger and the heartbeats together for an operator. */
+public final class StatusReport {
+  private static final int MAX_SHARD_WAITS = 10;
+
+  private final Attendance attendance;
+
+  public StatusReport(Attendance attendance) {
+    this.attendance = attendance;
+  }
+
+  public ClusterStatus of(@Nullable NodeId leader, @Nullable Ledger ledger, List<String> waits) {
+    if (ledger == null) {
+      List<NodeStatus> heard =
+          attendance.alive().stream()
+              .map(member -> describe(new Enrolment(member, false), ReplicaReport.NONE))
+              .toList();
+      return new ClusterStatus(leader, heard, waits);
+    }
+    Map<NodeId, ReplicaReport> replicas = replicas(ledger);
+    List<NodeStatus> nodes =
+        ledger.roster().values().stream()
+            .map(e -> describe(e, replicas.getOrDefault(e.member().id(), ReplicaReport.NONE)))
+            .toList();
+    var all = new ArrayList<>(waits);
+    // Without a leader this ledger may be an old snapshot.
+    if (leader != null) {
+      ledger.groups().list().stream()
+          .filter(group -> group.seats().stream().filter(this::counts).count() < Group.MAJORITY)
+          .limit(MAX_SHARD_WAITS)
+          .forEach(group -> all.add(describeWait(group)));
+    }
+    return new ClusterStatus(leader, nodes, all);
+  }
+
+  private NodeStatus describe(Enrolment enrolment, ReplicaReport replicas) {
+    NodeId node = enrolment.member().id();
+    return new NodeStatus(
+        enrolment.member(),
+        attendance.isAlive(node),
+        NANOSECONDS.toMillis(attendance.silentNanos(node)),
+        enrolment.draining(),
+        replicas);
+  }
+
+  private Map<NodeId, ReplicaReport> replicas(Ledger ledger) {
+    var replicas = new HashMap<NodeId, ReplicaReport>();
+    for (Group group : ledger.groups().list()) {
+      var serving = new ReplicaReport(group.shards(), ShardSet.EMPTY);
+      var recovering = new ReplicaReport(ShardSet.EMPTY, group.shards());
+      for (Seat seat : group.seats()) {
+        replicas.merge(seat.node(), serves(seat) ? serving : recovering, ReplicaReport::plus);
+      }
+      if (group.move() != null) {
+        replicas.merge(group.move().to(), recovering, ReplicaReport::plus);
+      }
+    }
+    return replicas;
+  }
+
+  /** A seat stays serving in the ledger until its node's next process has asked for a new view. */
+  private boolean serves(Seat seat) {
+    Attendee attendee = attendance.of(seat.node());
+    return seat.serving() && attendee != null && attendee.boot == seat.boot();
+  }
+
+  private boolean counts(Seat seat) {
+    return serves(seat) && attendance.isAlive(seat.node());
+  }
+
+  private String describeWait(Group group) {
+    List<String> seats =
+        group.seats().stream().map(seat -> seat.node() + " " + describeSeat(seat)).toList();
+    return "shards " + group.shards() + " have no majority: " + String.join(", ", seats);
+  }
+
+  private String describeSeat(Seat seat) {
+    if (!attendance.isAlive(seat.node())) {
+      return "is away";
+    }
+    if (serves(seat)) {
+      return "serves";
+    }
+    return seat.status() == Seat.Status.INCOMPLETE ? "lacks acknowledged writes" : "is recovering";
+  }
+}

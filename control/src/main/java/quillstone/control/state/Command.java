@@ -1,0 +1,27 @@
+package quillstone.control.state;
+
+import java.util.List;
+import quillstone.control.shards.ShardCommand;
+import quillstone.model.cluster.Member;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardMap.Copyset;
+import quillstone.model.schema.Archive;
+
+/** A change to the {@link Ledger}. */
+public sealed interface Command {
+  /** Creates the cluster. Only the first counts. */
+  record Found(long cluster, Archive archive, List<Member> members, List<Copyset> copysets)
+      implements Command {}
+
+  /** Adds a node, or changes its rack, roles or addresses. */
+  record Register(Member member) implements Command {}
+
+  /** Starts or stops moving all replicas off a node. */
+  record Drain(NodeId node, boolean draining) implements Command {}
+
+  /** Removes a node that holds nothing. It is registered afresh if it returns. */
+  record Forget(NodeId node) implements Command {}
+
+  /** Changes views, marks or moves. */
+  record OnShards(ShardCommand command) implements Command {}
+}

@@ -1,0 +1,25 @@
+package quillstone.control.state;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quillstone.control.log.Position;
+import quillstone.control.shards.Group;
+import quillstone.model.cluster.Member;
+import quillstone.model.schema.Archive;
+
+/**
+ * The present value of what changed between two positions. It brings any state from {@code since}
+ * onwards up to {@code position}.
+ *
+ * @param archive present only in a delta from the start, which holds everything
+ * @param allMembers whether {@code members} replaces the list, rather than amends it
+ */
+public record Delta(
+    long cluster,
+    Position since,
+    Position position,
+    @Nullable Archive archive,
+    boolean allMembers,
+    List<Member> members,
+    long revision,
+    List<Group> groups) {}

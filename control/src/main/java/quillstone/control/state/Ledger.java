@@ -1,0 +1,129 @@
+package quillstone.control.state;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import quillstone.control.shards.Group;
+import quillstone.control.shards.Groups;
+import quillstone.control.shards.ShardCommand;
+import quillstone.control.shards.ShardLedger;
+import quillstone.control.shards.ShardOutcome;
+import quillstone.model.cluster.Member;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.Role;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.Archive;
+
+/**
+ * All that the controllers have agreed about a cluster. Immutable.
+ *
+ * @param roster in order of name
+ */
+public record Ledger(
+    long cluster, Archive archive, Map<NodeId, Enrolment> roster, ShardLedger shards) {
+  /** The outcome of a command that succeeds and touches no shard. */
+  public static final ShardOutcome DONE = new ShardOutcome.Changed(ShardSet.EMPTY);
+
+  /** An era has room for a trillion views. */
+  private static final int VIEWS_PER_ERA_SHIFT = 40;
+
+  /** A registered node. */
+  public record Enrolment(Member member, boolean draining) {
+    /** Whether replicas belong on it. */
+    public boolean takesReplicas() {
+      return member.has(Role.DATA) && !draining;
+    }
+  }
+
+  /** The ledger after a command, and the command's outcome. */
+  public record Applied(Ledger ledger, ShardOutcome outcome) {}
+
+  public static Ledger of(Command.Found found) {
+    var empty =
+        new Ledger(
+            found.cluster(), found.archive(), Map.of(), ShardLedger.initial(found.copysets()));
+    return empty.withRoster(
+        roster -> found.members().forEach(m -> roster.put(m.id(), new Enrolment(m, false))));
+  }
+
+  public Groups groups() {
+    return shards.groups();
+  }
+
+  public Applied apply(Command command) {
+    return switch (command) {
+      case Command.Found _ -> rejected("the cluster exists already");
+      case Command.Register(Member member) -> register(member);
+      case Command.Drain(NodeId node, boolean draining) -> drain(node, draining);
+      case Command.Forget(NodeId node) -> forget(node);
+      case Command.OnShards(ShardCommand onShards) -> applyToShards(onShards);
+    };
+  }
+
+  /** This ledger with every view above any that the lost entries of an earlier era gave out. */
+  public Ledger inEra(long era) {
+    long view = era << VIEWS_PER_ERA_SHIFT;
+    List<Group> renewed =
+        groups().list().stream()
+            .map(g -> new Group(g.shards(), view, g.seats(), g.move(), g.leaving(), g.overridden()))
+            .toList();
+    return with(new ShardLedger(new Groups(view, renewed), shards.logs()));
+  }
+
+  private Applied register(Member member) {
+    Enrolment known = roster.get(member.id());
+    return enrol(new Enrolment(member, known != null && known.draining()));
+  }
+
+  private Applied drain(NodeId node, boolean draining) {
+    Enrolment known = roster.get(node);
+    if (known == null) {
+      return rejected("no node is named " + node);
+    }
+    long others =
+        roster.values().stream().filter(e -> !e.equals(known) && e.takesReplicas()).count();
+    if (draining && others < Group.REPLICAS) {
+      return rejected(
+          "draining %s would leave %d data nodes for %d replicas: add a node first"
+              .formatted(node, others, Group.REPLICAS));
+    }
+    return enrol(new Enrolment(known.member(), draining));
+  }
+
+  private Applied enrol(Enrolment enrolment) {
+    NodeId node = enrolment.member().id();
+    boolean same = enrolment.equals(roster.get(node));
+    return new Applied(same ? this : withRoster(edited -> edited.put(node, enrolment)), DONE);
+  }
+
+  private Applied forget(NodeId node) {
+    if (groups().list().stream().anyMatch(group -> group.concerns(node))) {
+      return rejected(node + " still holds replicas");
+    }
+    return new Applied(withRoster(edited -> edited.remove(node)), DONE);
+  }
+
+  private Applied applyToShards(ShardCommand command) {
+    if (command instanceof ShardCommand.BeginMove move && !roster.containsKey(move.to())) {
+      return rejected("no node is named " + move.to());
+    }
+    ShardLedger.Applied applied = shards.apply(command);
+    return new Applied(with(applied.ledger()), applied.outcome());
+  }
+
+  private Applied rejected(String why) {
+    return new Applied(this, new ShardOutcome.Rejected(why));
+  }
+
+  private Ledger with(ShardLedger changed) {
+    return new Ledger(cluster, archive, roster, changed);
+  }
+
+  private Ledger withRoster(Consumer<Map<NodeId, Enrolment>> edit) {
+    var edited = new TreeMap<>(roster);
+    edit.accept(edited);
+    return new Ledger(cluster, archive, Collections.unmodifiableMap(edited), shards);
+  }
+}

@@ -1,0 +1,29 @@
+package quillstone.control.wire;
+
+import org.jspecify.annotations.Nullable;
+import quillstone.control.log.Standing;
+import quillstone.control.shards.ShardOutcome;
+import quillstone.control.state.Delta;
+import quillstone.control.status.ClusterStatus;
+import quillstone.model.runtime.Protocol;
+import quillstone.model.wire.Codec;
+
+/** What a controller sends to a node. */
+public sealed interface Reply {
+  Protocol<Reply> PROTOCOL = new Protocol<>(2, Protocol.Traffic.CONTROL, Codec.of(Reply.class));
+
+  /** Answers a heartbeat, or brings news unasked. */
+  record Update(boolean fromLeader, Delta delta) implements Reply {}
+
+  /** Answers a read. It has no delta if the controller has nothing newer than the node. */
+  record Reading(long round, Standing standing, @Nullable Delta delta) implements Reply {}
+
+  /** A command has been applied, and the delta includes its effect. */
+  record Outcome(long number, ShardOutcome outcome, Delta delta) implements Reply {}
+
+  /** Answers an inspection. */
+  record Inspection(long number, ClusterStatus status) implements Reply {}
+
+  /** The leader's word that the node's disk is from another cluster. */
+  record Foreign(long cluster) implements Reply {}
+}

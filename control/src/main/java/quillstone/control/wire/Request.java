@@ -1,0 +1,32 @@
+package quillstone.control.wire;
+
+import quillstone.control.log.Memory;
+import quillstone.control.log.Position;
+import quillstone.model.cluster.Member;
+import quillstone.model.runtime.Protocol;
+import quillstone.model.wire.Codec;
+
+/** What a node sends to a controller. In each, {@code known} is where the node's state stands. */
+public sealed interface Request {
+  Protocol<Request> PROTOCOL = new Protocol<>(1, Protocol.Traffic.CONTROL, Codec.of(Request.class));
+
+  /**
+   * Goes to every controller, so that a new leader knows at once who is alive.
+   *
+   * @param memory may be ahead of {@code known}, since it outlasts a restart
+   * @param boot the boot number that this process was given, or 0 before it has one
+   */
+  record Heartbeat(Member member, Memory memory, Position known, long boot) implements Request {}
+
+  /** Asks how far the log may be committed. */
+  record Read(long round, long cluster, Position known) implements Request {}
+
+  /** Asks for a command to be applied. A follower passes it on to the leader. */
+  record Submit(Order order, long cluster, Position known) implements Request {}
+
+  /** Asks who is alive, and what the cluster is waiting for. */
+  record Inspect(long number) implements Request {}
+
+  /** The operator's override for controllers that wait. It is answered like an inspection. */
+  record AcceptLoss(long number) implements Request {}
+}

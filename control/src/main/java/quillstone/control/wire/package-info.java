@@ -1,0 +1,2 @@
+/** The messages between nodes and controllers. */
+package quillstone.control.wire;
