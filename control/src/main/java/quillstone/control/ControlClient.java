@@ -55,7 +55,7 @@ public final class ControlClient implements Controllers {
     this.settings = settings;
     this.link = link;
     memory = new MemoryFile(loop, disk, self.id());
-    copy = new LocalCopy();
+    copy = new LocalCopy(self);
     reads = new Reads(loop, link, copy, settings.retryNanos() / 4);
     submissions = new Submissions(loop, link, copy, settings.retryNanos());
     inspections = new Inspections(loop, link, settings.retryNanos());
@@ -176,7 +176,7 @@ public final class ControlClient implements Controllers {
   }
 
   private void joinIfListed() {
-    if (!joined.isDone() && memory.hasCluster() && copy.lists(self)) {
+    if (!joined.isDone() && memory.hasCluster() && copy.listsSelf()) {
       joined.complete(copy.state());
     }
   }

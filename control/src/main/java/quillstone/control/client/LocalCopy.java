@@ -9,6 +9,7 @@ import quillstone.control.log.Memory;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.Delta;
 import quillstone.model.cluster.Member;
+import quillstone.model.cluster.Role;
 import quillstone.model.runtime.Loop;
 
 /** The node's copy of the cluster state, and those who watch it. */
@@ -16,8 +17,13 @@ public final class LocalCopy {
   private record Watcher(Loop loop, Consumer<ClusterState> action, AtomicBoolean queued) {}
 
   private final List<Watcher> watchers = new ArrayList<>();
+  private final Member self;
   private volatile @Nullable ClusterState state;
   private Memory memory = Memory.BLANK;
+
+  public LocalCopy(Member self) {
+    this.self = self;
+  }
 
   /** Any thread may call it. */
   public ClusterState state() {
@@ -33,8 +39,8 @@ public final class LocalCopy {
     return memory;
   }
 
-  public boolean lists(Member member) {
-    return state != null && state().members().contains(member);
+  public boolean listsSelf() {
+    return state != null && state().members().contains(self);
   }
 
   public void watch(Loop loop, Consumer<ClusterState> action) {
@@ -70,7 +76,8 @@ public final class LocalCopy {
           "an operator accepted the loss of controller state that this node has acted on:"
               + " start the node again");
     }
-    return held.isAdvancedBy(delta);
+    // The controllers may still know this node by the roles that it had before a restart.
+    return held.isAdvancedBy(delta) && (delta.complete() || !self.has(Role.COORDINATOR));
   }
 
   /** At most one call waits on a watcher's loop, however busy that loop is. */

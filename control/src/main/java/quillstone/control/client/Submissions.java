@@ -38,12 +38,15 @@ public final class Submissions {
   }
 
   public void answered(Reply.Outcome reply) {
-    Pending submission = pending.remove(reply.number());
+    Pending submission = pending.get(reply.number());
     if (submission == null) {
       return;
     }
-    // The delta starts where this node stood when it asked, so it always fits.
     copy.take(reply.delta());
+    if (!copy.memory().position().reaches(reply.delta().position())) {
+      return;
+    }
+    pending.remove(reply.number());
     if (reply.outcome() instanceof ShardOutcome.Booted booted) {
       boot = booted.boot();
     }

@@ -20,7 +20,7 @@ public final class Caretaker {
 
   private final Loop loop;
   private final Founding founding;
-  private final ControlSettings settings;
+
   private final Attendance attendance;
   private final Consumer<Command> propose;
   private boolean foundedThisTick;
@@ -33,7 +33,7 @@ public final class Caretaker {
       Consumer<Command> propose) {
     this.loop = loop;
     this.founding = founding;
-    this.settings = settings;
+
     this.attendance = attendance;
     this.propose = propose;
   }

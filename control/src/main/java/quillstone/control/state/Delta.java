@@ -12,6 +12,7 @@ import quillstone.model.schema.Archive;
  * onwards up to {@code position}.
  *
  * @param archive present only in a delta from the start, which holds everything
+ * @param complete whether it has every changed group, as a coordinator needs
  * @param allMembers whether {@code members} replaces the list, rather than amends it
  */
 public record Delta(
@@ -19,6 +20,7 @@ public record Delta(
     Position since,
     Position position,
     @Nullable Archive archive,
+    boolean complete,
     boolean allMembers,
     List<Member> members,
     long revision,

@@ -88,6 +88,7 @@ public final class History {
         whole ? Position.START : known,
         position,
         whole ? ledger.archive() : null,
+        whole || node.has(Role.COORDINATOR),
         rosterCutAt > seen,
         membersSince(seen),
         ledger.groups().revision(),
