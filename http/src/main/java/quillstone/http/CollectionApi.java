@@ -1,0 +1,30 @@
+package quillstone.http;
+
+import java.util.List;
+import java.util.stream.Stream;
+import quillstone.http.document.BulkApi;
+import quillstone.http.document.GetApi;
+import quillstone.http.document.WriteApi;
+import quillstone.http.mapping.IndexApi;
+import quillstone.http.search.SearchApi;
+import quillstone.http.server.Route;
+import quillstone.model.document.Documents;
+import quillstone.model.schema.Archive;
+import quillstone.model.search.Searches;
+
+/** A coordinator's routes. */
+public final class CollectionApi {
+  private CollectionApi() {}
+
+  /** The routes, busiest first. Deadlines given to {@code searches} are on System.nanoTime. */
+  public static List<Route> routes(Archive archive, Documents documents, Searches searches) {
+    return Stream.of(
+            new SearchApi(archive, searches).routes(),
+            new WriteApi(archive, documents).routes(),
+            new BulkApi(archive, documents).routes(),
+            new GetApi(archive, documents).routes(),
+            new IndexApi(archive).routes())
+        .flatMap(List::stream)
+        .toList();
+  }
+}

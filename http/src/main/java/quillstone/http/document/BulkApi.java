@@ -1,0 +1,118 @@
+package quillstone.http.document;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import quillstone.http.document.BulkParser.Invalid;
+import quillstone.http.document.BulkParser.Item;
+import quillstone.http.document.BulkParser.Valid;
+import quillstone.http.server.Access;
+import quillstone.http.server.Request;
+import quillstone.http.server.Response;
+import quillstone.http.server.Route;
+import quillstone.model.document.Documents;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Write;
+import quillstone.model.schema.Archive;
+
+/** {@code _bulk}. */
+public final class BulkApi {
+  private static final int BODY_BYTES = 100 << 20;
+  private static final long ITEM_RESPONSE_BYTES = 200;
+
+  private final Archive archive;
+  private final Documents documents;
+  private final BulkParser parser;
+
+  private record Row(String action, String index, @Nullable String id, WriteResult result) {}
+
+  public BulkApi(Archive archive, Documents documents) {
+    this.archive = archive;
+    this.documents = documents;
+    this.parser = new BulkParser(archive);
+  }
+
+  public List<Route> routes() {
+    return List.of(
+        Route.of("POST PUT", "/_bulk /{index}/_bulk", Access.WRITE, this::bulk)
+            .orWith(Access.TAKEDOWN)
+            .taking(WriteApi.PARAMETERS)
+            .withBodyUpTo(BODY_BYTES));
+  }
+
+  private CompletableFuture<Response> bulk(Request request) {
+    List<Item> items =
+        parser.parse(request.body(), request.parameters().text("index"), request.caller());
+    var writes = new ArrayList<Write>(items.size());
+    for (Item item : items) {
+      if (item instanceof Valid valid) {
+        writes.add(valid.write());
+      }
+    }
+    long timeoutNanos =
+        Timeouts.remainingNanos(request, defaultTimeout(request.body().length, items.size()));
+    CompletableFuture<List<Outcome>> outcomes =
+        writes.isEmpty()
+            ? CompletableFuture.completedFuture(List.of())
+            : documents.write(writes, timeoutNanos);
+    long arrivalNanos = request.arrivalNanos();
+    return outcomes.thenApply(
+        done ->
+            Response.json(200, json -> write(json, rows(items, done.iterator()), arrivalNanos))
+                .expecting(ITEM_RESPONSE_BYTES * items.size()));
+  }
+
+  /** A single write's time, and a second more for each whole MiB and each 2,000 actions. */
+  private static Duration defaultTimeout(int bodyBytes, int actions) {
+    return Timeouts.DEFAULT.plusSeconds((bodyBytes >> 20) + actions / 2000L);
+  }
+
+  private List<Row> rows(List<Item> items, Iterator<Outcome> outcomes) {
+    var rows = new ArrayList<Row>(items.size());
+    for (Item item : items) {
+      rows.add(
+          switch (item) {
+            case Valid(String action, Write write) ->
+                new Row(
+                    action,
+                    archive.name(),
+                    write.id(),
+                    WriteResult.of(write.action(), outcomes.next()));
+            case Invalid bad ->
+                new Row(bad.action(), bad.index(), bad.id(), new WriteResult.Failed(bad.error()));
+          });
+    }
+    return rows;
+  }
+
+  private static void write(JsonGenerator json, List<Row> rows, long arrivalNanos)
+      throws IOException {
+    json.writeNumberField("took", Duration.ofNanos(System.nanoTime() - arrivalNanos).toMillis());
+    json.writeBooleanField(
+        "errors", rows.stream().anyMatch(row -> row.result instanceof WriteResult.Failed));
+    json.writeArrayFieldStart("items");
+    for (Row row : rows) {
+      json.writeStartObject();
+      json.writeObjectFieldStart(row.action);
+      json.writeStringField("_index", row.index);
+      json.writeStringField("_id", row.id);
+      switch (row.result) {
+        case WriteResult.Acknowledged done -> done.writeFields(json);
+        case WriteResult.Failed failed -> {
+          json.writeObjectFieldStart("error");
+          failed.error().writeCause(json);
+          json.writeEndObject();
+        }
+      }
+      json.writeNumberField("status", row.result.status());
+      json.writeEndObject();
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+}

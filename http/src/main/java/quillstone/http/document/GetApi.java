@@ -1,0 +1,141 @@
+package quillstone.http.document;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import quillstone.http.input.Names;
+import quillstone.http.input.Options;
+import quillstone.http.input.SourceChoice;
+import quillstone.http.server.Access;
+import quillstone.http.server.ApiException;
+import quillstone.http.server.Parameters;
+import quillstone.http.server.Request;
+import quillstone.http.server.Response;
+import quillstone.http.server.Route;
+import quillstone.model.document.Action;
+import quillstone.model.document.Change;
+import quillstone.model.document.Documents;
+import quillstone.model.document.Outcome;
+import quillstone.model.schema.Archive;
+import quillstone.model.schema.SourceFilter;
+
+/** {@code GET _doc} and {@code _mget}. */
+public final class GetApi {
+  private static final int MAX_IDS = 1000;
+  private static final long DOCUMENT_FRAME_BYTES = 200;
+
+  /** Every read is linearizable, so the last three change nothing. */
+  private static final String PARAMETERS =
+      SourceChoice.PARAMETERS + " timeout realtime refresh preference";
+
+  private final Archive archive;
+  private final Documents documents;
+
+  private record Wanted(String id, SourceChoice source) {}
+
+  public GetApi(Archive archive, Documents documents) {
+    this.archive = archive;
+    this.documents = documents;
+  }
+
+  public List<Route> routes() {
+    return List.of(
+        Route.of("GET", "/{index}/_doc/{id}", Access.READ, this::get).taking(PARAMETERS),
+        Route.of("GET POST", "/_mget /{index}/_mget", Access.READ, this::getMany)
+            .taking(PARAMETERS));
+  }
+
+  private CompletableFuture<Response> get(Request request) {
+    Parameters url = request.parameters();
+    Options.parse("get", request.body()).finish();
+    Wanted wanted = wanted(url.text("index"), url.text("id"), SourceChoice.ALL.overriddenBy(url));
+    return read(request, List.of(wanted))
+        .thenApply(
+            outcomes -> {
+              if (!(outcomes.getFirst() instanceof Outcome.Found found)) {
+                return WriteResult.errorOf(outcomes.getFirst()).toResponse();
+              }
+              int status = found.change().action() == Action.PUT ? 200 : 404;
+              return Response.json(status, json -> writeFields(json, wanted, found))
+                  .expecting(bytesOf(found));
+            });
+  }
+
+  private CompletableFuture<Response> getMany(Request request) {
+    List<Wanted> wanted = parseMany(request.parameters(), Options.parse("mget", request.body()));
+    return read(request, wanted)
+        .thenApply(
+            outcomes ->
+                Response.json(200, json -> writeMany(json, wanted, outcomes))
+                    .expecting(outcomes.stream().mapToLong(GetApi::bytesOf).sum()));
+  }
+
+  private List<Wanted> parseMany(Parameters url, Options body) {
+    SourceChoice source = SourceChoice.ALL.overriddenBy(url);
+    var wanted = new ArrayList<Wanted>();
+    for (JsonNode node : body.nodes("docs")) {
+      Options doc = Options.of("docs", node);
+      String index = doc.node("_index") == null ? url.text("index") : doc.text("_index");
+      wanted.add(wanted(index, doc.text("_id"), source.overriddenBy(doc)));
+      doc.finish();
+    }
+    for (String id : body.texts("ids")) {
+      wanted.add(wanted(url.text("index"), id, source));
+    }
+    body.finish();
+    if (wanted.isEmpty() || wanted.size() > MAX_IDS) {
+      throw ApiException.badRequest("[mget] takes from 1 to " + MAX_IDS + " [ids] or [docs]");
+    }
+    return wanted;
+  }
+
+  private Wanted wanted(@Nullable String index, @Nullable String id, SourceChoice source) {
+    Names.requireIndex(archive, index);
+    return new Wanted(Names.requireId(id), source);
+  }
+
+  private CompletableFuture<List<Outcome>> read(Request request, List<Wanted> wanted) {
+    return documents.get(
+        wanted.stream().map(Wanted::id).toList(),
+        Timeouts.remainingNanos(request, Timeouts.DEFAULT));
+  }
+
+  private static long bytesOf(Outcome outcome) {
+    return DOCUMENT_FRAME_BYTES
+        + (outcome instanceof Outcome.Found(Change change) ? change.body().length : 0);
+  }
+
+  private void writeMany(JsonGenerator json, List<Wanted> wanted, List<Outcome> outcomes)
+      throws IOException {
+    json.writeArrayFieldStart("docs");
+    for (int i = 0; i < wanted.size(); i++) {
+      json.writeStartObject();
+      writeFields(json, wanted.get(i), outcomes.get(i));
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
+  private void writeFields(JsonGenerator json, Wanted wanted, Outcome outcome) throws IOException {
+    json.writeStringField("_index", archive.name());
+    json.writeStringField("_id", wanted.id);
+    if (!(outcome instanceof Outcome.Found(Change change))) {
+      WriteResult.errorOf(outcome).writeFields(json);
+      return;
+    }
+    boolean live = change.action() == Action.PUT;
+    if (live) {
+      json.writeNumberField("_version", change.version().number());
+      WriteResult.writeStamp(json, change.version());
+    }
+    json.writeBooleanField("found", live);
+    if (live && wanted.source.wanted()) {
+      var filter = new SourceFilter(wanted.source.includes(), wanted.source.excludes());
+      Response.writeRawField(json, "_source", filter.apply(change.body()));
+    }
+  }
+}

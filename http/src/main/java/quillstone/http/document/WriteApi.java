@@ -1,0 +1,92 @@
+package quillstone.http.document;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import quillstone.http.input.Names;
+import quillstone.http.input.Options;
+import quillstone.http.server.Access;
+import quillstone.http.server.Parameters;
+import quillstone.http.server.Request;
+import quillstone.http.server.Response;
+import quillstone.http.server.Route;
+import quillstone.model.document.Documents;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Write;
+import quillstone.model.schema.Archive;
+
+/** The put, delete and takedown of one document. */
+public final class WriteApi {
+  /** {@code refresh} changes nothing: an acknowledged write is already searchable. */
+  static final String PARAMETERS = "timeout refresh";
+
+  private static final String VERSIONED = PARAMETERS + " version version_type";
+
+  private final Archive archive;
+  private final Documents documents;
+  private final Writes writes;
+
+  public WriteApi(Archive archive, Documents documents) {
+    this.archive = archive;
+    this.documents = documents;
+    this.writes = new Writes(archive.mapping());
+  }
+
+  public List<Route> routes() {
+    return List.of(
+        putRoute("PUT POST", "/{index}/_doc/{id}"),
+        putRoute("POST", "/{index}/_doc"),
+        Route.of("DELETE", "/{index}/_doc/{id}", Access.WRITE, this::delete).taking(VERSIONED),
+        Route.of("POST", "/{index}/_takedown/{id}", Access.TAKEDOWN, this::takedown)
+            .taking(PARAMETERS));
+  }
+
+  private Route putRoute(String methods, String path) {
+    return Route.of(methods, path, Access.WRITE, this::put)
+        .taking(VERSIONED + " op_type")
+        .withBodyUpTo(Writes.DOCUMENT_BYTES);
+  }
+
+  private CompletableFuture<Response> put(Request request) {
+    Parameters url = checked(request);
+    var _ = url.choice("op_type", "index");
+    return submit(request, writes.put(url.text("id"), url, request.body()));
+  }
+
+  private CompletableFuture<Response> delete(Request request) {
+    Parameters url = checked(request);
+    Options.parse("delete", request.body()).finish();
+    return submit(request, Writes.delete(url.text("id"), url));
+  }
+
+  private CompletableFuture<Response> takedown(Request request) {
+    Options body = Options.parse("takedown", request.body());
+    Write write = Writes.takedown(checked(request).text("id"), body, request.caller());
+    body.finish();
+    return submit(request, write);
+  }
+
+  private Parameters checked(Request request) {
+    Names.requireIndex(archive, request.parameters().text("index"));
+    return request.parameters();
+  }
+
+  private CompletableFuture<Response> submit(Request request, Write write) {
+    return documents
+        .write(List.of(write), Timeouts.remainingNanos(request, Timeouts.DEFAULT))
+        .thenApply(outcomes -> respond(write, outcomes.getFirst()));
+  }
+
+  private Response respond(Write write, Outcome outcome) {
+    return switch (WriteResult.of(write.action(), outcome)) {
+      case WriteResult.Failed failed -> failed.error().toResponse();
+      case WriteResult.Acknowledged done ->
+          Response.json(
+              done.status(),
+              json -> {
+                json.writeStringField("_index", archive.name());
+                json.writeStringField("_id", write.id());
+                done.writeFields(json);
+              });
+    };
+  }
+}

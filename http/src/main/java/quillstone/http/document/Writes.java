@@ -1,0 +1,75 @@
+package quillstone.http.document;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import quillstone.http.input.Names;
+import quillstone.http.server.ApiException;
+import quillstone.http.server.Caller;
+import quillstone.http.server.Values;
+import quillstone.model.document.Action;
+import quillstone.model.document.Write;
+import quillstone.model.schema.InvalidValueException;
+import quillstone.model.schema.Mapping;
+import quillstone.model.schema.SourceParser;
+
+/** Builds valid writes, from a URL's parameters and from a bulk's action lines alike. */
+final class Writes {
+  static final int DOCUMENT_BYTES = 32 << 20;
+  private static final int REASON_CHARS = 4096;
+
+  private final SourceParser parser;
+
+  Writes(Mapping mapping) {
+    this.parser = new SourceParser(mapping);
+  }
+
+  /** A put, under a new random id if none is given. */
+  Write put(@Nullable String id, Values options, byte[] source) {
+    if (source.length > DOCUMENT_BYTES) {
+      throw ApiException.tooLarge("a document", DOCUMENT_BYTES);
+    }
+    String checkedId = id == null ? UUID.randomUUID().toString() : Names.requireId(id);
+    long version = externalVersion(options);
+    try {
+      parser.validate(source);
+    } catch (InvalidValueException e) {
+      throw new ApiException(400, "mapper_parsing_exception", e.getMessage());
+    }
+    return new Write(Action.PUT, checkedId, version, source);
+  }
+
+  static Write delete(@Nullable String id, Values options) {
+    return new Write(Action.DELETE, Names.requireId(id), externalVersion(options), new byte[0]);
+  }
+
+  /** A takedown, whose body is its receipt. */
+  static Write takedown(@Nullable String id, Values options, Caller caller) {
+    String reason = options.text("reason", "");
+    if (reason.length() > REASON_CHARS) {
+      throw ApiException.badRequest("[reason] may have at most " + REASON_CHARS + " characters");
+    }
+    String receipt =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("time", Instant.now().truncatedTo(ChronoUnit.MILLIS).toString())
+            .put("reason", reason)
+            .put("requested_by", caller.name())
+            .toString();
+    return new Write(
+        Action.TAKEDOWN, Names.requireId(id), 0, receipt.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static long externalVersion(Values options) {
+    boolean external =
+        !options.choice("version_type", "internal", "external", "external_gt").equals("internal");
+    long version = options.number("version", 0, 1, Long.MAX_VALUE);
+    if (external != (version != 0)) {
+      throw ApiException.badRequest("[version] and [version_type=external] go together");
+    }
+    return version;
+  }
+}

@@ -1,0 +1,173 @@
+package quillstone.http.input;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import quillstone.http.server.ApiException;
+import quillstone.http.server.Values;
+import quillstone.model.schema.Json;
+
+/**
+ * A JSON object that remembers which keys were asked for, so that {@link #finish} can refuse the
+ * rest. A null counts as absent.
+ */
+public final class Options implements Values {
+  private static final ObjectReader TREES =
+      JsonMapper.builder(Json.FACTORY.copy())
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+          .build()
+          .readerFor(JsonNode.class);
+
+  private final String name;
+  private final ObjectNode object;
+  private final Set<String> asked = new HashSet<>();
+
+  private Options(String name, ObjectNode object) {
+    this.name = name;
+    this.object = object;
+  }
+
+  /** Reads a JSON object. No bytes at all count as an empty one. */
+  public static Options parse(String name, byte[] bytes) {
+    try {
+      JsonNode tree = TREES.readTree(bytes);
+      return tree.isMissingNode() ? empty(name) : of(name, tree);
+    } catch (JsonProcessingException e) {
+      throw notJson(name, e.getOriginalMessage());
+    } catch (NumberFormatException e) {
+      throw notJson(name, "a number is out of range");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public static Options of(String name, JsonNode node) {
+    if (node instanceof ObjectNode object) {
+      return new Options(name, object);
+    }
+    throw ApiException.malformed("[" + name + "] must be a JSON object");
+  }
+
+  /** Like {@link #of}, but anything else is short for an object with it under the main key. */
+  public static Options ofShorthand(String name, JsonNode node, String mainKey) {
+    return of(
+        name, node.isObject() ? node : JsonNodeFactory.instance.objectNode().set(mainKey, node));
+  }
+
+  public static Options empty(String name) {
+    return new Options(name, JsonNodeFactory.instance.objectNode());
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public @Nullable JsonNode node(String key) {
+    JsonNode node = object.get(key);
+    if (node == null) {
+      return null;
+    }
+    asked.add(key);
+    return node.isNull() ? null : node;
+  }
+
+  public JsonNode requiredNode(String key) {
+    JsonNode node = node(key);
+    if (node == null) {
+      throw ApiException.malformed(describe(key) + " is required");
+    }
+    return node;
+  }
+
+  /** The object under the key, which is empty if the key is absent. */
+  public Options object(String key) {
+    JsonNode node = node(key);
+    return node == null ? empty(key) : of(key, node);
+  }
+
+  @Override
+  public @Nullable String text(String key) {
+    JsonNode node = node(key);
+    return node == null ? null : textOf(key, node);
+  }
+
+  /** The elements of an array, or a single value on its own, or nothing if the key is absent. */
+  public List<JsonNode> nodes(String key) {
+    JsonNode node = node(key);
+    if (node == null) {
+      return List.of();
+    }
+    return node.isArray() ? node.valueStream().toList() : List.of(node);
+  }
+
+  public List<String> texts(String key) {
+    var texts = new ArrayList<String>();
+    for (JsonNode node : nodes(key)) {
+      texts.add(textOf(key, node));
+    }
+    return texts;
+  }
+
+  /** The keys that have not been asked for yet, in order. */
+  public List<String> otherKeys() {
+    var keys = new ArrayList<String>();
+    for (var entry : object.properties()) {
+      if (!asked.contains(entry.getKey())) {
+        keys.add(entry.getKey());
+      }
+    }
+    return keys;
+  }
+
+  /**
+   * The one key that has not been asked for yet.
+   *
+   * @param what the thing that it names, such as "field"
+   */
+  public String onlyOtherKey(String what) {
+    List<String> keys = otherKeys();
+    if (keys.size() != 1) {
+      throw ApiException.malformed("[" + name + "] takes exactly one " + what + ", not " + keys);
+    }
+    return keys.getFirst();
+  }
+
+  /** Refuses any key that has not been asked for. */
+  public void finish() {
+    if (asked.size() < object.size()) {
+      throw ApiException.malformed(
+          "[" + name + "] does not support [" + otherKeys().getFirst() + "]");
+    }
+  }
+
+  @Override
+  public String describe(String key) {
+    return "[" + key + "] of [" + name + "]";
+  }
+
+  private String textOf(String key, JsonNode node) {
+    if (node.isContainerNode() || node.isNull()) {
+      throw ApiException.malformed(describe(key) + " takes text, a number, true or false");
+    }
+    return node.asText();
+  }
+
+  private static ApiException notJson(String name, String problem) {
+    return new ApiException(
+        400, "json_parse_exception", "[" + name + "] is not valid JSON: " + problem);
+  }
+}

@@ -1,0 +1,71 @@
+package quillstone.http.mapping;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.util.List;
+import quillstone.http.input.Names;
+import quillstone.http.server.Access;
+import quillstone.http.server.ApiException;
+import quillstone.http.server.Request;
+import quillstone.http.server.Response;
+import quillstone.http.server.Route;
+import quillstone.model.schema.Archive;
+
+/** What clients ask of the index before they use it. The collection itself never changes. */
+public final class IndexApi {
+  private final Archive archive;
+
+  public IndexApi(Archive archive) {
+    this.archive = archive;
+  }
+
+  public List<Route> routes() {
+    return List.of(
+        Route.of(
+                "GET POST",
+                "/_refresh /{index}/_refresh",
+                Access.READ,
+                Route.Handler.now(this::refresh))
+            .orWith(Access.WRITE),
+        Route.of(
+            "GET",
+            "/_mapping /{index}/_mapping /{index}",
+            Access.READ,
+            Route.Handler.now(this::describe)),
+        Route.of("PUT", "/{index}", Access.WRITE, Route.Handler.now(this::create)));
+  }
+
+  /** An acknowledged write is already searchable, so there is nothing to do. */
+  private Response refresh(Request request) {
+    Names.requireSelected(archive, request.parameters().text("index"));
+    return Response.json(
+        200,
+        json -> {
+          json.writeObjectFieldStart("_shards");
+          json.writeNumberField("total", archive.shardCount());
+          json.writeNumberField("successful", archive.shardCount());
+          json.writeNumberField("failed", 0);
+          json.writeEndObject();
+        });
+  }
+
+  private Response describe(Request request) {
+    Names.requireSelected(archive, request.parameters().text("index"));
+    return Response.json(200, this::writeMapping);
+  }
+
+  private void writeMapping(JsonGenerator json) throws IOException {
+    json.writeObjectFieldStart(archive.name());
+    Response.writeRawField(json, "mappings", MappingJson.format(archive.mapping()));
+    json.writeEndObject();
+  }
+
+  private Response create(Request request) {
+    boolean ours = archive.name().equals(request.parameters().text("index"));
+    throw new ApiException(
+        400,
+        ours ? "resource_already_exists_exception" : "illegal_argument_exception",
+        "this cluster serves the one index [%s], whose fields were set when it was created"
+            .formatted(archive.name()));
+  }
+}

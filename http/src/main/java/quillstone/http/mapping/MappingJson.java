@@ -1,0 +1,150 @@
+package quillstone.http.mapping;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import quillstone.http.input.Options;
+import quillstone.http.server.ApiException;
+import quillstone.model.schema.Mapping;
+import quillstone.model.schema.Mapping.Analysis;
+import quillstone.model.schema.Mapping.Field;
+
+/** Reads and writes OpenSearch's mapping JSON. */
+public final class MappingJson {
+  private static final int MAX_FIELDS = 1000;
+
+  private MappingJson() {}
+
+  /**
+   * Reads {@code {"properties": ...}}, or the body of a request that creates an index, with {@code
+   * mappings} and, in {@code settings}, the default similarity's k1 and b.
+   *
+   * @throws IllegalArgumentException naming whatever is wrong or not supported
+   */
+  public static Mapping parse(byte[] json) {
+    try {
+      Options root = Options.parse("mapping", json);
+      Options mappings = root.node("mappings") == null ? root : root.object("mappings");
+      Options bm25 = similarity(root.object("settings"));
+      float k1 = bm25.real("k1", Mapping.DEFAULT.k1(), 100);
+      float b = bm25.real("b", Mapping.DEFAULT.b(), 1);
+      var fields = new ArrayList<Field>();
+      addProperties(mappings, "", fields);
+      var _ = mappings.choice("dynamic", "false");
+      var _ = mappings.node("_meta");
+      List.of(bm25, mappings, root).forEach(Options::finish);
+      check(fields);
+      return new Mapping(fields, k1, b);
+    } catch (ApiException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
+  }
+
+  /** The object with the properties, which {@link #parse} reads back. */
+  static byte[] format(Mapping mapping) {
+    ObjectNode root = JsonNodeFactory.instance.objectNode().put("dynamic", "false");
+    for (Field field : mapping.fields()) {
+      ObjectNode node = root;
+      for (String part : field.path().split("\\.", -1)) {
+        node = node.withObjectProperty("properties").withObjectProperty(part);
+      }
+      if (!field.name().equals(field.path())) {
+        String subField = field.name().substring(field.path().length() + 1);
+        node = node.withObjectProperty("fields").withObjectProperty(subField);
+      }
+      node.put("type", field.type().name().toLowerCase(Locale.ROOT));
+      if (field.analysis() == Analysis.ENGLISH) {
+        node.put("analyzer", "english");
+      }
+      if (field.ignoreAbove() != Integer.MAX_VALUE) {
+        node.put("ignore_above", field.ignoreAbove());
+      }
+    }
+    return root.toString().getBytes(UTF_8);
+  }
+
+  private static Options similarity(Options settings) {
+    Options index = settings.node("index") == null ? settings : settings.object("index");
+    if (index.node("number_of_shards") != null || index.node("number_of_replicas") != null) {
+      throw ApiException.badRequest(
+          "remove [number_of_shards] and [number_of_replicas]: --shards sets the shard count,"
+              + " and every shard has three replicas");
+    }
+    Options similarities = index.object("similarity");
+    Options bm25 = similarities.object("default");
+    var _ = bm25.choice("type", "bm25");
+    List.of(similarities, index, settings).forEach(Options::finish);
+    return bm25;
+  }
+
+  private static void addProperties(Options parent, String prefix, List<Field> fields) {
+    Options properties = parent.object("properties");
+    for (String key : properties.otherKeys()) {
+      String path = prefix + key;
+      Options property = Options.of(path, properties.requiredNode(key));
+      if (property.text("type", "object").equals("object")) {
+        addProperties(property, path + ".", fields);
+      } else {
+        fields.add(field(property, path));
+        Options subFields = property.object("fields");
+        for (String subKey : subFields.otherKeys()) {
+          Options subField = Options.of(path + "." + subKey, subFields.requiredNode(subKey));
+          fields.add(field(subField, path));
+          subField.finish();
+        }
+      }
+      property.finish();
+    }
+  }
+
+  private static Field field(Options property, String path) {
+    Mapping.Type type =
+        switch (property.required("type")) {
+          case "text" -> Mapping.Type.TEXT;
+          case "keyword" -> Mapping.Type.KEYWORD;
+          case "date" -> Mapping.Type.DATE;
+          case "long", "integer", "short", "byte" -> Mapping.Type.LONG;
+          case "double", "float" -> Mapping.Type.DOUBLE;
+          default ->
+              throw property.invalid(
+                  "type", "text, keyword, date, long, integer, short, byte, double or float");
+        };
+    boolean english =
+        type == Mapping.Type.TEXT
+            && property.choice("analyzer", "standard", "english").equals("english");
+    int ignoreAbove =
+        type == Mapping.Type.KEYWORD
+            ? property.count("ignore_above", Integer.MAX_VALUE, Integer.MAX_VALUE)
+            : Integer.MAX_VALUE;
+    if (type == Mapping.Type.DATE) {
+      var _ = property.choice("format", "strict_date_optional_time||epoch_millis");
+    }
+    return new Field(
+        property.name(), path, type, english ? Analysis.ENGLISH : Analysis.STANDARD, ignoreAbove);
+  }
+
+  private static void check(List<Field> fields) {
+    if (fields.isEmpty() || fields.size() > MAX_FIELDS) {
+      throw ApiException.badRequest("[properties] must name from 1 to " + MAX_FIELDS + " fields");
+    }
+    for (int i = 0; i < fields.size(); i++) {
+      Field field = fields.get(i);
+      if (!field.name().matches("[^_.*^][^.*^]*(\\.[^.*^]+)*")) {
+        throw ApiException.badRequest(
+            "[" + field.name() + "] may not start with _, have an empty part, or hold * or ^");
+      }
+      for (Field other : fields.subList(0, i)) {
+        if (other.name().equals(field.name())
+            || other.path().startsWith(field.path() + ".")
+            || field.path().startsWith(other.path() + ".")) {
+          throw ApiException.badRequest(
+              "field [" + field.name() + "] clashes with [" + other.name() + "]");
+        }
+      }
+    }
+  }
+}

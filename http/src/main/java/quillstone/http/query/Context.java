@@ -1,0 +1,40 @@
+package quillstone.http.query;
+
+import java.time.ZoneOffset;
+import java.util.List;
+import quillstone.http.input.Options;
+import quillstone.http.server.Values;
+import quillstone.model.schema.Mapping;
+
+/** What all clauses of one request share. */
+record Context(Mapping mapping, TextQueries text, DateMath dates) {
+  static final int MAX_SLOP = 1_000_000;
+
+  /** Options of fuzzy matching and synonyms. Some clients always send them; they change nothing. */
+  private static final List<String> IDLE_OPTIONS =
+      List.of(
+          "auto_generate_synonyms_phrase_query",
+          "fuzzy_max_expansions",
+          "fuzzy_prefix_length",
+          "fuzzy_transpositions",
+          "max_expansions",
+          "prefix_length");
+
+  Context(Mapping mapping, long nowMillis) {
+    this(mapping, new TextQueries(), new DateMath(DateFormat.DEFAULT, ZoneOffset.UTC, nowMillis));
+  }
+
+  /** The fields that a clause names, or all. With all of them it is lenient by default. */
+  Fields fields(List<String> specs, Values options) {
+    List<String> named = specs.isEmpty() ? List.of("*") : specs;
+    return Fields.matching(mapping, named, options.flag("lenient", named.contains("*")));
+  }
+
+  static boolean isAnd(Values options, String name) {
+    return options.choice(name, "or", "and").equals("and");
+  }
+
+  static void skipIdleOptions(Options options) {
+    IDLE_OPTIONS.forEach(options::node);
+  }
+}

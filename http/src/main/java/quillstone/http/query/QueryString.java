@@ -1,0 +1,167 @@
+package quillstone.http.query;
+
+import java.util.List;
+import java.util.function.Function;
+import org.apache.lucene.queryparser.classic.ParseException;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+import quillstone.http.input.Options;
+import quillstone.http.query.ValueQueries.Bound;
+import quillstone.http.server.ApiException;
+import quillstone.http.server.Parameters;
+import quillstone.http.server.Values;
+import quillstone.model.schema.Mapping.Field;
+
+/**
+ * {@code query_string} and {@code ?q=}: Lucene's classic grammar, with leaves built as OpenSearch
+ * builds them. Where the text names no field, the overrides get the default field, or null if the
+ * clause lists {@code fields}.
+ */
+final class QueryString extends org.apache.lucene.queryparser.classic.QueryParser {
+  private final Context context;
+  private final Fields defaultFields;
+  private final boolean all;
+  private final boolean analyzeWildcard;
+  private final float tieBreaker;
+  private final String quoteSuffix;
+  private final DateMath dates;
+
+  private QueryString(
+      Context context, @Nullable String defaultField, List<String> specs, Values options) {
+    super(defaultField, null);
+    this.context = context;
+    this.defaultFields =
+        context.fields(defaultField == null ? specs : List.of(defaultField), options);
+    this.all = Context.isAnd(options, "default_operator");
+    this.analyzeWildcard = options.flag("analyze_wildcard", false);
+    boolean most = options.choice("type", "best_fields", "most_fields").equals("most_fields");
+    this.tieBreaker = options.real("tie_breaker", most ? 1 : 0, 1);
+    this.quoteSuffix = options.text("quote_field_suffix", "");
+    this.dates =
+        DateMath.of(DateFormat.DEFAULT, options.text("time_zone"), context.dates().nowMillis());
+    setDefaultOperator(all ? Operator.AND : Operator.OR);
+    setPhraseSlop(options.count("phrase_slop", 0, Context.MAX_SLOP));
+  }
+
+  static quillstone.model.search.Query fromClause(Context context, Options options) {
+    List<String> specs = options.texts("fields");
+    String defaultField = options.text("default_field");
+    if (defaultField != null && !specs.isEmpty()) {
+      throw ApiException.badRequest("[query_string] takes [fields] or [default_field], not both");
+    }
+    Context.skipIdleOptions(options);
+    // Leading wildcards are refused either way, and there are no regular expressions to bound.
+    var _ = options.flag("allow_leading_wildcard", false);
+    var _ = options.node("max_determinized_states");
+    var _ = options.choice("enable_position_increments", "true");
+    String text = options.required("query");
+    var parser =
+        new QueryString(
+            context, defaultField == null && specs.isEmpty() ? "*" : defaultField, specs, options);
+    return Queries.withMinimum(
+        parser.read(options.flag("escape", false) ? escape(text) : text),
+        options.text("minimum_should_match"));
+  }
+
+  static quillstone.model.search.Query fromUrl(Context context, Parameters url) {
+    return new QueryString(context, url.text("df", "*"), List.of(), url).read(url.required("q"));
+  }
+
+  private quillstone.model.search.Query read(String text) {
+    try {
+      return text.isBlank() ? Queries.NONE : Embedded.unwrap(parse(Embedded.checked(text)));
+    } catch (ParseException | IllegalArgumentException e) {
+      if (e.getCause() instanceof IndexSearcher.TooManyClauses) {
+        throw Simplifier.tooManyClauses();
+      }
+      String problem = String.valueOf(e.getMessage()).split("\\RWas expecting", 2)[0];
+      throw new ApiException(400, "query_shard_exception", "bad query string: " + problem);
+    }
+  }
+
+  @Override
+  protected @Nullable Query getFieldQuery(@Nullable String name, String text, boolean quoted) {
+    if (quoted) {
+      return getFieldQuery(name, text, getPhraseSlop());
+    }
+    if ("_exists_".equals(name)) {
+      return exists(text);
+    }
+    if (name != null && text.length() > 1 && (text.startsWith(">") || text.startsWith("<"))) {
+      boolean included = text.length() > 2 && text.charAt(1) == '=';
+      String value = text.substring(included ? 2 : 1);
+      return text.startsWith(">")
+          ? getRangeQuery(name, value, null, included, true)
+          : getRangeQuery(name, null, value, true, included);
+    }
+    return best(fieldsOf(name), each -> context.text().words(each, text, all, dates));
+  }
+
+  @Override
+  protected @Nullable Query getFieldQuery(@Nullable String name, String text, int slop) {
+    if ("_exists_".equals(name)) {
+      return exists(text);
+    }
+    int bounded = Math.clamp(slop, 0, Context.MAX_SLOP);
+    return best(
+        fieldsOf(name).withSuffix(context.mapping(), quoteSuffix),
+        each -> context.text().phrase(each, text, bounded, dates));
+  }
+
+  @Override
+  protected @Nullable Query getRangeQuery(
+      @Nullable String name,
+      @Nullable String from,
+      @Nullable String to,
+      boolean fromIncluded,
+      boolean toIncluded) {
+    var lower = new Bound(from, fromIncluded);
+    var upper = new Bound(to, toIncluded);
+    return best(fieldsOf(name), each -> ValueQueries.range(each, lower, upper, dates));
+  }
+
+  @Override
+  protected @Nullable Query getPrefixQuery(@Nullable String name, String text) {
+    return best(fieldsOf(name), each -> context.text().prefix(each, text, analyzeWildcard, all));
+  }
+
+  @Override
+  protected @Nullable Query getWildcardQuery(@Nullable String name, String pattern) {
+    if (!pattern.equals("*")) {
+      return best(
+          fieldsOf(name),
+          each -> ValueQueries.wildcard(each, TextQueries.normalize(each, pattern)));
+    }
+    if (name == null) {
+      return best(defaultFields, each -> ValueQueries.exists(context.mapping(), each.name()));
+    }
+    return name.equals("*") ? Embedded.wrap(Queries.ALL) : exists(name);
+  }
+
+  @Override
+  protected Query getFuzzyQuery(@Nullable String name, String text, float similarity) {
+    throw ApiException.badRequest("fuzzy terms, as in [" + text + "~], are not supported");
+  }
+
+  @Override
+  protected Query getRegexpQuery(@Nullable String name, String text) {
+    throw ApiException.badRequest(
+        "regular expressions, as in [/" + text + "/], are not supported: escape a slash as \\/");
+  }
+
+  private @Nullable Query exists(String name) {
+    return Embedded.wrap(ValueQueries.exists(context.mapping(), name));
+  }
+
+  private Fields fieldsOf(@Nullable String name) {
+    return name == null || name.equals(getField())
+        ? defaultFields
+        : Fields.matching(context.mapping(), List.of(name), defaultFields.lenient());
+  }
+
+  private @Nullable Query best(
+      Fields fields, Function<Field, quillstone.model.search.@Nullable Query> build) {
+    return Embedded.wrap(fields.best(tieBreaker, build));
+  }
+}

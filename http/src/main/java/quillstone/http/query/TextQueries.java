@@ -1,0 +1,84 @@
+package quillstone.http.query;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.schema.Analyzers;
+import quillstone.model.schema.Analyzers.Token;
+import quillstone.model.schema.Mapping;
+import quillstone.model.schema.Mapping.Field;
+import quillstone.model.search.Query;
+
+/**
+ * Queries for text that is analyzed as the field's own is. Each is null if the text has no terms.
+ * One instance serves one request, and stops it as soon as it has too many.
+ */
+final class TextQueries {
+  private int termsLeft = Simplifier.MAX_CLAUSES;
+
+  /** All of the text's terms, or any of them. */
+  @Nullable Query words(Field field, String text, boolean all, DateMath dates) {
+    if (field.type() != Mapping.Type.TEXT) {
+      return ValueQueries.term(field, text, dates);
+    }
+    List<Query> terms = terms(field, text);
+    return terms.isEmpty() ? null : Queries.joined(terms, all);
+  }
+
+  @Nullable Query phrase(Field field, String text, int slop, DateMath dates) {
+    if (field.type() != Mapping.Type.TEXT) {
+      return ValueQueries.term(field, text, dates);
+    }
+    List<Token> tokens = tokens(field, text);
+    if (tokens.size() < 2) {
+      return tokens.isEmpty() ? null : new Query.Term(field.name(), tokens.getFirst().term());
+    }
+    int first = tokens.getFirst().position();
+    return new Query.Phrase(
+        field.name(),
+        tokens.stream().map(Token::term).toList(),
+        tokens.stream().map(token -> token.position() - first).toList(),
+        slop);
+  }
+
+  /**
+   * Terms that start with the text.
+   *
+   * @param analyze whether to cut and stem the text first, and take only its last term as a prefix
+   */
+  @Nullable Query prefix(Field field, String text, boolean analyze, boolean all) {
+    if (!analyze || field.type() != Mapping.Type.TEXT) {
+      return ValueQueries.prefix(field, normalize(field, text));
+    }
+    List<Query> terms = terms(field, text);
+    if (terms.isEmpty()) {
+      return null;
+    }
+    terms.add(ValueQueries.prefix(field, ((Query.Term) terms.removeLast()).text()));
+    return Queries.joined(terms, all);
+  }
+
+  /** The text in the field's letter case, neither cut nor stemmed. */
+  static String normalize(Field field, String text) {
+    return field.type() == Mapping.Type.TEXT
+        ? Analyzers.of(field.analysis()).normalize(field.name(), text).utf8ToString()
+        : text;
+  }
+
+  private List<Query> terms(Field field, String text) {
+    var terms = new ArrayList<Query>();
+    for (Token token : tokens(field, text)) {
+      terms.add(new Query.Term(field.name(), token.term()));
+    }
+    return terms;
+  }
+
+  private List<Token> tokens(Field field, String text) {
+    List<Token> tokens = Analyzers.tokens(field.analysis(), text, termsLeft + 1);
+    if (tokens.size() > termsLeft) {
+      throw Simplifier.tooManyClauses();
+    }
+    termsLeft -= tokens.size();
+    return tokens;
+  }
+}

@@ -1,0 +1,75 @@
+package quillstone.http.query;
+
+import java.util.List;
+import quillstone.http.input.Options;
+import quillstone.http.query.ValueQueries.Bound;
+import quillstone.http.server.ApiException;
+import quillstone.model.search.Query;
+
+/** The options of {@code term}, {@code terms}, {@code prefix}, {@code wildcard}, {@code range}. */
+record ValueClauses(Context context) {
+  Query term(String name, Options options) {
+    String value = exactValue(options);
+    return field(name).each(field -> ValueQueries.term(field, value, context.dates()));
+  }
+
+  Query prefix(String name, Options options) {
+    String value = exactValue(options);
+    return field(name).each(field -> ValueQueries.prefix(field, value));
+  }
+
+  Query wildcard(String name, Options options) {
+    String value = exactValue(options);
+    return field(name).each(field -> ValueQueries.wildcard(field, value));
+  }
+
+  Query terms(Options body) {
+    var _ = body.node("boost");
+    String name = body.onlyOtherKey("field");
+    if (!body.requiredNode(name).isArray()) {
+      throw ApiException.malformed("[terms] takes an array of values: look-ups are not supported");
+    }
+    List<String> values = body.texts(name);
+    return field(name).each(field -> ValueQueries.terms(field, values, context.dates()));
+  }
+
+  Query range(String name, Options options) {
+    Bound from = bound(options, "gt", "from", "include_lower");
+    Bound to = bound(options, "lt", "to", "include_upper");
+    var _ = options.choice("relation", "intersects");
+    var dates =
+        DateMath.of(
+            DateFormat.of(options.text("format")),
+            options.text("time_zone"),
+            context.dates().nowMillis());
+    if (from.value() == null && to.value() == null) {
+      return ValueQueries.exists(context.mapping(), name);
+    }
+    return field(name).each(field -> ValueQueries.range(field, from, to, dates));
+  }
+
+  private Fields field(String name) {
+    return Fields.named(context.mapping(), name, false);
+  }
+
+  private static String exactValue(Options options) {
+    var _ = options.choice("case_insensitive", "false");
+    return options.required("value");
+  }
+
+  private static Bound bound(Options options, String strict, String plain, String includeFlag) {
+    List<Bound> given =
+        List.of(
+                new Bound(options.text(strict), false),
+                new Bound(options.text(strict + "e"), true),
+                new Bound(options.text(plain), options.flag(includeFlag, true)))
+            .stream()
+            .filter(bound -> bound.value() != null)
+            .toList();
+    if (given.size() > 1) {
+      throw ApiException.malformed(
+          "[range] takes only one of [%s], [%se] and [%s]".formatted(strict, strict, plain));
+    }
+    return given.isEmpty() ? new Bound(null, true) : given.getFirst();
+  }
+}

@@ -1,0 +1,142 @@
+package quillstone.http.query;
+
+import static quillstone.http.query.Queries.NONE;
+
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quillstone.http.input.Names;
+import quillstone.http.server.ApiException;
+import quillstone.model.schema.Glob;
+import quillstone.model.schema.InvalidValueException;
+import quillstone.model.schema.Mapping;
+import quillstone.model.schema.Mapping.Field;
+import quillstone.model.schema.Numbers;
+import quillstone.model.search.Query;
+
+/** Queries for values as they are indexed, with no analysis. */
+final class ValueQueries {
+  private static final int MAX_VALUES = 65_536;
+  private static final int MAX_PATTERN_CHARS = 256;
+
+  /** A pattern's automaton can double in size with each wildcard. */
+  private static final int MAX_WILDCARDS_IN_PATTERN = 8;
+
+  /** One end of a range. A null value leaves it open. */
+  record Bound(@Nullable String value, boolean included) {}
+
+  private ValueQueries() {}
+
+  static Query term(Field field, String value, DateMath dates) {
+    if (field.equals(Fields.ID)) {
+      return ids(List.of(value));
+    }
+    return switch (field.type()) {
+      case TEXT -> new Query.Term(field.name(), value);
+      case KEYWORD -> new Query.ConstantScore(new Query.Term(field.name(), value));
+      case DATE, LONG, DOUBLE ->
+          range(field, new Bound(value, true), new Bound(value, true), dates);
+    };
+  }
+
+  static Query terms(Field field, List<String> values, DateMath dates) {
+    if (field.equals(Fields.ID)) {
+      return ids(values);
+    }
+    if (isText(field)) {
+      return values.isEmpty() ? NONE : new Query.Terms(field.name(), bounded(values));
+    }
+    return Queries.anyOf(values.stream().map(value -> term(field, value, dates)).toList());
+  }
+
+  static Query ids(List<String> ids) {
+    List<String> possible = bounded(ids).stream().filter(Names::isId).toList();
+    return possible.isEmpty() ? NONE : new Query.Ids(possible);
+  }
+
+  /** Documents with a value in a field of this name or pattern, or inside this object. */
+  static Query exists(Mapping mapping, String pattern) {
+    if (pattern.equals(Fields.ID.name())) {
+      return Queries.ALL;
+    }
+    var clauses = new ArrayList<Query>();
+    for (Field field : mapping.fields()) {
+      if (Glob.matches(pattern, field.name()) || field.path().startsWith(pattern + ".")) {
+        clauses.add(new Query.Exists(field.name()));
+      }
+    }
+    return clauses.size() == 1 ? clauses.getFirst() : Queries.anyOf(clauses);
+  }
+
+  static Query range(Field field, Bound from, Bound to, DateMath dates) {
+    if (isText(field)) {
+      throw ApiException.badRequest(
+          "[range] on the text or keyword field [" + field.name() + "] is not supported");
+    }
+    long min = Long.MIN_VALUE;
+    long max = Long.MAX_VALUE;
+    if (from.value != null) {
+      min = edge(field, from.value, !from.included, dates);
+      if (!from.included && min++ == Long.MAX_VALUE) {
+        return NONE;
+      }
+    }
+    if (to.value != null) {
+      max = edge(field, to.value, to.included, dates);
+      if (!to.included && max-- == Long.MIN_VALUE) {
+        return NONE;
+      }
+    }
+    return min > max ? NONE : new Query.Range(field.name(), min, max);
+  }
+
+  static Query prefix(Field field, String prefix) {
+    return wildcard(field, prefix.replaceAll("[*?\\\\]", "\\\\$0") + "*");
+  }
+
+  static Query wildcard(Field field, String pattern) {
+    if (!isText(field) || field.equals(Fields.ID)) {
+      throw new InvalidValueException("prefixes and wildcards need a text or keyword field");
+    }
+    if (pattern.equals("*")) {
+      return new Query.Exists(field.name());
+    }
+    if (pattern.startsWith("*") || pattern.startsWith("?")) {
+      throw ApiException.badRequest(
+          "a leading wildcard, as in [" + pattern + "], is not supported: it reads every term");
+    }
+    if (pattern.length() > MAX_PATTERN_CHARS
+        || pattern.replaceAll("(?s)\\\\.|[^*?]", "").length() > MAX_WILDCARDS_IN_PATTERN) {
+      throw ApiException.badRequest(
+          "a prefix or wildcard pattern may have at most %d characters and %d wildcards"
+              .formatted(MAX_PATTERN_CHARS, MAX_WILDCARDS_IN_PATTERN));
+    }
+    return new Query.Wildcard(field.name(), pattern);
+  }
+
+  private static boolean isText(Field field) {
+    return field.type() == Mapping.Type.TEXT || field.type() == Mapping.Type.KEYWORD;
+  }
+
+  /** The last indexed value that is not above the text, or the first that is not below it. */
+  private static long edge(Field field, String text, boolean last, DateMath dates) {
+    if (field.type() == Mapping.Type.DATE) {
+      return dates.parse(text, last);
+    }
+    if (field.type() == Mapping.Type.DOUBLE) {
+      return Numbers.sortable(text);
+    }
+    BigDecimal whole =
+        Numbers.decimal(text).setScale(0, last ? RoundingMode.FLOOR : RoundingMode.CEILING);
+    return Numbers.whole(whole.toPlainString());
+  }
+
+  private static List<String> bounded(List<String> values) {
+    if (values.size() > MAX_VALUES) {
+      throw ApiException.badRequest("[terms] and [ids] take at most " + MAX_VALUES + " values");
+    }
+    return values;
+  }
+}

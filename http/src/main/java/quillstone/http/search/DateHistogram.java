@@ -1,0 +1,117 @@
+package quillstone.http.search;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.Period;
+import java.time.ZoneOffset;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import quillstone.http.input.Options;
+import quillstone.http.query.DateFormat;
+import quillstone.http.server.ApiException;
+import quillstone.http.server.Response;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.Facet;
+import quillstone.model.search.Value;
+
+/** {@code date_histogram}, in UTC. */
+record DateHistogram(
+    String name, Optional<Facet> facet, long minCount, Comparator<Bucket> order, DateFormat dates)
+    implements Aggregation {
+
+  static DateHistogram parse(String name, Mapping.@Nullable Field field, Options options) {
+    if (field != null && field.type() != Mapping.Type.DATE) {
+      throw ApiException.badRequest("[date_histogram] needs a date, not [" + field.name() + "]");
+    }
+    var _ = options.choice("time_zone", "utc", "z", "+00:00");
+    var _ = options.choice("keyed", "false");
+    var _ = options.choice("offset", "0");
+    Facet facet = facetOf(options.required("field"), options);
+    return new DateHistogram(
+        name,
+        field == null ? Optional.empty() : Optional.of(facet),
+        options.number("min_doc_count", 0, 0, Long.MAX_VALUE),
+        Bucket.order(options, Bucket.BY_KEY),
+        DateFormat.of(options.text("format")));
+  }
+
+  @Override
+  public String typeName() {
+    return "date_histogram";
+  }
+
+  @Override
+  public Response.JsonWriter present(Map<Value, Long> counts) {
+    List<Bucket> buckets =
+        Bucket.listOf(minCount == 0 ? withGapsFilled(counts) : counts).stream()
+            .filter(bucket -> bucket.count() >= minCount)
+            .sorted(order)
+            .toList();
+    return json -> Bucket.writeAll(json, buckets, Mapping.Type.DATE, dates);
+  }
+
+  private static Facet facetOf(String field, Options options) {
+    String calendar = options.text("calendar_interval");
+    if ((calendar == null) == (options.text("fixed_interval") == null)) {
+      throw ApiException.badRequest(
+          "[date_histogram] takes either [calendar_interval] or [fixed_interval]");
+    }
+    return switch (calendar) {
+      case null -> {
+        long millis = options.duration("fixed_interval", Duration.ZERO).toMillis();
+        if (millis == 0) {
+          throw options.invalid("fixed_interval", "1ms or more");
+        }
+        yield new Facet.ByInterval(field, millis);
+      }
+      case "second", "1s" -> new Facet.ByInterval(field, Duration.ofSeconds(1).toMillis());
+      case "minute", "1m" -> new Facet.ByInterval(field, Duration.ofMinutes(1).toMillis());
+      case "hour", "1h" -> new Facet.ByInterval(field, Duration.ofHours(1).toMillis());
+      case "day", "1d" -> new Facet.ByInterval(field, Duration.ofDays(1).toMillis());
+      case "week", "1w" -> new Facet.ByCalendar(field, Facet.Unit.WEEK);
+      case "month", "1M" -> new Facet.ByCalendar(field, Facet.Unit.MONTH);
+      case "quarter", "1q" -> new Facet.ByCalendar(field, Facet.Unit.QUARTER);
+      case "year", "1y" -> new Facet.ByCalendar(field, Facet.Unit.YEAR);
+      default -> throw options.invalid("calendar_interval", "a unit from second to year");
+    };
+  }
+
+  private Map<Value, Long> withGapsFilled(Map<Value, Long> counts) {
+    LongSummaryStatistics keys =
+        counts.keySet().stream()
+            .mapToLong(key -> ((Value.Numeric) key).value())
+            .summaryStatistics();
+    var filled = new HashMap<>(counts);
+    for (long start = keys.getMin(); start < keys.getMax(); start = next(start)) {
+      filled.putIfAbsent(new Value.Numeric(start), 0L);
+      if (filled.size() > MAX_BUCKETS) {
+        throw new ApiException(
+            400,
+            "too_many_buckets_exception",
+            "[%s] has over %d buckets: use a longer interval or [min_doc_count] 1"
+                .formatted(name, MAX_BUCKETS));
+      }
+    }
+    return filled;
+  }
+
+  private long next(long startMillis) {
+    if (facet.orElseThrow() instanceof Facet.ByInterval fixed) {
+      return startMillis + fixed.intervalMillis();
+    }
+    Period step =
+        switch (((Facet.ByCalendar) facet.orElseThrow()).unit()) {
+          case WEEK -> Period.ofWeeks(1);
+          case MONTH -> Period.ofMonths(1);
+          case QUARTER -> Period.ofMonths(3);
+          case YEAR -> Period.ofYears(1);
+        };
+    return Instant.ofEpochMilli(startMillis).atZone(ZoneOffset.UTC).plus(step).toEpochSecond()
+        * 1000;
+  }
+}

@@ -1,0 +1,140 @@
+package quillstone.http.search;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import quillstone.http.input.Lines;
+import quillstone.http.input.Names;
+import quillstone.http.input.Options;
+import quillstone.http.query.QueryParser;
+import quillstone.http.server.Access;
+import quillstone.http.server.ApiException;
+import quillstone.http.server.Parameters;
+import quillstone.http.server.Request;
+import quillstone.http.server.Response;
+import quillstone.http.server.Route;
+import quillstone.model.schema.Archive;
+import quillstone.model.search.Answer;
+import quillstone.model.search.Search;
+import quillstone.model.search.Searches;
+
+/** {@code _search}, {@code _count} and {@code _msearch}. */
+public final class SearchApi {
+  private static final int MAX_SEARCHES = 256;
+
+  private final Archive archive;
+  private final SearchParser parser;
+  private final SearchRunner runner;
+
+  public SearchApi(Archive archive, Searches searches) {
+    this.archive = archive;
+    this.parser = new SearchParser(archive.mapping());
+    this.runner = new SearchRunner(searches, archive.shardCount());
+  }
+
+  public List<Route> routes() {
+    return List.of(
+        route("_search", this::search)
+            .taking(QueryParser.PARAMETERS)
+            .taking(SearchParser.PARAMETERS),
+        route("_count", this::count).taking(QueryParser.PARAMETERS),
+        route("_msearch", this::searchMany).taking("typed_keys max_concurrent_searches"));
+  }
+
+  private static Route route(String name, Route.Handler handler) {
+    return Route.of("GET POST", "/{index}/" + name + " /" + name, Access.READ, handler)
+        .taking(SearchParser.POLICY_PARAMETERS);
+  }
+
+  private CompletableFuture<Response> search(Request request) {
+    Options body = Options.parse("search", request.body());
+    return run(request, parser.search(request.parameters(), body, policy(request)))
+        .thenApply(Result::toResponse);
+  }
+
+  private CompletableFuture<Response> count(Request request) {
+    SearchRequest.Policy policy = policy(request);
+    Search search = parser.count(request.parameters(), Options.parse("count", request.body()));
+    return runner.run(request, search, policy, SearchApi::countOf).thenApply(Result::toResponse);
+  }
+
+  private static Result countOf(Answer.Found found) {
+    return new Result(
+        200,
+        0,
+        json -> {
+          json.writeNumberField("count", found.ranked().total());
+          CoverageFields.write(json, found.coverage());
+        });
+  }
+
+  private CompletableFuture<Response> searchMany(Request request) {
+    SearchRequest.Policy shared = policy(request);
+    var lines = new Lines(request.body());
+    // No search starts until every line has proved to be JSON.
+    var starters = new ArrayList<Supplier<CompletableFuture<Result>>>();
+    do {
+      if (starters.size() == MAX_SEARCHES) {
+        throw ApiException.badRequest("[msearch] takes at most " + MAX_SEARCHES + " searches");
+      }
+      Options header = lines.nextOptions();
+      Options body = lines.nextOptions();
+      starters.add(() -> searchOneOfMany(request, shared, header, body));
+    } while (lines.hasMoreThanBlanks());
+    List<CompletableFuture<Result>> pending = starters.stream().map(Supplier::get).toList();
+    return CompletableFuture.allOf(pending.toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ -> {
+              List<Result> results = pending.stream().map(CompletableFuture::join).toList();
+              return Response.json(200, json -> writeMany(json, results, request.arrivalNanos()))
+                  .expecting(results.stream().mapToLong(Result::expectedBytes).sum());
+            });
+  }
+
+  private CompletableFuture<Result> searchOneOfMany(
+      Request request, SearchRequest.Policy shared, Options header, Options body) {
+    try {
+      header.texts("index").forEach(index -> Names.requireSelected(archive, index));
+      var _ = header.node("request_cache");
+      SearchRequest.Policy policy = SearchParser.policy(shared, header);
+      header.finish();
+      return run(request, parser.search(request.parameters(), body, policy));
+    } catch (ApiException error) {
+      return CompletableFuture.completedFuture(Result.failed(error));
+    }
+  }
+
+  private static void writeMany(JsonGenerator json, List<Result> results, long arrivalNanos)
+      throws IOException {
+    json.writeNumberField("took", Duration.ofNanos(System.nanoTime() - arrivalNanos).toMillis());
+    json.writeArrayFieldStart("responses");
+    for (Result result : results) {
+      json.writeStartObject();
+      result.fields().write(json);
+      if (result.status() == 200) {
+        json.writeNumberField("status", 200);
+      }
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
+  private SearchRequest.Policy policy(Request request) {
+    Parameters url = request.parameters();
+    Names.requireSelected(archive, url.text("index"));
+    return SearchParser.policy(SearchParser.DEFAULT_POLICY, url);
+  }
+
+  private CompletableFuture<Result> run(Request request, SearchRequest search) {
+    return runner.run(
+        request,
+        search.search(),
+        search.policy(),
+        found ->
+            new SearchResult(archive.name(), search, found, request.arrivalNanos()).toResult());
+  }
+}

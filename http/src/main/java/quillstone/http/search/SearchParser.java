@@ -1,0 +1,132 @@
+package quillstone.http.search;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import quillstone.http.input.Options;
+import quillstone.http.input.SourceChoice;
+import quillstone.http.query.QueryParser;
+import quillstone.http.server.ApiException;
+import quillstone.http.server.Parameters;
+import quillstone.http.server.Values;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.Facet;
+import quillstone.model.search.Fetch;
+import quillstone.model.search.Query;
+import quillstone.model.search.Search;
+
+/** Reads a search's body and URL. Where both give an option, the URL wins. */
+record SearchParser(Mapping mapping) {
+  /** What {@link #policy} reads, and options that cannot change an answer. */
+  static final String POLICY_PARAMETERS =
+      "timeout search_type allow_partial_search_results preference request_cache"
+          + " max_concurrent_shard_requests pre_filter_shard_size batched_reduce_size"
+          + " ccs_minimize_roundtrips";
+
+  static final String PARAMETERS =
+      "from size sort track_total_hits typed_keys version " + SourceChoice.PARAMETERS;
+
+  static final SearchRequest.Policy DEFAULT_POLICY =
+      new SearchRequest.Policy(Duration.ofMillis(250), false, true);
+
+  private static final int DEFAULT_SIZE = 20;
+  private static final int MAX_WINDOW = 10_000;
+
+  /** A search for no hits is after a count, so it gets OpenSearch's usual one. */
+  private static final long COUNT_WITHOUT_HITS = 10_000;
+
+  private static final long NO_TOTAL = -1;
+
+  /** The policy, with whatever the options change in it. */
+  static SearchRequest.Policy policy(SearchRequest.Policy base, Values options) {
+    if (options.text("preference", "").startsWith("_shards")) {
+      throw ApiException.badRequest("[preference] cannot choose shards");
+    }
+    boolean fresh =
+        options.text("search_type") == null
+            ? base.freshStatistics()
+            : options
+                .choice("search_type", "query_then_fetch", "dfs_query_then_fetch")
+                .startsWith("dfs");
+    return new SearchRequest.Policy(
+        options.timeout(base.timeout()),
+        fresh,
+        options.flag("allow_partial_search_results", base.allowPartial()));
+  }
+
+  SearchRequest search(Parameters url, Options body, SearchRequest.Policy given) {
+    int from = url.count("from", body.count("from", 0, MAX_WINDOW), MAX_WINDOW);
+    int size = url.count("size", body.count("size", DEFAULT_SIZE, MAX_WINDOW), MAX_WINDOW);
+    if (from + size > MAX_WINDOW) {
+      throw ApiException.badRequest(
+          "from + size may be at most " + MAX_WINDOW + ": use [search_after] to page further");
+    }
+    Sorting sorting = Sorting.parse(mapping, url, body);
+    if (sorting.after() != null && from > 0) {
+      throw ApiException.badRequest("[from] must be 0 when [search_after] is used");
+    }
+    List<Aggregation> aggregations = Aggregation.parseAll(mapping, body);
+    var facets = new ArrayList<Facet>();
+    aggregations.forEach(aggregation -> aggregation.facet().ifPresent(facets::add));
+    SourceChoice source = SourceChoice.ALL.overriddenBy(body).overriddenBy(url);
+    var fetch =
+        new Fetch(
+            source.wanted(),
+            source.includes(),
+            source.excludes(),
+            Highlights.parse(mapping, body.object("highlight")));
+    long countUpTo = countUpTo(url, countUpTo(body, size == 0 ? COUNT_WITHOUT_HITS : 0));
+    var search =
+        new Search(
+            query(url, body),
+            size == 0 ? 0 : from + size,
+            sorting.keys(),
+            sorting.after(),
+            Math.max(0, countUpTo),
+            facets,
+            fetch);
+    // Every hit shows its version, asked for or not.
+    var _ = body.flag("version", true);
+    var _ = body.choice("explain", "false");
+    var policy =
+        new SearchRequest.Policy(
+            url.timeout(body.timeout(given.timeout())),
+            given.freshStatistics(),
+            given.allowPartial());
+    body.finish();
+    return new SearchRequest(
+        search,
+        from,
+        countUpTo != NO_TOTAL,
+        sorting,
+        aggregations,
+        url.flag("typed_keys", false),
+        policy);
+  }
+
+  /** A search that counts every match and returns none. */
+  Search count(Parameters url, Options body) {
+    Query query = query(url, body);
+    body.finish();
+    return new Search(query, 0, List.of(), null, Long.MAX_VALUE, List.of(), Fetch.NOTHING);
+  }
+
+  private Query query(Parameters url, Options body) {
+    var parser = new QueryParser(mapping, System.currentTimeMillis());
+    JsonNode query = body.node("query");
+    if (url.text("q") != null) {
+      return parser.parse(url);
+    }
+    return query == null ? new Query.MatchAll() : parser.parse(query);
+  }
+
+  private static long countUpTo(Values options, long ifAbsent) {
+    return switch (options.text("track_total_hits")) {
+      case null -> ifAbsent;
+      case "true", "" -> Long.MAX_VALUE;
+      case "false" -> NO_TOTAL;
+      default -> options.number("track_total_hits", 0, NO_TOTAL, Integer.MAX_VALUE);
+    };
+  }
+}

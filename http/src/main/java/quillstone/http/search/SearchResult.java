@@ -1,0 +1,141 @@
+package quillstone.http.search;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.SerializableString;
+import com.fasterxml.jackson.core.io.SerializedString;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import quillstone.http.server.Response;
+import quillstone.model.search.Answer;
+import quillstone.model.search.Finding;
+import quillstone.model.search.Hit;
+import quillstone.model.search.Value;
+
+/** Writes what a search found, in OpenSearch's form. */
+record SearchResult(String index, SearchRequest request, Answer.Found found, long arrivalNanos) {
+  private static final int HIT_FRAME_BYTES = 120;
+  private static final int BUCKET_BYTES = 80;
+
+  // Encoded once, since they are written for every hit.
+  private static final SerializableString INDEX = new SerializedString("_index");
+  private static final SerializableString ID = new SerializedString("_id");
+  private static final SerializableString SHARD = new SerializedString("_shard");
+  private static final SerializableString VERSION = new SerializedString("_version");
+  private static final SerializableString SCORE = new SerializedString("_score");
+
+  /** Chooses the aggregations' buckets, and may throw if there are too many. */
+  Result toResult() {
+    var aggregations = new ArrayList<Response.JsonWriter>();
+    Iterator<Map<Value, Long>> facets = found.ranked().facets().iterator();
+    long bytes = 0;
+    for (Aggregation aggregation : request.aggregations()) {
+      Map<Value, Long> counts = aggregation.facet().isPresent() ? facets.next() : Map.of();
+      aggregations.add(aggregation.present(counts));
+      bytes += (long) BUCKET_BYTES * counts.size();
+    }
+    for (Hit hit : page()) {
+      bytes += HIT_FRAME_BYTES + hit.id().length() + hit.source().length;
+      for (List<String> fragments : hit.highlights().values()) {
+        bytes += fragments.stream().mapToLong(String::length).sum();
+      }
+    }
+    return new Result(200, bytes, json -> write(json, aggregations));
+  }
+
+  private List<Hit> page() {
+    List<Hit> hits = found.ranked().hits();
+    return hits.subList(Math.min(request.from(), hits.size()), hits.size());
+  }
+
+  private void write(JsonGenerator json, List<Response.JsonWriter> aggregations)
+      throws IOException {
+    json.writeNumberField("took", Duration.ofNanos(System.nanoTime() - arrivalNanos).toMillis());
+    CoverageFields.write(json, found.coverage());
+    json.writeObjectFieldStart("hits");
+    if (request.showTotal()) {
+      writeTotal(json);
+    }
+    List<Hit> best = found.ranked().hits();
+    json.writeFieldName("max_score");
+    writeScore(json, best.isEmpty() || isSorted() ? Float.NaN : best.getFirst().score());
+    json.writeArrayFieldStart("hits");
+    for (Hit hit : page()) {
+      writeHit(json, hit);
+    }
+    json.writeEndArray();
+    json.writeEndObject();
+    if (!aggregations.isEmpty()) {
+      writeAggregations(json, aggregations);
+    }
+  }
+
+  private void writeTotal(JsonGenerator json) throws IOException {
+    Finding.Ranked ranked = found.ranked();
+    long countUpTo = request.search().countUpTo();
+    long known = Math.max(ranked.total(), ranked.hits().size());
+    boolean exact =
+        countUpTo > 0 && known <= countUpTo && ranked.totalExact() && !found.coverage().partial();
+    json.writeObjectFieldStart("total");
+    json.writeNumberField("value", countUpTo > 0 ? Math.min(known, countUpTo) : known);
+    json.writeStringField("relation", exact ? "eq" : "gte");
+    json.writeEndObject();
+  }
+
+  private void writeHit(JsonGenerator json, Hit hit) throws IOException {
+    json.writeStartObject();
+    json.writeFieldName(INDEX);
+    json.writeString(index);
+    json.writeFieldName(ID);
+    json.writeString(hit.id());
+    json.writeFieldName(SHARD);
+    json.writeString(Integer.toString(hit.shard()));
+    json.writeFieldName(VERSION);
+    json.writeNumber(hit.version());
+    json.writeFieldName(SCORE);
+    writeScore(json, hit.score());
+    if (hit.source().length > 0) {
+      Response.writeRawField(json, "_source", hit.source());
+    }
+    if (!hit.highlights().isEmpty()) {
+      json.writeObjectFieldStart("highlight");
+      for (var field : hit.highlights().entrySet()) {
+        json.writeFieldName(field.getKey());
+        json.writeArray(field.getValue().toArray(String[]::new), 0, field.getValue().size());
+      }
+      json.writeEndObject();
+    }
+    if (isSorted()) {
+      request.sorting().writeValues(json, hit.sortValues());
+    }
+    json.writeEndObject();
+  }
+
+  private void writeAggregations(JsonGenerator json, List<Response.JsonWriter> writers)
+      throws IOException {
+    json.writeObjectFieldStart("aggregations");
+    for (int i = 0; i < writers.size(); i++) {
+      Aggregation aggregation = request.aggregations().get(i);
+      String prefix = request.typedKeys() ? aggregation.typeName() + "#" : "";
+      json.writeObjectFieldStart(prefix + aggregation.name());
+      writers.get(i).write(json);
+      json.writeEndObject();
+    }
+    json.writeEndObject();
+  }
+
+  private boolean isSorted() {
+    return !request.sorting().keys().isEmpty();
+  }
+
+  private static void writeScore(JsonGenerator json, float score) throws IOException {
+    if (Float.isNaN(score)) {
+      json.writeNull();
+    } else {
+      json.writeNumber(score);
+    }
+  }
+}

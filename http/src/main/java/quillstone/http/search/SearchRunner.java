@@ -1,0 +1,93 @@
+package quillstone.http.search;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import quillstone.http.server.ApiException;
+import quillstone.http.server.Request;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.search.Answer;
+import quillstone.model.search.Coverage;
+import quillstone.model.search.Finding;
+import quillstone.model.search.Search;
+import quillstone.model.search.Searches;
+import quillstone.model.search.Statistics;
+import quillstone.model.search.Task;
+
+/** Runs a search so that its response can leave within the timeout. */
+record SearchRunner(Searches searches, int shardCount) {
+  /**
+   * The shards get all but a tenth of the timeout. Writing a response takes microseconds: the 25 ms
+   * are for a busy machine's delays in waking the threads that read the request and send it.
+   */
+  private static final int MARGIN_DIVISOR = 10;
+
+  /** Sorting thousands of buckets is too slow for an event loop. */
+  private static final Executor FOR_FACETS = Thread::startVirtualThread;
+
+  /** Runs the search, and turns what was found into a result on a thread that has time for it. */
+  CompletableFuture<Result> run(
+      Request request,
+      Search search,
+      SearchRequest.Policy policy,
+      Function<Answer.Found, Result> present) {
+    long timeoutNanos = policy.timeout().toNanos();
+    long marginNanos = timeoutNanos / MARGIN_DIVISOR;
+    long cutoffNanos = request.arrivalNanos() + timeoutNanos - marginNanos;
+    CompletableFuture<Answer> answer =
+        searches.search(search, policy.freshStatistics(), cutoffNanos).copy();
+    // The coordinator's loop answers at the cutoff, unless it is itself behind. The deadline holds
+    // even then, with an answer that covers nothing.
+    Future<?> backstop =
+        request
+            .loop()
+            .schedule(
+                () -> answer.complete(nothing(search)),
+                cutoffNanos + marginNanos / 2 - System.nanoTime(),
+                TimeUnit.NANOSECONDS);
+    return answer.thenApplyAsync(
+        done -> {
+          backstop.cancel(false);
+          return resultOf(done, policy, present);
+        },
+        search.facets().isEmpty() ? request.loop() : FOR_FACETS);
+  }
+
+  private Answer nothing(Search search) {
+    var none = (Finding.Ranked) Finding.empty(new Task.Rank(search, Statistics.NONE, 0));
+    return new Answer.Found(none, new Coverage(shardCount, ShardSet.EMPTY));
+  }
+
+  private static Result resultOf(
+      Answer answer, SearchRequest.Policy policy, Function<Answer.Found, Result> present) {
+    try {
+      return switch (answer) {
+        case Answer.Overloaded(String detail) -> Result.failed(ApiException.overloaded(detail));
+        case Answer.Rejected(String reason) -> Result.failed(ApiException.badRequest(reason));
+        case Answer.Found found when found.coverage().partial() && !policy.allowPartial() ->
+            refusedAsPartial(found.coverage());
+        case Answer.Found found -> present.apply(found);
+      };
+    } catch (ApiException error) {
+      return Result.failed(error);
+    }
+  }
+
+  private static Result refusedAsPartial(Coverage coverage) {
+    var error =
+        new ApiException(
+            503,
+            "search_phase_execution_exception",
+            "shards [%s] did not answer in time, and partial results are not allowed"
+                .formatted(coverage.missing()));
+    return new Result(
+        error.status(),
+        0,
+        json -> {
+          error.writeFields(json);
+          CoverageFields.write(json, coverage);
+        });
+  }
+}

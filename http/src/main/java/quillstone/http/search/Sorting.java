@@ -1,0 +1,173 @@
+package quillstone.http.search;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.util.NumericUtils;
+import org.jspecify.annotations.Nullable;
+import quillstone.http.input.Options;
+import quillstone.http.server.ApiException;
+import quillstone.http.server.Parameters;
+import quillstone.model.schema.Dates;
+import quillstone.model.schema.InvalidValueException;
+import quillstone.model.schema.Mapping;
+import quillstone.model.schema.Numbers;
+import quillstone.model.search.SortKey;
+import quillstone.model.search.Value;
+
+/**
+ * A search's {@code sort} and {@code search_after}, and the form that sort values take in JSON. As
+ * in OpenSearch, a missing number is shown as the one that would sort last.
+ */
+record Sorting(Mapping mapping, List<SortKey> keys, @Nullable List<Value> after) {
+  private static final int MAX_KEYS = 8;
+  private static final List<SortKey> BY_SCORE = List.of(new SortKey(SortKey.SCORE, true));
+
+  static Sorting parse(Mapping mapping, Parameters url, Options body) {
+    var keys = new ArrayList<SortKey>();
+    for (JsonNode node : body.nodes("sort")) {
+      if (node.isTextual()) {
+        keys.add(key(mapping, node.asText(), Options.empty("sort")));
+      } else {
+        Options fields = Options.of("sort", node);
+        for (String field : fields.otherKeys()) {
+          keys.add(key(mapping, field, order(fields.requiredNode(field))));
+        }
+      }
+    }
+    for (String spec : url.list("sort")) {
+      String[] sides = spec.split(":", 2);
+      Options order = sides.length == 1 ? Options.empty("sort") : order(TextNode.valueOf(sides[1]));
+      keys.add(key(mapping, sides[0], order));
+    }
+    if (keys.size() > MAX_KEYS) {
+      throw ApiException.badRequest("[sort] may have at most " + MAX_KEYS + " keys");
+    }
+    if (body.flag("track_scores", false)
+        && !keys.isEmpty()
+        && keys.stream().noneMatch(key -> key.field().equals(SortKey.SCORE))) {
+      throw ApiException.badRequest("[track_scores] is not supported: add [_score] to the sort");
+    }
+    if (body.node("search_after") == null) {
+      return new Sorting(mapping, keys.equals(BY_SCORE) ? List.of() : keys, null);
+    }
+    return new Sorting(mapping, keys, null).startingAfter(body.nodes("search_after"));
+  }
+
+  /** Writes a hit's {@code sort} field. */
+  void writeValues(JsonGenerator json, List<Value> values) throws IOException {
+    json.writeArrayFieldStart("sort");
+    for (int i = 0; i < keys.size(); i++) {
+      SortKey key = keys.get(i);
+      Mapping.Type type = typeOf(key);
+      switch (values.get(i)) {
+        case Value.Score(float score) -> json.writeNumber(score);
+        case Value.Text(String text) -> json.writeString(text);
+        case Value.Numeric(long number) -> writeNumber(json, type, number);
+        case Value.Missing _ when type == Mapping.Type.KEYWORD -> json.writeNull();
+        case Value.Missing _ -> writeNumber(json, type, lastNumber(key));
+      }
+    }
+    json.writeEndArray();
+  }
+
+  /** Writes a date or number that is in the form that the mapping indexes. */
+  static void writeNumber(JsonGenerator json, Mapping.Type type, long number) throws IOException {
+    if (type == Mapping.Type.DOUBLE) {
+      json.writeNumber(NumericUtils.sortableLongToDouble(number));
+    } else {
+      json.writeNumber(number);
+    }
+  }
+
+  private static Options order(JsonNode node) {
+    return Options.ofShorthand("sort", node, "order");
+  }
+
+  private static SortKey key(Mapping mapping, String name, Options options) {
+    boolean score = name.equals(SortKey.SCORE);
+    boolean descending =
+        options.text("order") == null
+            ? score
+            : options.choice("order", "asc", "desc").equals("desc");
+    var _ = options.choice("missing", "_last");
+    var _ = options.choice("mode", descending ? "max" : "min");
+    var _ = options.node("unmapped_type");
+    options.finish();
+    Mapping.Field field = mapping.field(name);
+    if (!score
+        && !name.equals(SortKey.ID)
+        && (field == null || field.type() == Mapping.Type.TEXT)) {
+      throw ApiException.badRequest(
+          "cannot sort by [" + name + "]: use a keyword, date or number field, _score or _id");
+    }
+    return new SortKey(name, descending);
+  }
+
+  private Sorting startingAfter(List<JsonNode> nodes) {
+    if (keys.isEmpty() || nodes.size() != keys.size()) {
+      throw ApiException.badRequest("[search_after] needs a [sort], and one value for each key");
+    }
+    var values = new ArrayList<Value>();
+    for (int i = 0; i < keys.size(); i++) {
+      try {
+        values.add(valueOf(keys.get(i), nodes.get(i)));
+      } catch (InvalidValueException e) {
+        throw ApiException.badRequest(
+            "[search_after] for [" + keys.get(i).field() + "]: " + e.getMessage());
+      }
+    }
+    return new Sorting(mapping, keys, values);
+  }
+
+  private Value valueOf(SortKey key, JsonNode node) {
+    if (node.isContainerNode()) {
+      throw new InvalidValueException("a value cannot be an object or an array");
+    }
+    String text = node.asText();
+    if (key.field().equals(SortKey.SCORE)) {
+      return new Value.Score(Numbers.decimal(text).floatValue());
+    }
+    if (node.isNull()) {
+      return new Value.Missing();
+    }
+    Mapping.Type type = typeOf(key);
+    if (type == Mapping.Type.KEYWORD) {
+      return new Value.Text(text);
+    }
+    long number;
+    if (type == Mapping.Type.DOUBLE) {
+      number =
+          text.matches("-?Infinity")
+              ? NumericUtils.doubleToSortableLong(Double.parseDouble(text))
+              : Numbers.sortable(text);
+    } else if (type == Mapping.Type.DATE && !node.isNumber() && !text.matches("-?\\d{5,}")) {
+      number = Dates.parse(text);
+    } else {
+      number = saturated(text);
+    }
+    return number == lastNumber(key) ? new Value.Missing() : new Value.Numeric(number);
+  }
+
+  /** JavaScript rounds the long that stands for a missing value to one just out of range. */
+  private static long saturated(String text) {
+    double rough = Numbers.decimal(text).doubleValue();
+    return Math.abs(rough) >= 0x1p63 ? (long) rough : Numbers.whole(text);
+  }
+
+  private long lastNumber(SortKey key) {
+    if (typeOf(key) == Mapping.Type.DOUBLE) {
+      return NumericUtils.doubleToSortableLong(
+          key.descending() ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY);
+    }
+    return key.descending() ? Long.MIN_VALUE : Long.MAX_VALUE;
+  }
+
+  private Mapping.Type typeOf(SortKey key) {
+    Mapping.Field field = mapping.field(key.field());
+    return field == null ? Mapping.Type.KEYWORD : field.type();
+  }
+}

@@ -1,0 +1,61 @@
+package quillstone.http.search;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import quillstone.http.input.Options;
+import quillstone.http.query.DateFormat;
+import quillstone.http.server.Response;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.Facet;
+import quillstone.model.search.Value;
+
+/** {@code terms}. Its counts are exact. */
+record TermsAggregation(
+    String name,
+    Optional<Facet> facet,
+    Mapping.Type type,
+    int size,
+    long minCount,
+    Comparator<Bucket> order,
+    DateFormat dates)
+    implements Aggregation {
+
+  static TermsAggregation parse(String name, Mapping.@Nullable Field field, Options options) {
+    Mapping.Type type = field == null ? Mapping.Type.KEYWORD : field.type();
+    // These trade accuracy for speed in OpenSearch.
+    List.of("shard_size", "execution_hint", "collect_mode").forEach(options::node);
+    return new TermsAggregation(
+        name,
+        field == null ? Optional.empty() : Optional.of(new Facet.ByValue(field.name())),
+        type,
+        (int) options.number("size", 10, 1, MAX_BUCKETS),
+        options.number("min_doc_count", 1, 1, Long.MAX_VALUE),
+        Bucket.order(options, Bucket.BY_COUNT.reversed()),
+        DateFormat.of(type == Mapping.Type.DATE ? options.text("format") : null));
+  }
+
+  @Override
+  public String typeName() {
+    return switch (type) {
+      case TEXT, KEYWORD -> "sterms";
+      case DATE, LONG -> "lterms";
+      case DOUBLE -> "dterms";
+    };
+  }
+
+  @Override
+  public Response.JsonWriter present(Map<Value, Long> counts) {
+    List<Bucket> ranked =
+        Bucket.listOf(counts).stream().filter(b -> b.count() >= minCount).sorted(order).toList();
+    int shown = Math.min(size, ranked.size());
+    long others = ranked.stream().skip(shown).mapToLong(Bucket::count).sum();
+    return json -> {
+      json.writeNumberField("doc_count_error_upper_bound", 0);
+      json.writeNumberField("sum_other_doc_count", others);
+      Bucket.writeAll(json, ranked.subList(0, shown), type, dates);
+    };
+  }
+}

@@ -1,0 +1,62 @@
+package quillstone.http.server;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+
+/** A refusal in OpenSearch's error shape. The reason tells the client what to fix. */
+public final class ApiException extends RuntimeException {
+  private final int status;
+  private final String type;
+
+  public ApiException(int status, String type, String reason) {
+    super(reason, null, false, false);
+    this.status = status;
+    this.type = type;
+  }
+
+  public static ApiException badRequest(String reason) {
+    return new ApiException(400, "illegal_argument_exception", reason);
+  }
+
+  /** A request's JSON, or a query in it, does not have the expected form. */
+  public static ApiException malformed(String reason) {
+    return new ApiException(400, "parsing_exception", reason);
+  }
+
+  public static ApiException tooLarge(String what, long limitBytes) {
+    return new ApiException(
+        413, "content_too_long_exception", what + " may have at most " + limitBytes + " bytes");
+  }
+
+  /** Nothing was done, and the same request may succeed a little later. */
+  public static ApiException overloaded(String reason) {
+    return new ApiException(429, "rejected_execution_exception", reason);
+  }
+
+  public int status() {
+    return status;
+  }
+
+  public Response toResponse() {
+    return Response.json(status, this::writeFields);
+  }
+
+  /** Writes the fields {@code error} and {@code status}. */
+  public void writeFields(JsonGenerator json) throws IOException {
+    json.writeObjectFieldStart("error");
+    json.writeArrayFieldStart("root_cause");
+    json.writeStartObject();
+    writeCause(json);
+    json.writeEndObject();
+    json.writeEndArray();
+    writeCause(json);
+    json.writeEndObject();
+    json.writeNumberField("status", status);
+  }
+
+  /** Writes the fields {@code type} and {@code reason}. */
+  public void writeCause(JsonGenerator json) throws IOException {
+    json.writeStringField("type", type);
+    json.writeStringField("reason", getMessage());
+  }
+}

@@ -1,0 +1,85 @@
+package quillstone.http.server;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import java.util.Collections;
+
+/** Decides from a request's head alone whether its body is worth reading. Thread-safe. */
+final class Gate {
+  private final Router router;
+  private final Authenticator authenticator;
+  private volatile Phase phase = Phase.STARTING;
+
+  enum Phase {
+    STARTING,
+    READY,
+    STOPPING
+  }
+
+  /** A request that may go on. */
+  record Pass(Router.Endpoint endpoint, Parameters parameters, Caller caller, boolean pretty) {
+    Route route() {
+      return endpoint.route();
+    }
+  }
+
+  Gate(Router router, Authenticator authenticator) {
+    this.router = router;
+    this.authenticator = authenticator;
+  }
+
+  void enter(Phase next) {
+    phase = next;
+  }
+
+  boolean stopping() {
+    return phase == Phase.STOPPING;
+  }
+
+  /** Throws the {@link ApiException} to answer with, unless the request may go on. */
+  Pass admit(HttpRequest head) {
+    // Read first: every route is in the table by the time that the phase is READY.
+    Phase now = phase;
+    String method = head.method().name();
+    Target target = Target.parse(head.uri());
+    Router.Endpoint endpoint = router.find(method, target);
+    if (now != Phase.READY && (endpoint == null || !endpoint.route().early())) {
+      String state = now == Phase.STARTING ? "starting" : "stopping";
+      throw new ApiException(503, "node_not_ready_exception", "this node is " + state);
+    }
+    if (endpoint == null) {
+      throw router.miss(method, target);
+    }
+    Route route = endpoint.route();
+    if (!route.isSafe() && fromAnotherSite(head.headers())) {
+      throw new ApiException(
+          403, "security_exception", "a web page of another origin may not change anything here");
+    }
+    Caller caller =
+        route.access().contains(Access.PUBLIC) ? Caller.ANONYMOUS : identify(head.headers());
+    if (Collections.disjoint(caller.granted(), route.access())) {
+      caller.require(route.access().getFirst());
+    }
+    Parameters parameters = endpoint.bind(target);
+    return new Pass(endpoint, parameters, caller, parameters.flag("pretty", false));
+  }
+
+  private Caller identify(HttpHeaders headers) {
+    Caller caller = authenticator.identify(headers.get(HttpHeaderNames.AUTHORIZATION));
+    if (caller == null) {
+      throw new ApiException(401, "security_exception", "this request needs a valid API key");
+    }
+    return caller;
+  }
+
+  /** Any page that a user visits can make the browser POST to a loopback port. */
+  private static boolean fromAnotherSite(HttpHeaders headers) {
+    String site = headers.get("sec-fetch-site");
+    if (site != null) {
+      return !site.equals("same-origin") && !site.equals("none");
+    }
+    String origin = headers.get(HttpHeaderNames.ORIGIN);
+    return origin != null && !origin.endsWith("://" + headers.get(HttpHeaderNames.HOST));
+  }
+}

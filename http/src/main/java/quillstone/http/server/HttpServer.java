@@ -1,0 +1,140 @@
+package quillstone.http.server;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import quillstone.transport.net.Address;
+import quillstone.transport.thread.SocketThreads;
+
+/** Serves routes on one port. Until {@link #ready} it answers 503 to all but the early ones. */
+public final class HttpServer implements AutoCloseable {
+  /** Longer than a write's default timeout, so that none that began is left unanswered. */
+  private static final Duration DRAIN = Duration.ofSeconds(3);
+
+  private final Settings settings;
+  private final Router router;
+  private final Gate gate;
+  private final Resources resources;
+  private final ChannelGroup connections;
+  private final Channel listener;
+
+  /**
+   * How to serve.
+   *
+   * @param tls null for plain HTTP
+   * @param bytesInFlight the most that large request bodies may hold, and large responses again
+   */
+  public record Settings(
+      Address address,
+      @Nullable SslContext tls,
+      Authenticator authenticator,
+      int connections,
+      long bytesInFlight) {
+    /** Plain HTTP, open to whoever can reach the address. */
+    public static Settings open(Address address) {
+      // A bulk is held about twice over while it is parsed, and again as it is replicated.
+      long bytesInFlight = Math.min(Runtime.getRuntime().maxMemory() / 16, 1 << 30);
+      return new Settings(address, null, Authenticator.NONE, 10_000, bytesInFlight);
+    }
+
+    public Settings secured(@Nullable SslContext tls, Authenticator authenticator) {
+      return new Settings(address, tls, authenticator, connections, bytesInFlight);
+    }
+  }
+
+  /** Starts to listen. */
+  public HttpServer(Settings settings, SocketThreads threads, MeterRegistry meters)
+      throws IOException {
+    this.settings = settings;
+    this.router = new Router(meters);
+    this.gate = new Gate(router, settings.authenticator());
+    this.resources = new Resources(settings.bytesInFlight(), meters);
+    this.connections = new DefaultChannelGroup(threads.group().next(), true);
+    meters.gauge("quillstone.http.connections", connections, ChannelGroup::size);
+    ChannelFuture bound =
+        threads
+            .server()
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childHandler(new Initializer())
+            .bind(settings.address().resolve())
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new IOException(
+          "cannot listen on " + settings.address() + ": " + bound.cause().getMessage(),
+          bound.cause());
+    }
+    this.listener = bound.channel();
+  }
+
+  public int port() {
+    return ((InetSocketAddress) listener.localAddress()).getPort();
+  }
+
+  /** Adds routes. Any thread may call it, at any time. */
+  public void serve(List<Route> routes) {
+    routes.forEach(router::add);
+  }
+
+  /** Opens every route to clients. */
+  public void ready() {
+    gate.enter(Gate.Phase.READY);
+  }
+
+  /** Refuses new requests with 503, lets those that began finish, and closes every connection. */
+  @Override
+  public void close() {
+    gate.enter(Gate.Phase.STOPPING);
+    listener.close().awaitUninterruptibly(DRAIN.toMillis());
+    long start = System.nanoTime();
+    while (resources.running.get() > 0 && System.nanoTime() - start < DRAIN.toNanos()) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
+    }
+    connections.close().awaitUninterruptibly(DRAIN.toMillis());
+    resources.close();
+  }
+
+  private final class Initializer extends ChannelInitializer<Channel> {
+    @Override
+    protected void initChannel(Channel channel) {
+      if (connections.size() >= settings.connections()) {
+        resources.turnedAway.increment();
+        var _ = channel.close();
+        return;
+      }
+      connections.add(channel);
+      channel
+          .pipeline()
+          .addLast(new IdleStateHandler(true, 0, 0, Connection.STALL_SECONDS, TimeUnit.SECONDS));
+      if (settings.tls() != null) {
+        channel.pipeline().addLast(settings.tls().newHandler(channel.alloc()));
+      }
+      var decoding =
+          new HttpDecoderConfig()
+              .setMaxInitialLineLength(Limits.URL_BYTES)
+              .setMaxHeaderSize(Limits.HEADER_BYTES)
+              .setMaxChunkSize(64 << 10);
+      channel
+          .pipeline()
+          .addLast(
+              new HttpRequestDecoder(decoding),
+              new HttpResponseEncoder(),
+              new Connection(channel, gate, resources));
+    }
+  }
+}

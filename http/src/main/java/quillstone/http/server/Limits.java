@@ -1,0 +1,27 @@
+package quillstone.http.server;
+
+import java.time.Duration;
+
+/** What the server takes from clients. docs/api.md lists these. */
+public final class Limits {
+  /** A body that becomes a JSON tree, which can take 30 times its size in memory. */
+  public static final int BODY_BYTES = 2 << 20;
+
+  public static final int URL_BYTES = 16 << 10;
+  public static final int HEADER_BYTES = 16 << 10;
+  public static final Duration TIMEOUT = Duration.ofMinutes(5);
+
+  /**
+   * The largest body that is parsed on an event loop, in well under a millisecond. It draws on no
+   * budget, so searches and takedowns get in however many bulks are in flight.
+   */
+  static final int SMALL_REQUEST_BYTES = 16 << 10;
+
+  /** The largest response that is written on an event loop. */
+  static final int SMALL_RESPONSE_BYTES = 256 << 10;
+
+  /** Reads that run at once for one connection. Further pipelined requests wait their turn. */
+  static final int PIPELINE_DEPTH = 32;
+
+  private Limits() {}
+}

@@ -1,0 +1,101 @@
+package quillstone.http.server;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufInputStream;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Turns a {@link Response} into bytes. */
+record Renderer(ByteBufAllocator allocator, boolean pretty) {
+  private static final Logger LOG = LoggerFactory.getLogger(Renderer.class);
+
+  private static final JsonFactory OWN_JSON =
+      JsonFactory.builder()
+          .streamReadConstraints(
+              StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build())
+          .build();
+
+  /** What the client is told of a failure. */
+  static Response responseTo(Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    if (cause instanceof ApiException refusal) {
+      Response response = refusal.toResponse();
+      return refusal.status() == 401
+          ? response.withHeader("www-authenticate", "Basic realm=\"Quillstone\"")
+          : response;
+    }
+    LOG.error("A request failed", failure);
+    return new ApiException(500, "internal_error", "the request failed: see this node's log")
+        .toResponse();
+  }
+
+  /** Renders the response or, if that fails, the failure. */
+  FullHttpResponse render(Response response) {
+    ByteBuf content;
+    try {
+      content = content(response);
+    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+      return render(responseTo(e));
+    }
+    var rendered =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()), content);
+    rendered
+        .headers()
+        .add(HttpHeaderNames.CONTENT_TYPE, response.contentType())
+        .addInt(HttpHeaderNames.CONTENT_LENGTH, content.readableBytes());
+    response.headers().forEach(rendered.headers()::add);
+    return rendered;
+  }
+
+  private ByteBuf content(Response response) throws IOException {
+    ByteBuf plain = fill(response.expectedBytes(), response.body());
+    if (!pretty || !response.contentType().equals(Response.JSON_TYPE)) {
+      return plain;
+    }
+    try {
+      return fill(plain.readableBytes(), out -> indent(new ByteBufInputStream(plain), out));
+    } finally {
+      plain.release();
+    }
+  }
+
+  private ByteBuf fill(long expectedBytes, Response.Body body) throws IOException {
+    ByteBuf buffer = allocator.ioBuffer(Math.toIntExact(expectedBytes));
+    try {
+      body.writeTo(new ByteBufOutputStream(buffer));
+      return buffer.retain();
+    } finally {
+      buffer.release();
+    }
+  }
+
+  private static void indent(InputStream in, OutputStream out) throws IOException {
+    try (JsonParser parser = OWN_JSON.createParser(in);
+        JsonGenerator json = OWN_JSON.createGenerator(out).useDefaultPrettyPrinter()) {
+      while (parser.nextToken() != null) {
+        if (parser.currentToken().isNumeric()) {
+          json.writeNumber(parser.getText());
+        } else {
+          json.copyCurrentEvent(parser);
+        }
+      }
+      json.writeRaw('\n');
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package quillstone.http.server;
+
+import java.util.concurrent.ScheduledExecutorService;
+
+/**
+ * A request that has passed its route's checks.
+ *
+ * @param parameters those of the query string and the variables of the path
+ * @param body decompressed, and empty if there is none
+ * @param arrivalNanos {@link System#nanoTime} when its last byte was read
+ * @param loop the connection's event loop, which must not be blocked
+ */
+public record Request(
+    Parameters parameters,
+    byte[] body,
+    Caller caller,
+    long arrivalNanos,
+    ScheduledExecutorService loop) {}

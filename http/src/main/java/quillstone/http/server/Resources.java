@@ -1,0 +1,57 @@
+package quillstone.http.server;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** What a server's connections share. Thread-safe. */
+final class Resources implements AutoCloseable {
+  final ByteBudget requestBytes;
+  final ByteBudget responseBytes;
+
+  /** Requests whose handlers have begun, and whose answers are not yet ready to send. */
+  final AtomicInteger running = new AtomicInteger();
+
+  /** Requests refused before they reached a handler. */
+  final Counter turnedAway;
+
+  private final ThreadPoolExecutor readers = pool("http-read-", 4);
+  private final ThreadPoolExecutor writers = pool("http-write-", 6);
+
+  Resources(long bytesInFlight, MeterRegistry meters) {
+    requestBytes = new ByteBudget("requests", bytesInFlight, meters);
+    responseBytes = new ByteBudget("responses", bytesInFlight, meters);
+    turnedAway = meters.counter("quillstone.http.turned.away");
+    meters.gauge("quillstone.http.running", running);
+  }
+
+  Executor workers(Route route) {
+    return route.isSafe() ? readers : writers;
+  }
+
+  @Override
+  public void close() {
+    readers.shutdown();
+    writers.shutdown();
+  }
+
+  /** Its queue is bounded by the connections and their pipeline depth. Idle threads end. */
+  private static ThreadPoolExecutor pool(String name, int mostThreads) {
+    int threads = Math.min(mostThreads, Runtime.getRuntime().availableProcessors());
+    var pool =
+        new ThreadPoolExecutor(
+            threads,
+            threads,
+            10,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name(name, 0).daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
+  }
+}

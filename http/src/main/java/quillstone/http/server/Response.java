@@ -1,0 +1,90 @@
+package quillstone.http.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.StreamWriteFeature;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * An answer whose body is yet to be written, straight into the socket's buffer.
+ *
+ * @param expectedBytes a guess at the body's size, which decides the thread that writes it
+ */
+public record Response(
+    int status, String contentType, Map<String, String> headers, long expectedBytes, Body body) {
+  static final String JSON_TYPE = "application/json; charset=UTF-8";
+  private static final int SMALL_BYTES = 512;
+
+  private static final JsonFactory JSON =
+      JsonFactory.builder()
+          .enable(StreamWriteFeature.USE_FAST_DOUBLE_WRITER)
+          .disable(StreamWriteFeature.AUTO_CLOSE_TARGET)
+          .build();
+
+  /** Writes the bytes. If it throws {@link ApiException}, that is sent instead. */
+  public interface Body {
+    void writeTo(OutputStream out) throws IOException;
+  }
+
+  /** Writes some JSON. */
+  public interface JsonWriter {
+    void write(JsonGenerator json) throws IOException;
+  }
+
+  /** A JSON object with these fields. */
+  public static Response json(int status, JsonWriter fields) {
+    return jsonValue(
+        status,
+        json -> {
+          json.writeStartObject();
+          fields.write(json);
+          json.writeEndObject();
+        });
+  }
+
+  public static Response jsonValue(int status, JsonWriter value) {
+    Body body =
+        out -> {
+          try (JsonGenerator json = JSON.createGenerator(out)) {
+            value.write(json);
+          }
+        };
+    return new Response(status, JSON_TYPE, Map.of(), SMALL_BYTES, body);
+  }
+
+  public static Response acknowledged() {
+    return json(200, json -> json.writeBooleanField("acknowledged", true));
+  }
+
+  public static Response text(String text) {
+    return bytes("text/plain; charset=UTF-8", text.getBytes(UTF_8));
+  }
+
+  public static Response bytes(String contentType, byte[] bytes) {
+    return new Response(200, contentType, Map.of(), bytes.length, out -> out.write(bytes));
+  }
+
+  /** Writes a field whose value is JSON that was validated earlier, without parsing it. */
+  public static void writeRawField(JsonGenerator json, String name, byte[] value)
+      throws IOException {
+    json.writeFieldName(name);
+    json.writeRawValue("");
+    json.flush();
+    ((OutputStream) json.getOutputTarget()).write(value);
+  }
+
+  public Response expecting(long bytes) {
+    return new Response(status, contentType, headers, SMALL_BYTES + bytes, body);
+  }
+
+  public Response withHeader(String name, String value) {
+    var all = new HashMap<>(headers);
+    all.put(name, value);
+    return new Response(status, contentType, all, expectedBytes, body);
+  }
+}

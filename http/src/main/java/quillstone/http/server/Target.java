@@ -1,0 +1,51 @@
+package quillstone.http.server;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLDecoder;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A request's URL, decoded. Of a repeated parameter the last counts. */
+record Target(String path, List<String> segments, Map<String, String> query) {
+  /** Parses a URL in which each character stands for one byte, as Netty gives it. */
+  static Target parse(String url) {
+    int mark = url.indexOf('?');
+    String path = mark < 0 ? url : url.substring(0, mark);
+    var segments = new ArrayList<String>();
+    for (String segment : segmentsOf(path)) {
+      segments.add(decode(segment.replace("+", "%2B")));
+    }
+    var query = new HashMap<String, String>();
+    if (mark >= 0) {
+      for (String pair : url.substring(mark + 1).split("&", -1)) {
+        if (!pair.isEmpty()) {
+          String[] sides = pair.split("=", 2);
+          query.put(decode(sides[0]), sides.length == 1 ? "" : decode(sides[1]));
+        }
+      }
+    }
+    return new Target(path, segments, query);
+  }
+
+  static List<String> segmentsOf(String path) {
+    var segments = new ArrayList<>(List.of(path.split("/", -1)));
+    segments.removeIf(String::isEmpty);
+    return segments;
+  }
+
+  /** Strict, or two ids with different bad bytes would name one document. */
+  private static String decode(String text) {
+    try {
+      byte[] bytes = URLDecoder.decode(text, ISO_8859_1).getBytes(ISO_8859_1);
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+    } catch (IllegalArgumentException | CharacterCodingException e) {
+      throw ApiException.badRequest("[" + text + "] in the URL is not percent-encoded UTF-8");
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package quillstone.http.status;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Locale;
+import quillstone.http.status.ClusterStatus.Node;
+import quillstone.http.status.ClusterStatus.ReplicaState;
+import quillstone.http.status.ClusterStatus.Snapshot;
+import quillstone.model.cluster.Role;
+
+/** A snapshot of the cluster, summed up. */
+final class Health {
+  /** From best to worst. */
+  enum Colour {
+    /** Every replica is started. */
+    GREEN,
+    /** Every shard has a majority, so it takes writes. */
+    YELLOW,
+    /** Some shard has none. */
+    RED
+  }
+
+  private final Snapshot snapshot;
+  private final int[] assignedByShard;
+  private final int[] startedByShard;
+  private final int[] replicasByState = new int[ReplicaState.values().length];
+
+  @SuppressWarnings("EnumOrdinal") // An index into a private array.
+  Health(Snapshot snapshot, int shardCount) {
+    this.snapshot = snapshot;
+    assignedByShard = new int[shardCount];
+    startedByShard = new int[shardCount];
+    for (Node node : snapshot.nodes()) {
+      for (int shard : node.assigned()) {
+        ReplicaState state = node.stateOf(shard);
+        assignedByShard[shard]++;
+        startedByShard[shard] += state == ReplicaState.STARTED ? 1 : 0;
+        replicasByState[state.ordinal()]++;
+      }
+    }
+  }
+
+  Colour colour() {
+    for (int shard = 0; shard < startedByShard.length; shard++) {
+      if (2 * startedByShard[shard] <= assignedByShard[shard]) {
+        return Colour.RED;
+      }
+    }
+    return Arrays.equals(startedByShard, assignedByShard) ? Colour.GREEN : Colour.YELLOW;
+  }
+
+  long nodesUp() {
+    return snapshot.nodes().stream().filter(Node::up).count();
+  }
+
+  void writeFields(JsonGenerator json) throws IOException {
+    boolean led = snapshot.nodes().stream().anyMatch(Node::leader);
+    int started = replicas(ReplicaState.STARTED);
+    json.writeStringField("status", colour().name().toLowerCase(Locale.ROOT));
+    json.writeNumberField("number_of_nodes", nodesUp());
+    json.writeNumberField(
+        "number_of_data_nodes",
+        snapshot.nodes().stream()
+            .filter(node -> node.up() && node.member().has(Role.DATA))
+            .count());
+    json.writeBooleanField("discovered_master", led);
+    json.writeBooleanField("discovered_cluster_manager", led);
+    json.writeNumberField(
+        "active_primary_shards", Arrays.stream(startedByShard).filter(count -> count > 0).count());
+    json.writeNumberField("active_shards", started);
+    json.writeNumberField("initializing_shards", replicas(ReplicaState.INITIALIZING));
+    json.writeNumberField("unassigned_shards", replicas(ReplicaState.UNASSIGNED));
+    json.writeNumberField(
+        "active_shards_percent_as_number",
+        100.0 * started / Math.max(1, Arrays.stream(assignedByShard).sum()));
+    // Stock clients require these. A moving replica counts as initializing, and no task queues.
+    json.writeNumberField("relocating_shards", 0);
+    json.writeNumberField("delayed_unassigned_shards", 0);
+    json.writeNumberField("number_of_pending_tasks", 0);
+    json.writeNumberField("number_of_in_flight_fetch", 0);
+    json.writeNumberField("task_max_waiting_in_queue_millis", 0);
+    json.writeArrayFieldStart("warnings");
+    for (String warning : snapshot.warnings()) {
+      json.writeString(warning);
+    }
+    json.writeEndArray();
+  }
+
+  @SuppressWarnings("EnumOrdinal") // An index into a private array.
+  private int replicas(ReplicaState state) {
+    return replicasByState[state.ordinal()];
+  }
+}

@@ -1,0 +1,193 @@
+package quillstone.http.status;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.apache.lucene.util.Version;
+import quillstone.http.input.Names;
+import quillstone.http.server.Access;
+import quillstone.http.server.Parameters;
+import quillstone.http.server.Request;
+import quillstone.http.server.Response;
+import quillstone.http.server.Route;
+import quillstone.http.status.ClusterStatus.Node;
+import quillstone.http.status.ClusterStatus.Snapshot;
+import quillstone.model.cluster.Member;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.schema.Archive;
+
+/** {@code /}, {@code /_cluster/health}, {@code /_cat} and {@code /metrics}. */
+public final class StatusApi {
+  /** The release of OpenSearch whose behaviour the API follows. Clients choose by it. */
+  private static final String COMPATIBLE_VERSION = "3.9.0";
+
+  private static final String CLUSTER_NAME = "quillstone";
+  private static final Duration DEFAULT_WAIT = Duration.ofSeconds(30);
+  private static final long POLL_MILLIS = 50;
+
+  /** These walk every replica or meter, which is too slow for a core's loop or a socket's. */
+  private static final Executor OFF_LOOP = Thread::startVirtualThread;
+
+  private final Archive archive;
+  private final NodeId self;
+  private final ClusterStatus status;
+
+  private StatusApi(Archive archive, NodeId self, ClusterStatus status) {
+    this.archive = archive;
+    this.self = self;
+    this.status = status;
+  }
+
+  /** All but {@code /} are served before the node is ready, so that it can say why it is not. */
+  public static List<Route> routes(Archive archive, NodeId self, ClusterStatus status) {
+    var api = new StatusApi(archive, self, status);
+    return List.of(
+        Route.of("GET", "/", Access.PUBLIC, Route.Handler.now(_ -> Response.json(200, api::about))),
+        Route.of("GET", "/_cluster/health /_cluster/health/{index}", Access.READ, api::health)
+            .taking("wait_for_status wait_for_nodes timeout local")
+            .taking("cluster_manager_timeout master_timeout")
+            .evenBeforeReady(),
+        Route.of("GET", "/_cat/nodes", Access.READ, api::nodes)
+            .taking(Table.PARAMETERS)
+            .evenBeforeReady(),
+        Route.of("GET", "/_cat/shards /_cat/shards/{index}", Access.READ, api::shards)
+            .taking(Table.PARAMETERS)
+            .evenBeforeReady());
+  }
+
+  /** Serves what the supplier gives, which is in Prometheus's text format. */
+  public static List<Route> metrics(Supplier<String> scrape) {
+    Route.Handler handler =
+        _ ->
+            CompletableFuture.supplyAsync(
+                () ->
+                    Response.bytes(
+                        "text/plain; version=0.0.4; charset=utf-8", scrape.get().getBytes(UTF_8)),
+                OFF_LOOP);
+    return List.of(Route.of("GET", "/metrics", Access.READ, handler).evenBeforeReady());
+  }
+
+  private void about(JsonGenerator json) throws IOException {
+    String release = StatusApi.class.getPackage().getImplementationVersion();
+    json.writeStringField("name", self.name());
+    json.writeStringField("cluster_name", CLUSTER_NAME);
+    json.writeStringField("cluster_uuid", "_na_");
+    json.writeObjectFieldStart("version");
+    json.writeStringField("distribution", "opensearch");
+    json.writeStringField("number", COMPATIBLE_VERSION);
+    json.writeStringField("build_type", "quillstone");
+    json.writeStringField("build_hash", Objects.requireNonNullElse(release, "unknown"));
+    json.writeStringField("build_date", "unknown");
+    json.writeBooleanField("build_snapshot", false);
+    json.writeStringField("lucene_version", Version.LATEST.toString());
+    json.writeStringField("minimum_wire_compatibility_version", COMPATIBLE_VERSION);
+    json.writeStringField("minimum_index_compatibility_version", COMPATIBLE_VERSION);
+    json.writeEndObject();
+    json.writeStringField("tagline", "Quillstone search, speaking a subset of OpenSearch's API");
+  }
+
+  private CompletableFuture<Response> health(Request request) {
+    Parameters url = request.parameters();
+    Names.requireSelected(archive, url.text("index"));
+    var worst =
+        Health.Colour.valueOf(
+            url.choice("wait_for_status", "red", "yellow", "green").toUpperCase(Locale.ROOT));
+    String nodes = url.text("wait_for_nodes", ">=0");
+    if (!nodes.matches("(>=)?\\d{1,6}")) {
+      throw url.invalid("wait_for_nodes", "N or >=N");
+    }
+    int count = Integer.parseInt(nodes.replace(">=", ""));
+    return await(
+        health ->
+            health.colour().compareTo(worst) <= 0
+                && (nodes.startsWith(">=") ? health.nodesUp() >= count : health.nodesUp() == count),
+        request.arrivalNanos() + url.timeout(DEFAULT_WAIT).toNanos());
+  }
+
+  private CompletableFuture<Response> await(Predicate<Health> wanted, long deadlineNanos) {
+    return status
+        .snapshot()
+        .thenComposeAsync(
+            snapshot -> {
+              var health = new Health(snapshot, archive.shardCount());
+              boolean met = wanted.test(health);
+              if (met || System.nanoTime() - deadlineNanos >= 0) {
+                return CompletableFuture.completedFuture(healthResponse(health, !met));
+              }
+              return new CompletableFuture<Boolean>()
+                  .completeOnTimeout(true, POLL_MILLIS, TimeUnit.MILLISECONDS)
+                  .thenComposeAsync(_ -> await(wanted, deadlineNanos), OFF_LOOP);
+            },
+            OFF_LOOP);
+  }
+
+  private static Response healthResponse(Health health, boolean timedOut) {
+    return Response.json(
+        timedOut ? 408 : 200,
+        json -> {
+          json.writeStringField("cluster_name", CLUSTER_NAME);
+          json.writeBooleanField("timed_out", timedOut);
+          health.writeFields(json);
+        });
+  }
+
+  private CompletableFuture<Response> nodes(Request request) {
+    return status
+        .snapshot()
+        .thenApplyAsync(now -> nodeTable(now).toResponse(request.parameters()), OFF_LOOP);
+  }
+
+  private CompletableFuture<Response> shards(Request request) {
+    Names.requireSelected(archive, request.parameters().text("index"));
+    return status
+        .snapshot()
+        .thenApplyAsync(now -> shardTable(now).toResponse(request.parameters()), OFF_LOOP);
+  }
+
+  private static Table nodeTable(Snapshot snapshot) {
+    var table =
+        new Table(
+            "name", "rack", "state", "node.roles", "cluster_manager", "shards", "started", "http");
+    for (Node node : snapshot.nodes()) {
+      Member member = node.member();
+      table.add(
+          member.id().name(),
+          member.rack(),
+          node.up() ? "up" : "down",
+          member.roles().stream().map(Enum::name).collect(joining(",")).toLowerCase(Locale.ROOT),
+          node.leader() ? "*" : "-",
+          Integer.toString(node.assigned().size()),
+          Integer.toString(node.up() ? node.started().size() : 0),
+          member.http());
+    }
+    return table;
+  }
+
+  private Table shardTable(Snapshot snapshot) {
+    var table = new Table("index", "shard", "state", "node", "rack");
+    for (int shard = 0; shard < archive.shardCount(); shard++) {
+      for (Node node : snapshot.nodes()) {
+        if (node.assigned().contains(shard)) {
+          table.add(
+              archive.name(),
+              Integer.toString(shard),
+              node.stateOf(shard).name(),
+              node.id().name(),
+              node.member().rack());
+        }
+      }
+    }
+    return table;
+  }
+}
