@@ -3,6 +3,7 @@ package quillstone.http.query;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.server.ApiException;
+import quillstone.model.search.LuceneRewrite;
 import quillstone.model.search.Query;
 
 /** Ways of combining queries. */
@@ -36,10 +37,9 @@ final class Queries {
     return clauses.size() == 1 ? clauses.getFirst() : new Query.DisMax(clauses, tieBreaker);
   }
 
-  /** To Lucene, a query with only excluded clauses matches nothing. To OpenSearch, all the rest. */
-  static Query.Bool allowingPureNegative(Query.Bool bool) {
-    boolean negative = bool.must().isEmpty() && bool.should().isEmpty() && bool.filter().isEmpty();
-    return negative ? new Query.Bool(List.of(), List.of(), List.of(ALL), bool.mustNot(), 0) : bool;
+  /** The query as a part of what one of Lucene's parsers builds, where null is no clause. */
+  static org.apache.lucene.search.@Nullable Query embed(@Nullable Query query) {
+    return query == null ? null : LuceneRewrite.embed(query);
   }
 
   /** Applies {@code minimum_should_match} to a Boolean query, and leaves any other alone. */

@@ -30,12 +30,12 @@ public final class QueryParser {
   }
 
   public Query parse(JsonNode query) {
-    return Simplifier.simplify(clause("query", query));
+    return QueryLimits.normalized(() -> clause("query", query));
   }
 
   /** Reads {@code ?q=}. */
   public Query parse(Parameters url) {
-    return Simplifier.simplify(QueryString.fromUrl(context, url));
+    return QueryLimits.normalized(() -> QueryString.fromUrl(context, url));
   }
 
   private Query clause(String place, JsonNode node) {
@@ -83,19 +83,20 @@ public final class QueryParser {
   }
 
   private Query bool(Options body) {
-    var bool =
-        new Query.Bool(
-            clauses(body, "must"),
-            clauses(body, "should"),
-            clauses(body, "filter"),
-            clauses(body, "must_not"),
-            0);
+    List<Query> must = clauses(body, "must");
+    List<Query> should = clauses(body, "should");
+    List<Query> filter = clauses(body, "filter");
+    List<Query> mustNot = clauses(body, "must_not");
     String minimum = body.text("minimum_should_match");
     var _ = body.choice("adjust_pure_negative", "true");
-    boolean empty =
-        bool.must().size() + bool.should().size() + bool.filter().size() + bool.mustNot().size()
-            == 0;
-    return empty ? ALL : Queries.withMinimum(Queries.allowingPureNegative(bool), minimum);
+    if (must.isEmpty() && should.isEmpty() && filter.isEmpty()) {
+      if (mustNot.isEmpty()) {
+        return ALL;
+      }
+      // To Lucene, excluded clauses alone match nothing. To OpenSearch, they match all the rest.
+      filter = List.of(ALL);
+    }
+    return Queries.withMinimum(new Query.Bool(must, should, filter, mustNot, 0), minimum);
   }
 
   private List<Query> clauses(Options body, String key) {

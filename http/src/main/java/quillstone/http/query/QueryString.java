@@ -1,9 +1,13 @@
 package quillstone.http.query;
 
+import static quillstone.http.query.Queries.embed;
+
 import java.util.List;
 import java.util.function.Function;
 import org.apache.lucene.queryparser.classic.ParseException;
+import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.input.Options;
@@ -12,6 +16,7 @@ import quillstone.http.server.ApiException;
 import quillstone.http.server.Parameters;
 import quillstone.http.server.Values;
 import quillstone.model.schema.Mapping.Field;
+import quillstone.model.search.LuceneRewrite;
 
 /**
  * {@code query_string} and {@code ?q=}: Lucene's classic grammar, with leaves built as OpenSearch
@@ -70,10 +75,12 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
 
   private quillstone.model.search.Query read(String text) {
     try {
-      return text.isBlank() ? Queries.NONE : Embedded.unwrap(parse(Embedded.checked(text)));
+      return text.isBlank()
+          ? Queries.NONE
+          : LuceneRewrite.fromLucene(parse(QueryLimits.checkedText(text)));
     } catch (ParseException | IllegalArgumentException e) {
-      if (e.getCause() instanceof IndexSearcher.TooManyClauses) {
-        throw Simplifier.tooManyClauses();
+      if (e.getCause() instanceof IndexSearcher.TooManyClauses tooMany) {
+        throw tooMany;
       }
       String problem = String.valueOf(e.getMessage()).split("\\RWas expecting", 2)[0];
       throw new ApiException(400, "query_shard_exception", "bad query string: " + problem);
@@ -136,7 +143,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     if (name == null) {
       return best(defaultFields, each -> ValueQueries.exists(context.mapping(), each.name()));
     }
-    return name.equals("*") ? Embedded.wrap(Queries.ALL) : exists(name);
+    return name.equals("*") ? embed(Queries.ALL) : exists(name);
   }
 
   @Override
@@ -150,8 +157,17 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
         "regular expressions, as in [/" + text + "/], are not supported: escape a slash as \\/");
   }
 
+  @Override
+  protected @Nullable Query getBooleanQuery(List<BooleanClause> clauses) throws ParseException {
+    // To Lucene, excluded clauses alone match nothing. To OpenSearch, they match all the rest.
+    if (!clauses.isEmpty() && clauses.stream().allMatch(BooleanClause::isProhibited)) {
+      clauses.add(new BooleanClause(MatchAllDocsQuery.INSTANCE, BooleanClause.Occur.FILTER));
+    }
+    return super.getBooleanQuery(clauses);
+  }
+
   private @Nullable Query exists(String name) {
-    return Embedded.wrap(ValueQueries.exists(context.mapping(), name));
+    return embed(ValueQueries.exists(context.mapping(), name));
   }
 
   private Fields fieldsOf(@Nullable String name) {
@@ -162,6 +178,6 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
 
   private @Nullable Query best(
       Fields fields, Function<Field, quillstone.model.search.@Nullable Query> build) {
-    return Embedded.wrap(fields.best(tieBreaker, build));
+    return embed(fields.best(tieBreaker, build));
   }
 }

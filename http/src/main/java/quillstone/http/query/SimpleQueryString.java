@@ -1,14 +1,16 @@
 package quillstone.http.query;
 
+import static quillstone.http.query.Queries.embed;
+
 import java.util.Locale;
 import java.util.Map;
 import org.apache.lucene.queryparser.simple.SimpleQueryParser;
 import org.apache.lucene.search.BooleanClause.Occur;
-import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.input.Options;
 import quillstone.http.server.ApiException;
+import quillstone.model.search.LuceneRewrite;
 
 /** {@code simple_query_string}: Lucene's grammar, with leaves built as OpenSearch builds them. */
 final class SimpleQueryString extends SimpleQueryParser {
@@ -31,34 +33,28 @@ final class SimpleQueryString extends SimpleQueryParser {
 
   static quillstone.model.search.Query fromClause(Context context, Options options) {
     Context.skipIdleOptions(options);
-    String text = Embedded.checked(options.required("query"));
-    try {
-      return Queries.withMinimum(
-          Embedded.unwrap(new SimpleQueryString(context, options).parse(text)),
-          options.text("minimum_should_match"));
-    } catch (IndexSearcher.TooManyClauses e) {
-      throw Simplifier.tooManyClauses();
-    }
+    String text = QueryLimits.checkedText(options.required("query"));
+    return Queries.withMinimum(
+        LuceneRewrite.fromLucene(new SimpleQueryString(context, options).parse(text)),
+        options.text("minimum_should_match"));
   }
 
   @Override
   protected @Nullable Query newDefaultQuery(String text) {
-    return Embedded.wrap(
-        fields.best(1, field -> context.text().words(field, text, all, context.dates())));
+    return embed(fields.best(1, field -> context.text().words(field, text, all, context.dates())));
   }
 
   @Override
   protected @Nullable Query newPhraseQuery(String text, int slop) {
     int bounded = Math.min(slop, Context.MAX_SLOP);
-    return Embedded.wrap(
+    return embed(
         quotedFields.best(
             0, field -> context.text().phrase(field, text, bounded, context.dates())));
   }
 
   @Override
   protected @Nullable Query newPrefixQuery(String text) {
-    return Embedded.wrap(
-        fields.best(1, field -> context.text().prefix(field, text, analyzeWildcard, all)));
+    return embed(fields.best(1, field -> context.text().prefix(field, text, analyzeWildcard, all)));
   }
 
   @Override

@@ -2,6 +2,7 @@ package quillstone.http.query;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.lucene.search.IndexSearcher;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.Analyzers.Token;
@@ -14,7 +15,7 @@ import quillstone.model.search.Query;
  * One instance serves one request, and stops it as soon as it has too many.
  */
 final class TextQueries {
-  private int termsLeft = Simplifier.MAX_CLAUSES;
+  private int termsLeft = IndexSearcher.getMaxClauseCount();
 
   /** All of the text's terms, or any of them. */
   @Nullable Query words(Field field, String text, boolean all, DateMath dates) {
@@ -76,7 +77,7 @@ final class TextQueries {
   private List<Token> tokens(Field field, String text) {
     List<Token> tokens = Analyzers.tokens(field.analysis(), text, termsLeft + 1);
     if (tokens.size() > termsLeft) {
-      throw Simplifier.tooManyClauses();
+      throw new IndexSearcher.TooManyClauses();
     }
     termsLeft -= tokens.size();
     return tokens;

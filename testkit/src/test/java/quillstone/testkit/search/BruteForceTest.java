@@ -23,6 +23,7 @@ import quillstone.model.search.Facet;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Hit;
+import quillstone.model.search.LuceneRewrite;
 import quillstone.model.search.Query;
 import quillstone.model.search.Search;
 import quillstone.model.search.SortKey;
@@ -64,7 +65,7 @@ class BruteForceTest {
       expected.forEach(
           (id, score) -> assertThat(asWritten.get(id)).isCloseTo(score, withinPercentage(1e-3)));
       Query rewritten = LuceneRewrite.of(any);
-      if (!LuceneRewrite.roundsBySegment(rewritten)) {
+      if (!roundsBySegment(rewritten)) {
         assertThat(scores(rewritten, corpus)).as("%s", any).isEqualTo(expected);
       }
     }
@@ -126,5 +127,21 @@ class BruteForceTest {
   private static Change put(String id, String json) {
     var version = new Version(false, 0, new Stamp(1, 1, 1));
     return new Change(new Key(0, id), version, json.replace('\'', '"').getBytes(UTF_8));
+  }
+
+  /**
+   * Whether Lucene itself has no single score for the query. Given must clauses and a minimum of
+   * should clauses, it adds them up in another order in a segment that lacks some of the terms.
+   */
+  private static boolean roundsBySegment(Query query) {
+    return switch (query) {
+      case Query.Bool bool ->
+          (!bool.must().isEmpty() && bool.minimumShouldMatch() > 0)
+              || bool.must().stream().anyMatch(BruteForceTest::roundsBySegment)
+              || bool.should().stream().anyMatch(BruteForceTest::roundsBySegment);
+      case Query.DisMax best -> best.clauses().stream().anyMatch(BruteForceTest::roundsBySegment);
+      case Query.Boost boost -> roundsBySegment(boost.query());
+      default -> false;
+    };
   }
 }

@@ -29,6 +29,7 @@ import quillstone.model.document.Change;
 import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.SourceParser;
+import quillstone.model.search.LuceneRewrite;
 import quillstone.model.search.Query;
 
 /** One ordinary Lucene index in memory, with its own statistics. */

@@ -1,4 +1,4 @@
-package quillstone.testkit.search;
+package quillstone.model.search;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,41 +15,33 @@ import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.QueryVisitor;
-import quillstone.model.search.Query;
 
 /**
  * Lucene flattens nested clauses and merges repeated ones before it searches, which can move a
- * score's last bits. To predict them, give {@link BruteForce} the query as rewritten here.
+ * score's last bits. Every parsed query is rewritten here first, so that all rankers score the same
+ * form.
  */
 public final class LuceneRewrite {
+  private static final IndexSearcher NO_DOCUMENTS = noDocuments();
+
   private LuceneRewrite() {}
 
   /** A query that matches the same documents, in the shape that Lucene would search. */
   public static Query of(Query query) {
     try {
-      return fromLucene(new IndexSearcher(new MultiReader()).rewrite(toLucene(query, Leaf::new)));
+      return fromLucene(NO_DOCUMENTS.rewrite(embed(query)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  /**
-   * Whether Lucene itself has no single score for the query. Given must clauses and a minimum of
-   * should clauses, it adds them up in another order in a segment that lacks some of the terms.
-   */
-  public static boolean roundsBySegment(Query query) {
-    return switch (query) {
-      case Query.Bool bool ->
-          (!bool.must().isEmpty() && bool.minimumShouldMatch() > 0)
-              || bool.must().stream().anyMatch(LuceneRewrite::roundsBySegment)
-              || bool.should().stream().anyMatch(LuceneRewrite::roundsBySegment);
-      case Query.DisMax best -> best.clauses().stream().anyMatch(LuceneRewrite::roundsBySegment);
-      case Query.Boost boost -> roundsBySegment(boost.query());
-      default -> false;
-    };
+  /** The query's structure as Lucene's, around leaves that {@link #fromLucene} gives back. */
+  public static org.apache.lucene.search.Query embed(Query query) {
+    return toLucene(query, Leaf::new);
   }
 
-  static org.apache.lucene.search.Query toLucene(
+  /** The query's structure as Lucene's, around the leaves that the function builds. */
+  public static org.apache.lucene.search.Query toLucene(
       Query query, Function<Query, org.apache.lucene.search.Query> leaves) {
     return switch (query) {
       case Query.Bool bool -> {
@@ -71,7 +63,8 @@ public final class LuceneRewrite {
     };
   }
 
-  private static Query fromLucene(org.apache.lucene.search.Query query) {
+  /** The reverse of {@link #embed}, for any structure that is built of embedded queries. */
+  public static Query fromLucene(org.apache.lucene.search.Query query) {
     return switch (query) {
       case BooleanQuery bool ->
           new Query.Bool(
@@ -93,6 +86,14 @@ public final class LuceneRewrite {
 
   private static List<Query> fromLucene(Collection<org.apache.lucene.search.Query> clauses) {
     return clauses.stream().map(LuceneRewrite::fromLucene).toList();
+  }
+
+  private static IndexSearcher noDocuments() {
+    try {
+      return new IndexSearcher(new MultiReader());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** A query that Lucene can compare but not look into. */

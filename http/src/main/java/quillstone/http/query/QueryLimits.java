@@ -1,0 +1,81 @@
+package quillstone.http.query;
+
+import java.util.List;
+import java.util.function.Supplier;
+import org.apache.lucene.search.IndexSearcher;
+import quillstone.http.server.ApiException;
+import quillstone.model.search.LuceneRewrite;
+import quillstone.model.search.Query;
+
+/** Bounds a query, which every shard will have to run. */
+final class QueryLimits {
+  private static final int MAX_DEPTH = 64;
+  private static final int MAX_TEXT_CHARS = 32_000;
+
+  /** Lucene's parsers recurse at each, before there is a query whose depth can be measured. */
+  private static final int MAX_PARENTHESES = 256;
+
+  /** Each is looked up in the dictionary of every segment of every shard. */
+  private static final int MAX_WILDCARDS = 64;
+
+  /** Far from the overflow of a float, however many clauses add up. */
+  private static final double MAX_TOTAL_BOOST = 1e18;
+
+  private int wildcards;
+
+  private QueryLimits() {}
+
+  /** The query that is built, in the form that shards score, unless it is past a limit. */
+  static Query normalized(Supplier<Query> build) {
+    try {
+      Query query = build.get();
+      new QueryLimits().check(query, 0, 1);
+      return LuceneRewrite.of(query);
+    } catch (IndexSearcher.TooManyClauses e) {
+      throw new ApiException(
+          400,
+          "too_many_clauses",
+          "a query may have at most " + e.getMaxClauseCount() + " terms and clauses");
+    }
+  }
+
+  /** Refuses a query string that is too much for Lucene's parsers. */
+  static String checkedText(String text) {
+    if (text.length() > MAX_TEXT_CHARS
+        || text.chars().filter(c -> c == '(').count() > MAX_PARENTHESES) {
+      throw ApiException.badRequest(
+          "a query string may have at most %d characters and %d pairs of parentheses"
+              .formatted(MAX_TEXT_CHARS, MAX_PARENTHESES));
+    }
+    return text;
+  }
+
+  private void check(Query query, int depth, double boost) {
+    if (depth > MAX_DEPTH) {
+      throw ApiException.badRequest("a query may nest at most " + MAX_DEPTH + " deep");
+    }
+    if (boost > MAX_TOTAL_BOOST) {
+      throw ApiException.badRequest("boosts may multiply to at most " + MAX_TOTAL_BOOST);
+    }
+    if (query instanceof Query.Wildcard && ++wildcards > MAX_WILDCARDS) {
+      throw ApiException.badRequest(
+          "a query may have at most " + MAX_WILDCARDS + " prefixes and wildcards");
+    }
+    switch (query) {
+      case Query.Bool bool ->
+          List.of(bool.must(), bool.should(), bool.filter(), bool.mustNot())
+              .forEach(clauses -> checkAll(clauses, depth, boost));
+      case Query.DisMax disMax -> checkAll(disMax.clauses(), depth, boost);
+      case Query.Boost(Query inner, float factor) ->
+          check(inner, depth + 1, boost * Math.max(1, factor));
+      case Query.ConstantScore(Query inner) -> check(inner, depth + 1, boost);
+      default -> {}
+    }
+  }
+
+  private void checkAll(List<Query> clauses, int depth, double boost) {
+    for (Query clause : clauses) {
+      check(clause, depth + 1, boost);
+    }
+  }
+}
