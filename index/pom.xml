@@ -19,6 +19,15 @@
       <artifactId>lucene-highlighter</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.carrotsearch</groupId>
+      <artifactId>hppc</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+      <version>1.5.7-28</version>
+    </dependency>
+    <dependency>
       <groupId>quillstone</groupId>
       <artifactId>quillstone-testkit</artifactId>
       <scope>test</scope>

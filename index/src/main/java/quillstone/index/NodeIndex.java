@@ -1,0 +1,97 @@
+package quillstone.index;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.apache.lucene.util.IOUtils;
+import quillstone.index.disk.IndexFolder;
+import quillstone.index.disk.Segment;
+import quillstone.index.disk.Segments;
+import quillstone.index.search.Searcher;
+import quillstone.index.state.Ledger;
+import quillstone.index.upkeep.Recovery;
+import quillstone.index.upkeep.Upkeep;
+import quillstone.index.upkeep.Workers;
+import quillstone.model.runtime.DiskGate;
+import quillstone.model.schema.Archive;
+import quillstone.model.store.ShardSearcher;
+import quillstone.model.store.ShardStore;
+
+/** The shards in one folder, and the threads that write and search them. */
+public final class NodeIndex implements Closeable {
+  private final Workers janitor = new Workers("index-remove", 1);
+  private final Segments segments;
+  private final Ledger ledger;
+  private final Upkeep upkeep;
+  private final SegmentStore store;
+  private final Searcher searcher;
+
+  /** Opens the folder as its last checkpoint left it, or creates it. Verifies every file. */
+  public static NodeIndex open(
+      Path folder, Archive archive, DiskGate gate, IndexSettings settings, MeterRegistry meters)
+      throws IOException {
+    var index = new NodeIndex(new IndexFolder(folder, gate), archive, settings, meters);
+    // The folder may be new, and its own name must be durable before any commit inside it is.
+    IOUtils.fsync(folder.toAbsolutePath().getParent(), true);
+    return index;
+  }
+
+  private NodeIndex(
+      IndexFolder folder, Archive archive, IndexSettings settings, MeterRegistry meters)
+      throws IOException {
+    segments = new Segments(folder, janitor);
+    ledger = new Ledger(archive, settings.recentBytes());
+    try {
+      var _ = ledger.add(new Recovery(archive, segments).openAll(settings.searchThreads()));
+    } catch (IOException | RuntimeException e) {
+      IOUtils.closeWhileHandlingException(janitor::close, folder, segments);
+      throw e;
+    }
+    upkeep =
+        Upkeep.start(
+            archive, ledger, segments, settings.foldThreads(), settings.mergeThreads(), meters);
+    store = new SegmentStore(archive.mapping(), ledger, upkeep, settings.applyThreads());
+    searcher =
+        new Searcher(archive, ledger, upkeep.scrubber()::suspect, settings.searchThreads(), meters);
+    Gauge.builder("quillstone.index.recent.bytes", ledger::recentBytes).register(meters);
+    Gauge.builder("quillstone.index.segments", () -> segments.all().size()).register(meters);
+    Gauge.builder("quillstone.index.disk.bytes", this::diskBytes).register(meters);
+  }
+
+  public ShardStore store() {
+    return store;
+  }
+
+  public ShardSearcher searcher() {
+    return searcher;
+  }
+
+  /** Merges now what the node would merge once writes had slowed. */
+  public CompletableFuture<Void> tidy() {
+    return upkeep.merges().tidy();
+  }
+
+  /** Verifies every file now. Damaged shards are reported through {@link ShardStore#onLoss}. */
+  public CompletableFuture<Void> verify() {
+    return upkeep.scrubber().verifyAll();
+  }
+
+  /** Stops as a crash would: what was applied since the last checkpoint is left to the log. */
+  @Override
+  public void close() throws IOException {
+    ledger.close();
+    segments.folder().close();
+    searcher.close();
+    store.close();
+    upkeep.close();
+    janitor.close();
+    segments.close();
+  }
+
+  private long diskBytes() {
+    return segments.all().stream().mapToLong(Segment::bytes).sum();
+  }
+}

@@ -1,0 +1,188 @@
+package quillstone.index;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import quillstone.index.disk.Held;
+import quillstone.index.disk.Row;
+import quillstone.index.state.Ledger;
+import quillstone.index.state.NotHeldException;
+import quillstone.index.state.Place;
+import quillstone.index.state.Prepared;
+import quillstone.index.state.Shard;
+import quillstone.index.state.Snapshot;
+import quillstone.index.upkeep.Upkeep;
+import quillstone.index.upkeep.Workers;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Change;
+import quillstone.model.document.Head;
+import quillstone.model.document.Key;
+import quillstone.model.schema.Mapping;
+import quillstone.model.store.ShardStore;
+import quillstone.postings.analysis.DocumentAnalyzer;
+
+/** The store's calls, moved off the caller's thread. Reads never queue behind waiting writes. */
+final class SegmentStore implements ShardStore, AutoCloseable {
+  /** A large batch is cut into pieces of about this size, which threads prepare side by side. */
+  private static final int PIECE_BYTES = 64 << 10;
+
+  private static final int READ_THREADS = 2;
+
+  private interface Reading<T> {
+    T from(Snapshot snapshot) throws IOException;
+  }
+
+  private interface Conversion<T> {
+    T of(Key key, Held held) throws IOException;
+  }
+
+  private final Mapping mapping;
+  private final DocumentAnalyzer analyzer;
+  private final Ledger ledger;
+  private final Upkeep upkeep;
+  private final Workers writers;
+  private final Workers readers = new Workers("index-read", READ_THREADS);
+
+  SegmentStore(Mapping mapping, Ledger ledger, Upkeep upkeep, int applyThreads) {
+    this.mapping = mapping;
+    this.analyzer = new DocumentAnalyzer(mapping);
+    this.ledger = ledger;
+    this.upkeep = upkeep;
+    this.writers = new Workers("index-apply", applyThreads);
+  }
+
+  @Override
+  public ShardSet shards() {
+    return ledger.peek().held();
+  }
+
+  @Override
+  public void onLoss(Consumer<ShardSet> listener) {
+    upkeep.commits().onLoss(listener);
+  }
+
+  @Override
+  public CompletableFuture<Void> create(ShardSet shards) {
+    return upkeep
+        .commits()
+        .commitAfter(
+            () -> {
+              var empty = new ArrayList<Shard>();
+              for (int shard : shards) {
+                empty.add(Shard.of(shard, List.of(), mapping));
+              }
+              var _ = ledger.add(empty);
+            });
+  }
+
+  @Override
+  public CompletableFuture<Void> drop(ShardSet shards) {
+    return upkeep.commits().commitAfter(() -> ledger.remove(shards));
+  }
+
+  @Override
+  public CompletableFuture<Void> apply(List<Change> changes) {
+    var pieces = new ArrayList<CompletableFuture<Void>>();
+    for (int from = 0, to = 0; from < changes.size(); from = to) {
+      for (long bytes = 0; to < changes.size() && bytes < PIECE_BYTES; to++) {
+        bytes += changes.get(to).body().length + changes.get(to).key().id().length();
+      }
+      List<Change> piece = List.copyOf(changes.subList(from, to));
+      pieces.add(
+          watched(
+              writers.run(() -> ledger.apply(prepare(piece))), () -> shardsOf(piece, Change::key)));
+    }
+    return CompletableFuture.allOf(pieces.toArray(CompletableFuture<?>[]::new));
+  }
+
+  @Override
+  public CompletableFuture<List<Head>> heads(List<Key> keys) {
+    return lookUp(keys, Head::absent, SegmentStore::head);
+  }
+
+  @Override
+  public CompletableFuture<List<Change>> read(List<Key> keys) {
+    return lookUp(
+        keys, Change::absent, (key, held) -> new Change(key, held.row().version(), held.body()));
+  }
+
+  @Override
+  public CompletableFuture<List<Head>> scan(int shard, String afterId, int limit) {
+    return reading(
+        () -> ShardSet.of(shard),
+        snapshot -> {
+          var heads = new ArrayList<Head>();
+          for (Held held : snapshot.scan(shard, afterId, limit)) {
+            heads.add(head(new Key(shard, held.id().utf8ToString()), held));
+          }
+          return heads;
+        });
+  }
+
+  @Override
+  public CompletableFuture<Void> checkpoint() {
+    return upkeep.checkpoint();
+  }
+
+  @Override
+  public void close() {
+    writers.close();
+    readers.close();
+  }
+
+  private List<Prepared> prepare(List<Change> changes) throws IOException {
+    var prepared = new ArrayList<Prepared>(changes.size());
+    for (Change change : changes) {
+      prepared.add(Prepared.of(change, mapping, analyzer));
+    }
+    return prepared;
+  }
+
+  private <T> CompletableFuture<List<T>> lookUp(
+      List<Key> keys, Function<Key, T> absent, Conversion<T> present) {
+    return reading(
+        () -> shardsOf(keys, key -> key),
+        snapshot -> {
+          var found = new ArrayList<T>(keys.size());
+          for (Key key : keys) {
+            Place place = snapshot.locate(key);
+            found.add(place == null ? absent.apply(key) : present.of(key, place.held()));
+          }
+          return found;
+        });
+  }
+
+  private <T> CompletableFuture<T> reading(Supplier<ShardSet> shards, Reading<T> reading) {
+    return watched(
+        readers.call(
+            () -> {
+              try (Snapshot snapshot = ledger.pin()) {
+                return reading.from(snapshot);
+              }
+            }),
+        shards);
+  }
+
+  /** A failure that has no plain cause may come from a damaged file. */
+  private <T> CompletableFuture<T> watched(CompletableFuture<T> call, Supplier<ShardSet> shards) {
+    return call.whenComplete(
+        (_, failure) -> {
+          if (failure != null && !(failure instanceof NotHeldException)) {
+            upkeep.scrubber().suspect(shards.get());
+          }
+        });
+  }
+
+  private static <T> ShardSet shardsOf(List<T> items, Function<T, Key> key) {
+    return ShardSet.of(items.stream().map(key).mapToInt(Key::shard).toArray());
+  }
+
+  private static Head head(Key key, Held held) throws IOException {
+    Row row = held.row();
+    return new Head(key, row.version(), row.live());
+  }
+}

@@ -1,0 +1,93 @@
+package quillstone.index.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.store.MMapDirectory;
+import org.apache.lucene.store.OutputStreamIndexOutput;
+import quillstone.model.runtime.DiskGate;
+
+/**
+ * A folder whose every write and fsync passes the gate. Reads are mapped, and hold no open file.
+ * Once it is closed, writes in progress fail, which is how a long merge is stopped.
+ */
+public final class IndexFolder extends MMapDirectory {
+  private static final int WRITE_BUFFER_BYTES = 1 << 16;
+
+  private final DiskGate gate;
+  private final AtomicLong temporaryFiles = new AtomicLong();
+
+  public IndexFolder(Path path, DiskGate gate) throws IOException {
+    super(path);
+    this.gate = gate;
+    setGroupingFunction(NO_GROUPING);
+  }
+
+  /** A new folder inside this one. */
+  IndexFolder subfolder(String name) throws IOException {
+    pass();
+    return new IndexFolder(directory.resolve(name), this::pass);
+  }
+
+  @Override
+  public IndexOutput createOutput(String name, IOContext context) throws IOException {
+    pass();
+    var gated =
+        new FilterOutputStream(Files.newOutputStream(directory.resolve(name), CREATE_NEW)) {
+          @Override
+          public void write(byte[] bytes, int offset, int length) throws IOException {
+            pass();
+            out.write(bytes, offset, length);
+          }
+        };
+    return new OutputStreamIndexOutput(name, name, gated, WRITE_BUFFER_BYTES);
+  }
+
+  @Override
+  public IndexOutput createTempOutput(String prefix, String suffix, IOContext context)
+      throws IOException {
+    return createOutput(getTempFileName(prefix, suffix, temporaryFiles.getAndIncrement()), context);
+  }
+
+  @Override
+  public void sync(Collection<String> names) throws IOException {
+    pass();
+    super.sync(names);
+  }
+
+  /** Unlike Lucene's own, it reports a failed fsync of the folder. */
+  @Override
+  public void syncMetaData() throws IOException {
+    pass();
+    try (var folder = FileChannel.open(directory, READ)) {
+      folder.force(true);
+    }
+  }
+
+  @Override
+  public void rename(String source, String target) throws IOException {
+    pass();
+    super.rename(source, target);
+  }
+
+  /** Removes the file, if it exists. */
+  @Override
+  public void deleteFile(String name) throws IOException {
+    pass();
+    Files.deleteIfExists(directory.resolve(name));
+  }
+
+  private void pass() {
+    gate.pass();
+    ensureOpen();
+  }
+}

@@ -1,0 +1,58 @@
+package quillstone.index.disk;
+
+import java.io.IOException;
+import org.apache.lucene.store.DataInput;
+import org.apache.lucene.store.DataOutput;
+import quillstone.model.document.Stamp;
+import quillstone.model.document.Version;
+
+/**
+ * What is kept of one version apart from its id, its body and its terms. It is never compressed.
+ *
+ * @param live whether it is a document, rather than a deletion record
+ * @param lengths a document's number of terms in each field of the mapping
+ * @param summary see {@link Summary}
+ */
+public record Row(Version version, boolean live, int[] lengths, byte[] summary) {
+  private static final int LIVE = 1;
+  private static final int TAKEN_DOWN = 2;
+
+  public static Row deletion(Version version) {
+    return new Row(version, false, new int[0], new byte[0]);
+  }
+
+  void write(DataOutput out) throws IOException {
+    out.writeVInt((live ? LIVE : 0) | (version.takenDown() ? TAKEN_DOWN : 0));
+    out.writeZLong(version.external());
+    out.writeZLong(version.stamp().view());
+    out.writeZLong(version.stamp().clock());
+    out.writeZLong(version.stamp().unique());
+    out.writeVInt(lengths.length);
+    for (int length : lengths) {
+      out.writeVInt(length);
+    }
+    out.writeVInt(summary.length);
+    out.writeBytes(summary, summary.length);
+  }
+
+  static Row read(DataInput in) throws IOException {
+    int flags = in.readVInt();
+    var version =
+        new Version(
+            (flags & TAKEN_DOWN) != 0,
+            in.readZLong(),
+            new Stamp(in.readZLong(), in.readZLong(), in.readZLong()));
+    int[] lengths = new int[in.readVInt()];
+    for (int field = 0; field < lengths.length; field++) {
+      lengths[field] = in.readVInt();
+    }
+    return new Row(version, (flags & LIVE) != 0, lengths, readBytes(in));
+  }
+
+  /** Reads a length, and that many bytes. */
+  static byte[] readBytes(DataInput in) throws IOException {
+    byte[] bytes = new byte[in.readVInt()];
+    in.readBytes(bytes, 0, bytes.length);
+    return bytes;
+  }
+}

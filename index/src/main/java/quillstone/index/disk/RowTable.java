@@ -1,0 +1,202 @@
+package quillstone.index.disk;
+
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.store.RandomAccessInput;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefArray;
+import org.apache.lucene.util.Counter;
+import org.apache.lucene.util.StringHelper;
+
+/**
+ * A segment's rows, found by number, by id, or in order of id. It takes no heap. Thread-safe.
+ *
+ * <p>The bodies come first, apart from the rest so that they stay out of the page cache. Then each
+ * row: its id, its body's place and its {@link Row}. Then the directory: each row's offset, the row
+ * numbers in order of id, each row's rank in that order, and an open-addressed table of (hash of
+ * id, row number + 1).
+ */
+public final class RowTable {
+  public static final int ABSENT = -1;
+
+  /** Not the seed that picks the shard, or a shard's ids would share their low bits. */
+  private static final int HASH_SEED = 0x51ED270B;
+
+  /** A question about a row. Not thread-safe. */
+  public interface Test {
+    boolean passes(int row) throws IOException;
+  }
+
+  private final IndexInput file;
+  private final int size;
+  private final long offsets;
+  private final long order;
+  private final long ranks;
+  private final long slots;
+
+  RowTable(IndexInput file, int size, long directory) {
+    this.file = file;
+    this.size = size;
+    this.offsets = directory;
+    this.order = offsets + (long) size * Long.BYTES;
+    this.ranks = order + (long) size * Integer.BYTES;
+    this.slots = ranks + (long) size * Integer.BYTES;
+  }
+
+  /** Writes rows with distinct ids, and returns where their directory starts. */
+  static long write(List<Held> rows, IndexOutput out) throws IOException {
+    long[] bodies = new long[rows.size() + 1];
+    bodies[0] = out.getFilePointer();
+    for (int i = 0; i < rows.size(); i++) {
+      byte[] body = rows.get(i).packedBody();
+      out.writeBytes(body, body.length);
+      bodies[i + 1] = out.getFilePointer();
+    }
+    var ids = new BytesRefArray(Counter.newCounter());
+    long[] offsets = new long[rows.size()];
+    long[] slots = new long[slotCount(rows.size())];
+    for (int i = 0; i < rows.size(); i++) {
+      BytesRef id = rows.get(i).id();
+      ids.append(id);
+      int hash = hash(id);
+      int slot = firstSlot(hash, slots.length);
+      while (slots[slot] != 0) {
+        slot = (slot + 1) % slots.length;
+      }
+      slots[slot] = (long) hash << Integer.SIZE | (i + 1);
+      offsets[i] = out.getFilePointer();
+      out.writeVInt(id.length);
+      out.writeBytes(id.bytes, id.offset, id.length);
+      out.writeVLong(bodies[i]);
+      out.writeVInt((int) (bodies[i + 1] - bodies[i]));
+      rows.get(i).row().write(out);
+    }
+    long directory = out.alignFilePointer(Long.BYTES);
+    for (long offset : offsets) {
+      out.writeLong(offset);
+    }
+    var inOrder = ids.iterator(ids.sort(Comparator.naturalOrder(), false));
+    int[] ranks = new int[rows.size()];
+    for (int rank = 0; inOrder.next() != null; rank++) {
+      out.writeInt(inOrder.ord());
+      ranks[inOrder.ord()] = rank;
+    }
+    for (int rank : ranks) {
+      out.writeInt(rank);
+    }
+    for (long slot : slots) {
+      out.writeLong(slot);
+    }
+    return directory;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** The number of the row with this id, or {@link #ABSENT}. */
+  public int find(BytesRef id) throws IOException {
+    IndexInput in = file.clone();
+    int hash = hash(id);
+    int slotCount = slotCount(size);
+    int slot = firstSlot(hash, slotCount);
+    for (int probes = 0; probes < slotCount; probes++, slot = (slot + 1) % slotCount) {
+      in.seek(slots + (long) slot * Long.BYTES);
+      long entry = in.readLong();
+      int row = (int) entry - 1;
+      if (entry == 0 || ((int) (entry >>> Integer.SIZE) == hash && readId(in, row).equals(id))) {
+        return row;
+      }
+    }
+    return ABSENT;
+  }
+
+  /** How many rows have an id that is not above this one. */
+  public int countThrough(BytesRef id) throws IOException {
+    IndexInput in = file.clone();
+    int low = 0;
+    int high = size;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (readId(in, rowAtRank(middle)).compareTo(id) <= 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Tells which rows have an id that is not above this one, without reading their ids. */
+  public Test idsThrough(BytesRef id) throws IOException {
+    int count = countThrough(id);
+    RandomAccessInput in = file.randomAccessSlice(ranks, (long) size * Integer.BYTES);
+    return count == 0 ? _ -> false : row -> in.readInt((long) row * Integer.BYTES) < count;
+  }
+
+  /** The number of the row that has {@code rank} lower ids before it. */
+  public int rowAtRank(int rank) throws IOException {
+    IndexInput in = file.clone();
+    in.seek(order + (long) rank * Integer.BYTES);
+    return in.readInt();
+  }
+
+  public Held get(int row) {
+    return new Held() {
+      @Override
+      public BytesRef id() throws IOException {
+        return readId(file.clone(), row);
+      }
+
+      @Override
+      public Row row() throws IOException {
+        IndexInput in = afterId();
+        in.readVLong();
+        in.readVInt();
+        return Row.read(in);
+      }
+
+      @Override
+      public byte[] packedBody() throws IOException {
+        IndexInput in = afterId();
+        long offset = in.readVLong();
+        byte[] body = new byte[in.readVInt()];
+        in.seek(offset);
+        in.readBytes(body, 0, body.length);
+        return body;
+      }
+
+      private IndexInput afterId() throws IOException {
+        IndexInput in = file.clone();
+        seekRow(in, row);
+        in.skipBytes(in.readVInt());
+        return in;
+      }
+    };
+  }
+
+  private BytesRef readId(IndexInput in, int row) throws IOException {
+    seekRow(in, row);
+    return new BytesRef(Row.readBytes(in));
+  }
+
+  private void seekRow(IndexInput in, int row) throws IOException {
+    in.seek(offsets + (long) row * Long.BYTES);
+    in.seek(in.readLong());
+  }
+
+  private static int hash(BytesRef id) {
+    return StringHelper.murmurhash3_x86_32(id, HASH_SEED);
+  }
+
+  private static int slotCount(int rows) {
+    return rows + rows / 2 + 1;
+  }
+
+  private static int firstSlot(int hash, int slotCount) {
+    return (int) ((Integer.toUnsignedLong(hash) * slotCount) >>> Integer.SIZE);
+  }
+}

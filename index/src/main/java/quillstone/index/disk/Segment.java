@@ -1,0 +1,111 @@
+package quillstone.index.disk;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.apache.lucene.codecs.CodecUtil;
+import org.apache.lucene.index.CodecReader;
+import org.apache.lucene.index.CorruptIndexException;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One immutable file of a shard, mapped into memory. Thread-safe. It starts with one reference, and
+ * its file is removed when the last is released.
+ */
+public final class Segment implements Closeable {
+  private final String name;
+  private final IndexInput file;
+  private final long checksum;
+  private final RowTable rows;
+  private final @Nullable DirectoryReader lucene;
+  private final Consumer<Segment> onUnused;
+  private final AtomicInteger references = new AtomicInteger(1);
+  private final CompletableFuture<Void> removed = new CompletableFuture<>();
+
+  Segment(String name, IndexInput file, Consumer<Segment> onUnused) throws IOException {
+    this.name = name;
+    this.file = file;
+    this.onUnused = onUnused;
+    IndexInput in = file.clone();
+    Format.SEGMENT.readHeader(in);
+    checksum = CodecUtil.retrieveChecksum(in);
+    Contents contents = Contents.read(in);
+    rows = new RowTable(file, contents.rows(), contents.rowTable());
+    lucene =
+        contents.luceneFiles().isEmpty()
+            ? null
+            : DirectoryReader.open(new PackedDirectory(file, contents.luceneFiles()));
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public long checksum() {
+    return checksum;
+  }
+
+  public long bytes() {
+    return file.length();
+  }
+
+  public RowTable rows() {
+    return rows;
+  }
+
+  /** The documents, superseded ones included. Null if every row is a deletion record. */
+  public @Nullable CodecReader reader() {
+    return lucene == null ? null : (CodecReader) lucene.leaves().getFirst().reader();
+  }
+
+  /** How many of the rows are documents. */
+  public int documents() {
+    return lucene == null ? 0 : lucene.maxDoc();
+  }
+
+  /** Reads the whole file, and throws {@link CorruptIndexException} if it has changed. */
+  public void verify() throws IOException {
+    verify(name, file, checksum);
+  }
+
+  static void verify(String name, IndexInput file, long checksum) throws IOException {
+    try {
+      if (CodecUtil.checksumEntireFile(file) != checksum) {
+        throw new CorruptIndexException("another file has taken its place", name);
+      }
+    } catch (InternalError e) {
+      // How the JVM reports a mapped page that the disk cannot deliver.
+      throw new CorruptIndexException("it is cut short or unreadable", name, e);
+    }
+  }
+
+  /** Takes another reference. The caller must already be keeping the segment alive. */
+  public void retain() {
+    if (references.getAndIncrement() <= 0) {
+      throw new IllegalStateException(name + " was already released");
+    }
+  }
+
+  /** Never blocks. */
+  public void release() {
+    if (references.decrementAndGet() == 0) {
+      onUnused.accept(this);
+    }
+  }
+
+  /** Completes once the file has left the folder. */
+  public CompletableFuture<Void> removed() {
+    return removed;
+  }
+
+  /** Unmaps the file, and leaves it in the folder. */
+  @Override
+  public void close() throws IOException {
+    IOUtils.close(lucene, file);
+  }
+}

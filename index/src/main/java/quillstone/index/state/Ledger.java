@@ -1,0 +1,248 @@
+package quillstone.index.state;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.lucene.store.AlreadyClosedException;
+import org.jspecify.annotations.Nullable;
+import quillstone.index.disk.Mask;
+import quillstone.index.disk.Row;
+import quillstone.index.disk.Segment;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Version;
+import quillstone.model.schema.Archive;
+
+/**
+ * Makes every change to what a node holds, under one lock that is never held across a write to the
+ * disk. Readers take no lock.
+ *
+ * <p>Invariant: a new version appears, and the one that it replaces is masked, in the same
+ * snapshot. So no reader sees both, or neither.
+ */
+public final class Ledger {
+  private static final Row ABSENT = Row.deletion(Version.NONE);
+
+  private final Archive archive;
+  private final long maxRecentBytes;
+  private final @Nullable Shard[] shards;
+
+  /** The frozen entries that later changes have superseded. Their fold must mask them. */
+  private final List<Entry> overtaken = new ArrayList<>();
+
+  private Runnable onFrozen = () -> {};
+  private ShardSet held = ShardSet.EMPTY;
+  private Recent recent;
+  private @Nullable Recent frozen;
+  private long sequence;
+  private Epoch epoch = new Epoch();
+  private boolean closed;
+  private volatile Snapshot published;
+
+  /** The recent changes take up to {@code maxRecentBytes}, and the frozen ones as much again. */
+  public Ledger(Archive archive, long maxRecentBytes) {
+    this.archive = archive;
+    this.maxRecentBytes = maxRecentBytes;
+    shards = new Shard[archive.shardCount()];
+    recent = new Recent(archive.mapping(), maxRecentBytes);
+    published = new Snapshot(shards.clone(), held, recent.view(), null, sequence, epoch);
+  }
+
+  /** Names who starts a fold. It is called under the lock, and must not block. */
+  public synchronized void onFrozen(Runnable listener) {
+    onFrozen = listener;
+  }
+
+  /** The latest snapshot, whose files stay readable until the caller closes it. */
+  public Snapshot pin() {
+    while (true) {
+      Snapshot snapshot = published;
+      if (snapshot.tryPin()) {
+        return snapshot;
+      }
+    }
+  }
+
+  /** The latest snapshot, for a caller that reads no file. */
+  public Snapshot peek() {
+    return published;
+  }
+
+  /**
+   * Keeps each change that is above the held version. It waits while the recent changes are full
+   * and the frozen ones not yet folded. A shard that is not held fails the call, but not the rest.
+   */
+  public synchronized void apply(List<Prepared> changes) throws IOException, InterruptedException {
+    NotHeldException notHeld = null;
+    try {
+      for (Prepared change : changes) {
+        awaitRoom();
+        if (held.contains(change.key().shard())) {
+          keepIfAbove(change);
+        } else {
+          notHeld = new NotHeldException(change.key().shard());
+        }
+      }
+    } finally {
+      publish();
+    }
+    if (notHeld != null) {
+      throw notHeld;
+    }
+  }
+
+  /** Freezes the recent changes, unless there are none or others are still frozen. */
+  public synchronized void freeze() {
+    if (frozen != null || recent.isEmpty()) {
+      return;
+    }
+    frozen = recent;
+    recent = new Recent(archive.mapping(), maxRecentBytes);
+    held.forEach(number -> shards[number] = shard(number).afterFreeze());
+    publish();
+    onFrozen.run();
+  }
+
+  /** Puts each shard's new segment in the place of its frozen changes. */
+  public synchronized void finishFold(Map<Integer, Segment> folded) throws IOException {
+    var hidden = new HashMap<Integer, List<Integer>>();
+    for (Entry entry : overtaken) {
+      Segment segment = folded.get(entry.key().shard());
+      if (segment != null) {
+        hidden
+            .computeIfAbsent(entry.key().shard(), _ -> new ArrayList<>())
+            .add(segment.rows().find(entry.id()));
+      }
+    }
+    folded.forEach(
+        (number, segment) -> {
+          // A shard that was dropped meanwhile has no frozen changes, even if it is held again.
+          if (held.contains(number) && !shard(number).frozen().isEmpty()) {
+            int[] rows = hidden.getOrDefault(number, List.of()).stream().mapToInt(i -> i).toArray();
+            shards[number] =
+                shard(number).afterFold(MaskedSegment.of(segment, Mask.NONE).hiding(rows));
+          } else {
+            segment.release();
+          }
+        });
+    overtaken.clear();
+    frozen = null;
+    publish();
+    notifyAll();
+  }
+
+  public synchronized void finishMerge(Merged merged) {
+    Shard shard = shards[merged.shard()];
+    List<MaskedSegment> segments = shard == null ? null : merged.applyTo(shard.segments());
+    if (shard != null && segments != null) {
+      shards[merged.shard()] = shard.withSegments(segments);
+      publishWithout(merged.sources().stream().map(MaskedSegment::segment).toList());
+    } else if (merged.result() != null) {
+      merged.result().release();
+    }
+  }
+
+  /** Starts to hold each shard that is not held yet, and says which those were. */
+  public synchronized ShardSet add(List<Shard> added) {
+    ShardSet before = held;
+    for (Shard shard : added) {
+      if (shards[shard.number()] == null) {
+        shards[shard.number()] = shard;
+        held = held.union(ShardSet.of(shard.number()));
+      }
+    }
+    publish();
+    return held.minus(before);
+  }
+
+  /** Stops holding the shard, unless the segment has left it, and says whether it did. */
+  public synchronized boolean removeIfItHas(int number, Segment segment) {
+    boolean has = held.contains(number) && shard(number).files().contains(segment);
+    if (has) {
+      remove(ShardSet.of(number));
+    }
+    return has;
+  }
+
+  public synchronized void remove(ShardSet numbers) {
+    var departed = new ArrayList<Segment>();
+    for (int number : numbers.intersect(held)) {
+      Shard shard = shard(number);
+      shard.recent().values().forEach(recent::hide);
+      shard.frozen().values().forEach(entry -> requireNonNull(frozen).hide(entry));
+      departed.addAll(shard.files());
+      shards[number] = null;
+    }
+    held = held.minus(numbers);
+    publishWithout(departed);
+  }
+
+  /** How near writes are to waiting for a fold: from 0 to 1. */
+  public synchronized double fill() {
+    return recent.fill();
+  }
+
+  public synchronized long recentBytes() {
+    return recent.bytes() + (frozen == null ? 0 : frozen.bytes());
+  }
+
+  /** Fails the calls that wait for room, and all later ones. */
+  public synchronized void close() {
+    closed = true;
+    notifyAll();
+  }
+
+  private void keepIfAbove(Prepared change) throws IOException {
+    Shard shard = shard(change.key().shard());
+    Place place = shard.locate(change.key().id(), sequence);
+    Row old = place == null ? ABSENT : place.held().row();
+    if (!change.row().version().isAbove(old.version())) {
+      return;
+    }
+    Map<String, Entry> entries = shard.recent();
+    String id = change.key().id();
+    entries.put(id, recent.add(change, ++sequence, entries.get(id)));
+    switch (place) {
+      case null -> {}
+      case Place.OnDisk(Segment segment, int row) -> shard = shard.hiding(segment, row);
+      case Place.InMemory(Entry entry, boolean isFrozen) when isFrozen -> {
+        requireNonNull(frozen).hide(entry);
+        overtaken.add(entry);
+      }
+      case Place.InMemory(Entry entry, _) -> recent.hide(entry);
+    }
+    shards[shard.number()] = shard.withTotals(shard.totals().replacing(old, change.row()));
+  }
+
+  private void awaitRoom() throws InterruptedException {
+    while (!closed && recent.fill() >= 1) {
+      if (frozen == null) {
+        freeze();
+      } else {
+        wait();
+      }
+    }
+    if (closed) {
+      throw new AlreadyClosedException("the index is closed");
+    }
+  }
+
+  private Shard shard(int number) {
+    return requireNonNull(shards[number]);
+  }
+
+  private void publishWithout(List<Segment> departed) {
+    Epoch ended = epoch;
+    epoch = ended.without(departed);
+    publish();
+    ended.leave();
+  }
+
+  private void publish() {
+    Recent.View frozenView = frozen == null ? null : frozen.view();
+    published = new Snapshot(shards.clone(), held, recent.view(), frozenView, sequence, epoch);
+  }
+}

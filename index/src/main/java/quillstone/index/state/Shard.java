@@ -1,0 +1,122 @@
+package quillstone.index.state;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+import quillstone.index.disk.Held;
+import quillstone.index.disk.RowTable;
+import quillstone.index.disk.Segment;
+import quillstone.model.schema.Mapping;
+
+/**
+ * One shard in one snapshot.
+ *
+ * @param frozen the newest entry of each id among the changes that are being folded
+ * @param recent the same for later changes. The ledger goes on adding to this map, so a reader must
+ *     look past entries that are newer than its snapshot.
+ */
+public record Shard(
+    int number,
+    List<MaskedSegment> segments,
+    Map<String, Entry> frozen,
+    Map<String, Entry> recent,
+    FieldTotals totals) {
+
+  public static Shard of(int number, List<MaskedSegment> segments, Mapping mapping)
+      throws IOException {
+    return new Shard(
+        number, segments, Map.of(), new ConcurrentHashMap<>(), FieldTotals.of(mapping, segments));
+  }
+
+  public List<Segment> files() {
+    return segments.stream().map(MaskedSegment::segment).toList();
+  }
+
+  @Nullable Place locate(String id, long sequence) throws IOException {
+    Entry entry = Entry.asOf(recent.get(id), sequence);
+    if (entry != null) {
+      return new Place.InMemory(entry, false);
+    }
+    entry = frozen.get(id);
+    if (entry != null) {
+      return new Place.InMemory(entry, true);
+    }
+    var bytes = new BytesRef(id);
+    for (MaskedSegment masked : segments.reversed()) {
+      int row = masked.segment().rows().find(bytes);
+      if (row != RowTable.ABSENT && !masked.current().hides(row)) {
+        return new Place.OnDisk(masked.segment(), row);
+      }
+    }
+    return null;
+  }
+
+  /** The versions of the first ids above {@code after}. */
+  List<Held> scan(BytesRef after, int limit, long sequence) throws IOException {
+    var first = new TreeMap<BytesRef, Held>();
+    // The recent entries come last, so that they overwrite the frozen ones that they supersede.
+    for (Map<String, Entry> entries : List.of(frozen, recent)) {
+      for (Entry newest : entries.values()) {
+        Entry entry = Entry.asOf(newest, sequence);
+        if (entry != null && entry.id().compareTo(after) > 0) {
+          var _ = keepIfAmongFirst(first, entry, limit);
+        }
+      }
+    }
+    for (MaskedSegment masked : segments) {
+      RowTable rows = masked.segment().rows();
+      for (int rank = rows.countThrough(after); rank < rows.size(); rank++) {
+        int row = rows.rowAtRank(rank);
+        if (!masked.current().hides(row) && !keepIfAmongFirst(first, rows.get(row), limit)) {
+          break;
+        }
+      }
+    }
+    return List.copyOf(first.values());
+  }
+
+  private static boolean keepIfAmongFirst(TreeMap<BytesRef, Held> first, Held held, int limit)
+      throws IOException {
+    BytesRef id = held.id();
+    first.put(id, held);
+    return first.size() <= limit || !first.pollLastEntry().getKey().equals(id);
+  }
+
+  Shard withTotals(FieldTotals newTotals) {
+    return new Shard(number, segments, frozen, recent, newTotals);
+  }
+
+  Shard withSegments(List<MaskedSegment> newSegments) {
+    return new Shard(number, newSegments, frozen, recent, totals);
+  }
+
+  Shard hiding(Segment segment, int... rows) {
+    return withSegments(
+        edited(masked -> masked.segment() == segment ? masked.hiding(rows) : masked));
+  }
+
+  Shard afterFreeze() {
+    return recent.isEmpty()
+        ? this
+        : new Shard(
+            number, edited(MaskedSegment::afterFreeze), recent, new ConcurrentHashMap<>(), totals);
+  }
+
+  Shard afterFold(MaskedSegment folded) {
+    List<MaskedSegment> all = edited(MaskedSegment::afterFold);
+    all.add(folded);
+    return new Shard(number, all, Map.of(), recent, totals);
+  }
+
+  private List<MaskedSegment> edited(UnaryOperator<MaskedSegment> edit) {
+    var copy = new ArrayList<>(segments);
+    copy.replaceAll(edit);
+    return copy;
+  }
+}

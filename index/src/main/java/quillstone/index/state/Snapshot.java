@@ -1,0 +1,96 @@
+package quillstone.index.state;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+import quillstone.index.disk.Held;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Key;
+
+/**
+ * All of a node's shards at one moment. It never changes, and it shows exactly one version of each
+ * id ever written. Its files can be read between {@link Ledger#pin} and {@link #close}.
+ */
+public final class Snapshot implements AutoCloseable {
+  private final @Nullable Shard[] shards;
+  private final ShardSet held;
+  private final Recent.View recent;
+  private final Recent.@Nullable View frozen;
+  private final long sequence;
+  private final Epoch epoch;
+
+  Snapshot(
+      @Nullable Shard[] shards,
+      ShardSet held,
+      Recent.View recent,
+      Recent.@Nullable View frozen,
+      long sequence,
+      Epoch epoch) {
+    this.shards = shards;
+    this.held = held;
+    this.recent = recent;
+    this.frozen = frozen;
+    this.sequence = sequence;
+    this.epoch = epoch;
+  }
+
+  public ShardSet held() {
+    return held;
+  }
+
+  public List<Shard> shards() {
+    return Arrays.stream(shards).filter(Objects::nonNull).toList();
+  }
+
+  public Shard shard(int number) {
+    Shard shard = number < shards.length ? shards[number] : null;
+    if (shard == null) {
+      throw new NotHeldException(number);
+    }
+    return shard;
+  }
+
+  public Recent.View recent() {
+    return recent;
+  }
+
+  /** The changes that are being folded, if any. */
+  public Recent.@Nullable View frozen() {
+    return frozen;
+  }
+
+  /** How many changes have been kept since the node started. */
+  public long sequence() {
+    return sequence;
+  }
+
+  /** Null for an id never written. */
+  public @Nullable Place locate(Key key) throws IOException {
+    return shard(key.shard()).locate(key.id(), sequence);
+  }
+
+  /** The versions of the first ids above {@code afterId}, in the order of their bytes. */
+  public List<Held> scan(int shard, String afterId, int limit) throws IOException {
+    return shard(shard).scan(new BytesRef(afterId), limit, sequence);
+  }
+
+  /** For a caller that has it pinned: it must then be closed once more. */
+  public Snapshot pinAgain() {
+    if (!tryPin()) {
+      throw new IllegalStateException("the snapshot was not pinned");
+    }
+    return this;
+  }
+
+  boolean tryPin() {
+    return epoch.tryEnter();
+  }
+
+  @Override
+  public void close() {
+    epoch.leave();
+  }
+}

@@ -1,0 +1,118 @@
+package quillstone.index.upkeep;
+
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quillstone.index.disk.IndexFolder;
+import quillstone.index.disk.Manifest;
+import quillstone.index.disk.Segment;
+import quillstone.index.state.Ledger;
+import quillstone.index.state.MaskedSegment;
+import quillstone.index.state.Shard;
+import quillstone.index.state.Snapshot;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.Archive;
+
+/**
+ * Makes the set of shards, and all that has been folded, durable. Its one thread owns its state.
+ */
+public final class Commits implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Commits.class);
+
+  private final Archive archive;
+  private final Ledger ledger;
+  private final IndexFolder folder;
+  private final Workers thread = new Workers("index-commit", 1);
+
+  /** The synced segments that the manifest on disk may name. Each is retained. */
+  private final Set<Segment> durable = new HashSet<>();
+
+  private volatile Consumer<ShardSet> onLoss = _ -> {};
+
+  /** The ledger must hold what the manifest names, and nothing else. */
+  public Commits(Archive archive, Ledger ledger, IndexFolder folder) {
+    this.archive = archive;
+    this.ledger = ledger;
+    this.folder = folder;
+    ledger.peek().shards().forEach(shard -> durable.addAll(shard.files()));
+    durable.forEach(Segment::retain);
+  }
+
+  public void onLoss(Consumer<ShardSet> listener) {
+    onLoss = listener;
+  }
+
+  /** Edits the set of shards, in the order of the calls, and commits. */
+  public CompletableFuture<Void> commitAfter(Workers.Chore edit) {
+    return thread.run(
+        () -> {
+          edit.run();
+          write();
+        });
+  }
+
+  public CompletableFuture<Void> commit() {
+    return commitAfter(() -> {});
+  }
+
+  /**
+   * Stops holding the shard that has this damaged segment, and reports it. Any thread may call it.
+   */
+  void lose(int shard, Segment damaged, IOException cause) {
+    if (ledger.removeIfItHas(shard, damaged)) {
+      LOG.error("Shard {} is damaged, and this node no longer holds it", shard, cause);
+      thread.start(this::write);
+      onLoss.accept(ShardSet.of(shard));
+    }
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+  }
+
+  private void write() throws IOException {
+    var named = new HashSet<Segment>();
+    Map<Integer, List<Manifest.Entry>> shards = new LinkedHashMap<>();
+    try (Snapshot snapshot = ledger.pin()) {
+      for (Shard shard : snapshot.shards()) {
+        if (sync(shard)) {
+          named.addAll(shard.files());
+          shards.put(shard.number(), shard.segments().stream().map(Commits::entry).toList());
+        }
+      }
+    }
+    new Manifest(archive, shards).write(folder);
+    durable.stream().filter(segment -> !named.contains(segment)).forEach(Segment::release);
+    durable.retainAll(named);
+  }
+
+  private boolean sync(Shard shard) {
+    for (Segment segment : shard.files()) {
+      if (!durable.contains(segment)) {
+        try {
+          folder.sync(List.of(segment.name()));
+        } catch (IOException e) {
+          // The kernel may have dropped the pages, and a second fsync would not say so.
+          lose(shard.number(), segment, e);
+          return false;
+        }
+        segment.retain();
+        durable.add(segment);
+      }
+    }
+    return true;
+  }
+
+  static Manifest.Entry entry(MaskedSegment masked) {
+    Segment segment = masked.segment();
+    return new Manifest.Entry(segment.name(), segment.checksum(), masked.settled());
+  }
+}

@@ -1,0 +1,126 @@
+package quillstone.index.upkeep;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.apache.lucene.index.CorruptIndexException;
+import org.jspecify.annotations.Nullable;
+import quillstone.index.disk.Segment;
+import quillstone.index.disk.Segments;
+import quillstone.index.state.Ledger;
+import quillstone.index.state.MaskedSegment;
+import quillstone.index.state.Snapshot;
+import quillstone.model.cluster.ShardSet;
+
+/** Finds segments that are worth merging, and merges them. Thread-safe. */
+public final class Merges implements AutoCloseable {
+  private static final Duration PAUSE = Duration.ofSeconds(1);
+
+  /** With fewer changes a second than this, the node can afford to tidy its shards. */
+  private static final int QUIET_CHANGES_PER_SECOND = 200;
+
+  /** At this many, a fold merges first. For 500 shards it makes 12,000 of 65,530 memory maps. */
+  private static final int MAX_SEGMENTS_PER_SHARD = 24;
+
+  private final Ledger ledger;
+  private final Segments segments;
+  private final Scrubber scrubber;
+  private final Workers workers;
+  private final Counter rowsWritten;
+  private final Set<Segment> claimed = new HashSet<>();
+  private long sampledNanos = System.nanoTime();
+  private long sampledSequence;
+  private MergeRule rule = MergeRule.THRIFTY;
+
+  public Merges(
+      Ledger ledger, Segments segments, Scrubber scrubber, int threads, MeterRegistry meters) {
+    this.ledger = ledger;
+    this.segments = segments;
+    this.scrubber = scrubber;
+    rowsWritten = meters.counter("quillstone.index.merged.rows");
+    workers = new Workers("index-merge", threads);
+    for (int i = 0; i < threads; i++) {
+      workers.repeat(PAUSE, () -> mergeEachShard(free -> rule().choose(free)));
+    }
+  }
+
+  /** Merges now what a quiet node would merge in time. */
+  public CompletableFuture<Void> tidy() {
+    return workers.run(() -> mergeEachShard(MergeRule.TIDY::choose));
+  }
+
+  /** Merges on the caller's thread if the shard has too many segments, which slows the writes. */
+  void relieve(int shard) throws IOException {
+    mergeWhileAny(
+        shard,
+        free -> free.size() < MAX_SEGMENTS_PER_SHARD ? List.of() : MergeRule.THRIFTY.choose(free));
+  }
+
+  @Override
+  public void close() {
+    workers.close();
+  }
+
+  private void mergeEachShard(UnaryOperator<List<MaskedSegment>> choice) throws IOException {
+    for (int shard : ledger.peek().held()) {
+      mergeWhileAny(shard, choice);
+    }
+  }
+
+  private void mergeWhileAny(int shard, UnaryOperator<List<MaskedSegment>> choice)
+      throws IOException {
+    for (Merge merge; (merge = claim(shard, choice)) != null; ) {
+      try {
+        ledger.finishMerge(merge.write(segments));
+        rowsWritten.increment(merge.sources().stream().mapToInt(MaskedSegment::keptRows).sum());
+      } catch (CorruptIndexException e) {
+        scrubber.suspect(ShardSet.of(shard));
+        return;
+      } finally {
+        release(merge);
+      }
+    }
+  }
+
+  /** Chooses among the segments that no other merge has. */
+  private synchronized @Nullable Merge claim(int shard, UnaryOperator<List<MaskedSegment>> choice) {
+    try (Snapshot snapshot = ledger.pin()) {
+      if (!snapshot.held().contains(shard)) {
+        return null;
+      }
+      List<MaskedSegment> free =
+          snapshot.shard(shard).segments().stream()
+              .filter(masked -> !claimed.contains(masked.segment()))
+              .toList();
+      var merge = new Merge(shard, choice.apply(free));
+      merge.files().forEach(Segment::retain);
+      claimed.addAll(merge.files());
+      return merge.sources().isEmpty() ? null : merge;
+    }
+  }
+
+  private synchronized void release(Merge merge) {
+    merge.files().forEach(claimed::remove);
+    merge.files().forEach(Segment::release);
+  }
+
+  private synchronized MergeRule rule() {
+    long now = System.nanoTime();
+    if (now - sampledNanos >= PAUSE.toNanos()) {
+      long sequence = ledger.peek().sequence();
+      double perSecond = (sequence - sampledSequence) * 1e9 / (now - sampledNanos);
+      // Writes that wait for a fold make no changes, but the node is far from quiet.
+      boolean quiet = perSecond < QUIET_CHANGES_PER_SECOND && ledger.peek().frozen() == null;
+      rule = quiet ? MergeRule.TIDY : MergeRule.THRIFTY;
+      sampledNanos = now;
+      sampledSequence = sequence;
+    }
+    return rule;
+  }
+}

@@ -1,0 +1,37 @@
+package quillstone.index.upkeep;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.CompletableFuture;
+import quillstone.index.disk.Segments;
+import quillstone.index.state.Ledger;
+import quillstone.model.schema.Archive;
+
+/** All of an index's background work. */
+public record Upkeep(Folds folds, Merges merges, Commits commits, Scrubber scrubber)
+    implements AutoCloseable {
+  public static Upkeep start(
+      Archive archive,
+      Ledger ledger,
+      Segments segments,
+      int foldThreads,
+      int mergeThreads,
+      MeterRegistry meters) {
+    var commits = new Commits(archive, ledger, segments.folder());
+    var scrubber = new Scrubber(ledger, commits);
+    var merges = new Merges(ledger, segments, scrubber, mergeThreads, meters);
+    return new Upkeep(
+        new Folds(ledger, segments, merges, foldThreads, meters), merges, commits, scrubber);
+  }
+
+  public CompletableFuture<Void> checkpoint() {
+    return folds.flush().thenCompose(_ -> commits.commit());
+  }
+
+  @Override
+  public void close() {
+    folds.close();
+    merges.close();
+    scrubber.close();
+    commits.close();
+  }
+}
