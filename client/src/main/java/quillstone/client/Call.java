@@ -24,7 +24,7 @@ final class Call {
   private final List<ConnectionPool> pools;
   private final ScheduledExecutorService timers;
   private final long deadlineNanos;
-  private final BitSet tried = new BitSet();
+  private final BitSet tried;
   private final List<Attempt> out = new ArrayList<>(2);
   private int delivered;
   private @Nullable Response refusal;
@@ -32,11 +32,13 @@ final class Call {
 
   Call(
       Request request,
+      BitSet excluded,
       CompletableFuture<Response> result,
       Router router,
       List<ConnectionPool> pools,
       ScheduledExecutorService timers) {
     this.request = request;
+    this.tried = excluded;
     this.result = result;
     this.router = router;
     this.pools = pools;

@@ -13,7 +13,9 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -57,8 +59,20 @@ public final class Client implements AutoCloseable {
   }
 
   public CompletableFuture<Response> send(Request request) {
+    return send(request, new BitSet());
+  }
+
+  /** Sends to one coordinator only, named by its place in the options: for its metrics, say. */
+  public CompletableFuture<Response> sendTo(int coordinator, Request request) {
+    var others = new BitSet();
+    others.set(0, pools.size());
+    others.clear(Objects.checkIndex(coordinator, pools.size()));
+    return send(request, others);
+  }
+
+  private CompletableFuture<Response> send(Request request, BitSet excluded) {
     var result = new CompletableFuture<Response>();
-    var call = new Call(request, result, router, pools, loop);
+    var call = new Call(request, excluded, result, router, pools, loop);
     unanswered.add(call);
     var _ = result.whenComplete((_, _) -> unanswered.remove(call));
     try {

@@ -43,8 +43,11 @@ final class QueryDrawer {
     this.dice = dice;
   }
 
-  Shape shape() {
-    QueryClass queryClass = CLASSES.get(dice.percentile(CLASS_PERCENT));
+  QueryClass anyClass() {
+    return CLASSES.get(dice.percentile(CLASS_PERCENT));
+  }
+
+  Shape shape(QueryClass queryClass) {
     int words =
         switch (queryClass) {
           case OR -> dice.percentile(OR_LENGTHS);

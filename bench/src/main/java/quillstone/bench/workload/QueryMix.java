@@ -2,6 +2,10 @@ package quillstone.bench.workload;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** An endless, seeded stream of queries, which counts its repeats. For one thread. */
 public final class QueryMix {
@@ -30,6 +34,7 @@ public final class QueryMix {
   private final Dice dice;
   private final QueryDrawer drawer;
   private final List<TextQuery> given;
+  private final Map<QueryClass, List<TextQuery>> givenByClass;
   private final SeenSet seen = new SeenSet();
   private final List<TextQuery> popular = new ArrayList<>();
   private long repeats;
@@ -51,19 +56,20 @@ public final class QueryMix {
     this.dice = new Dice(Dice.hash(seed, share.index()));
     this.drawer = new QueryDrawer(corpus, documents, dice);
     this.given = given;
+    this.givenByClass = given.stream().collect(Collectors.groupingBy(TextQuery::queryClass));
   }
 
   public TextQuery next() {
     if (!given.isEmpty()) {
-      return counted(given.get(dice.below(given.size())));
+      return anyOf(given);
     }
     if (kind == Kind.UNIQUE) {
-      return fresh();
+      return fresh(drawer::anyClass);
     }
     if (!popular.isEmpty() && dice.chance(BUSY_REPEAT_SHARE)) {
       return counted(popular.get((int) dice.zipf(popular.size(), POPULARITY_OFFSET)));
     }
-    TextQuery query = fresh();
+    TextQuery query = fresh(drawer::anyClass);
     if (popular.size() < MAX_POPULAR) {
       popular.add(query);
     } else {
@@ -72,9 +78,25 @@ public final class QueryMix {
     return query;
   }
 
+  /** Whether {@link #next(QueryClass)} has queries of this class. */
+  public boolean has(QueryClass queryClass) {
+    return given.isEmpty() || givenByClass.containsKey(queryClass);
+  }
+
+  /** A query of one class. Even the busy mix does not try to repeat these. */
+  public TextQuery next(QueryClass queryClass) {
+    return given.isEmpty()
+        ? fresh(() -> queryClass)
+        : anyOf(Objects.requireNonNull(givenByClass.get(queryClass)));
+  }
+
   /** How many of the queries so far had been returned before. */
   public long repeats() {
     return repeats;
+  }
+
+  private TextQuery anyOf(List<TextQuery> queries) {
+    return counted(queries.get(dice.below(queries.size())));
   }
 
   private TextQuery counted(TextQuery query) {
@@ -82,10 +104,10 @@ public final class QueryMix {
     return query;
   }
 
-  private TextQuery fresh() {
+  private TextQuery fresh(Supplier<QueryClass> classes) {
     TextQuery last = null;
     for (int shapes = 0; shapes < SHAPES_PER_QUERY; shapes++) {
-      QueryDrawer.Shape shape = drawer.shape();
+      QueryDrawer.Shape shape = drawer.shape(classes.get());
       for (int draws = 0; draws < DRAWS_PER_SHAPE; draws += DRAWS_PER_DOCUMENT) {
         Document document = drawer.anyDocument();
         for (int i = 0; i < DRAWS_PER_DOCUMENT * share.count(); i++) {

@@ -50,7 +50,7 @@ public record TextQuery(QueryClass queryClass, List<Clause> clauses, @Nullable F
     return clauses.stream().mapToInt(clause -> clause.words().size()).sum();
   }
 
-  public boolean needsOptionalClause() {
+  private boolean needsOptionalClause() {
     return clauses.stream().noneMatch(clause -> clause.occur() == Occur.MUST);
   }
 

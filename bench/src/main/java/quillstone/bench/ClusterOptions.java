@@ -1,0 +1,108 @@
+package quillstone.bench;
+
+import static quillstone.bench.ReportingCommand.require;
+
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import quillstone.bench.check.LedgerFile;
+import quillstone.bench.cluster.Fault;
+import quillstone.bench.cluster.LocalNodes;
+import quillstone.bench.cluster.Target;
+import quillstone.bench.report.Setting;
+import quillstone.bench.workload.Share;
+import quillstone.client.ClientOptions;
+
+/** Which cluster to drive, and how to reach it. */
+final class ClusterOptions {
+  @Option(
+      names = "--dir",
+      paramLabel = "D",
+      description = "The folder of a local cluster, which holds its cluster.json.")
+  private @Nullable Path directory;
+
+  @Option(
+      names = "--url",
+      split = ",",
+      paramLabel = "URL",
+      description = "The coordinators of any cluster, instead of --dir.")
+  private @Nullable List<URI> urls;
+
+  @Option(names = "--collection", paramLabel = "NAME", description = "The collection.")
+  private String collection = "archive";
+
+  @Option(names = "--ca", paramLabel = "FILE", description = "The certificate to trust, as PEM.")
+  private @Nullable Path certificate;
+
+  @Option(names = "--api-key-file", paramLabel = "FILE", description = "Holds the API key.")
+  private @Nullable Path apiKeyFile;
+
+  @Option(
+      names = "--server-cores",
+      paramLabel = "N",
+      description = "For the report. With --dir, this machine's cores if not given.")
+  private @Nullable Integer serverCores;
+
+  @Option(names = "--threads", paramLabel = "N", description = "Client threads.")
+  private int threads = 2;
+
+  @Option(names = "--no-hedging", description = "Never send a query to a second coordinator.")
+  private boolean noHedging;
+
+  Target connect(Set<Fault> faults) throws IOException {
+    require((directory == null) != (urls == null), "give either --dir or --url");
+    require(threads > 0, "--threads must be at least 1");
+    require(
+        directory != null || faults.stream().allMatch(Fault.SLOW_SHARDS::equals),
+        "pauses, rack and lag need a local cluster: give --dir");
+    LocalNodes local = directory == null ? LocalNodes.UNKNOWN : LocalNodes.read(directory);
+    var options =
+        new ClientOptions(
+            urls != null ? urls : local.nodes().stream().map(LocalNodes.Node::http).toList(),
+            collection,
+            !noHedging,
+            certificate == null
+                ? null
+                : SslContextBuilder.forClient().trustManager(certificate.toFile()).build(),
+            apiKeyFile == null ? null : Files.readString(apiKeyFile).strip());
+    return new Target(options, local, threads, faults.stream().anyMatch(Fault::stopsNodes));
+  }
+
+  Setting setting(
+      Target target,
+      LedgerFile.Contents contents,
+      String queries,
+      WriteOptions writes,
+      Share share) {
+    return new Setting(
+        target.engine(),
+        contents.documents(),
+        contents.text().isEmpty() ? "standard" : "real",
+        contents.seed(),
+        target.shards(),
+        target.nodes(),
+        serverCores(),
+        queries,
+        writes.writesPerQuery(),
+        writes.faults().stream().map(Converters::label).toList(),
+        share.count());
+  }
+
+  private int serverCores() {
+    if (serverCores != null) {
+      return serverCores;
+    }
+    return directory == null ? 0 : Runtime.getRuntime().availableProcessors();
+  }
+
+  /** Where files that belong with this cluster go by default. */
+  Path home() {
+    return directory == null ? Path.of("") : directory;
+  }
+}

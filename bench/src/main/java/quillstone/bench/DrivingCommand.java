@@ -1,0 +1,96 @@
+package quillstone.bench;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import quillstone.bench.check.Ledger;
+import quillstone.bench.check.LedgerFile;
+import quillstone.bench.cluster.Fault;
+import quillstone.bench.cluster.Target;
+import quillstone.bench.drive.Driver;
+import quillstone.bench.drive.Experiments;
+import quillstone.bench.drive.Inspector;
+import quillstone.bench.drive.Plan;
+import quillstone.bench.report.Engine;
+import quillstone.bench.report.Report;
+import quillstone.bench.report.Step;
+import quillstone.bench.workload.QueryMix;
+import quillstone.bench.workload.Share;
+
+/** A command that queries a loaded cluster, and keeps its ledger up to date however it ends. */
+abstract class DrivingCommand extends ReportingCommand {
+  private static final Duration QUILLSTONE_WARM_UP = Duration.ofSeconds(30);
+
+  /** Cold, OpenSearch is three times slower. */
+  private static final Duration OPENSEARCH_WARM_UP = Duration.ofSeconds(90);
+
+  @Mixin private ClusterOptions cluster = new ClusterOptions();
+  @Mixin private CorpusOptions corpus = new CorpusOptions();
+  @Mixin private QueryOptions queries = new QueryOptions();
+
+  @Option(
+      names = "--warm-up",
+      paramLabel = "TIME",
+      converter = Converters.ToDuration.class,
+      description = "Load before measuring. Default: 30s, and 90s for OpenSearch.")
+  private @Nullable Duration warmUp;
+
+  abstract Report.Kind kind();
+
+  abstract List<Step> run(Experiments experiments, Duration warmUp)
+      throws IOException, InterruptedException;
+
+  abstract WriteOptions writes();
+
+  Share share() {
+    return Share.ALL;
+  }
+
+  @Override
+  final Report measure() throws IOException, InterruptedException {
+    Path file = corpus.ledgerFile(cluster);
+    CorpusOptions.Described loaded = corpus.fromLedger(file);
+    LedgerFile.Header header = loaded.header();
+    Share share = share();
+    require(
+        header.writer().equals(Share.ALL) || header.writer().equals(share),
+        file + " holds the writes of one of several drivers: give the same --driver as before");
+    Ledger ledger = header.emptyLedger(share);
+    if (Files.exists(file)) {
+      LedgerFile.readInto(ledger, file);
+    }
+    long seed = header.seedForRun();
+    QueryMix mix = queries.mix(loaded.corpus(), ledger.loaded(), seed, share, this::print);
+    double writesPerQuery = writes().writesPerQuery();
+    var plan =
+        new Plan(loaded.corpus(), mix, writesPerQuery, seed, writes().faults(), queries.audited());
+    try (Target target = cluster.connect(plan.faults());
+        var _ = new LedgerKeeper(file, header.afterRun(share), ledger)) {
+      boolean quillstone = target.engine() == Engine.QUILLSTONE;
+      require(
+          quillstone || plan.faults().stream().allMatch(Fault::stopsNodes),
+          "OpenSearch can only be given the faults pauses and rack");
+      var inspector = new Inspector(target, loaded.corpus(), ledger);
+      var experiments = new Experiments(new Driver(target, plan, ledger, inspector), this::print);
+      Duration standardWarmUp = quillstone ? QUILLSTONE_WARM_UP : OPENSEARCH_WARM_UP;
+      List<Step> steps = run(experiments, warmUp != null ? warmUp : standardWarmUp);
+      if (quillstone && share.equals(Share.ALL)) {
+        inspector.auditAtRest(mix, queries.audited());
+      }
+      return new Report(
+          Report.VERSION,
+          kind(),
+          cluster.setting(target, header.contents(), queries.label(), writes(), share),
+          List.of(share.index() + 1),
+          0,
+          target.local().diskBytes(),
+          steps,
+          inspector.findings());
+    }
+  }
+}

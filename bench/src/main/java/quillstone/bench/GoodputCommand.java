@@ -1,0 +1,65 @@
+package quillstone.bench;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import quillstone.bench.drive.Experiments;
+import quillstone.bench.report.Report;
+import quillstone.bench.report.Step;
+
+@Command(
+    name = "goodput",
+    description =
+        "Finds the highest rate at which 99.9%% of queries are complete, correct and within 250 ms,"
+            + " and write p99 is too.")
+final class GoodputCommand extends DrivingCommand {
+  @Option(
+      names = "--duration",
+      paramLabel = "TIME",
+      converter = Converters.ToDuration.class,
+      defaultValue = "20s",
+      description = "How long each rate is measured.")
+  private Duration duration = Duration.ZERO;
+
+  @Option(
+      names = "--budget",
+      paramLabel = "TIME",
+      converter = Converters.ToDuration.class,
+      defaultValue = "6m",
+      description = "Start no step that would end later than this, the warm-up included.")
+  private Duration budget = Duration.ZERO;
+
+  @Option(
+      names = "--precision",
+      paramLabel = "PERCENT",
+      description = "Stop when a rate this much above the best was missed.")
+  private double precision = 6;
+
+  @Option(
+      names = "--from",
+      paramLabel = "N",
+      description = "The first rate to try, or 0 to take one from the warm-up.")
+  private double from;
+
+  @Mixin private WriteOptions writes = new WriteOptions();
+
+  @Override
+  Report.Kind kind() {
+    return Report.Kind.GOODPUT;
+  }
+
+  @Override
+  WriteOptions writes() {
+    return writes;
+  }
+
+  @Override
+  List<Step> run(Experiments experiments, Duration warmUp)
+      throws IOException, InterruptedException {
+    require(duration.isPositive() && precision > 0, "--duration and --precision must be above 0");
+    return experiments.goodput(warmUp, from, duration, precision / 100, budget);
+  }
+}

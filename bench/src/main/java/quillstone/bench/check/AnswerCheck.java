@@ -1,0 +1,118 @@
+package quillstone.bench.check;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import quillstone.bench.check.SearchAnswer.Hit;
+import quillstone.bench.check.Violation.Kind;
+import quillstone.bench.workload.Corpus;
+import quillstone.bench.workload.TextQuery;
+
+/**
+ * The checks that are cheap enough for every answer. Safe for any thread.
+ *
+ * @param quillstone whether to require what only Quillstone promises: coverage, and ties by id
+ */
+public record AnswerCheck(Corpus corpus, Ledger ledger, int shards, boolean quillstone) {
+  /** What is wrong with the answer to a query that was not sent before this time. */
+  public List<Violation> check(SearchAnswer answer, long sentNanos) {
+    var found = new ArrayList<Violation>(0);
+    List<Hit> hits = answer.hits();
+    for (int i = 0; i < hits.size(); i++) {
+      Hit hit = hits.get(i);
+      Kind kind =
+          hit.number() < 0 || hit.revision() < 0
+              ? Kind.UNWRITTEN_HIT
+              : ledger.judge(hit.number(), hit.revision(), sentNanos);
+      if (kind == null && !hit.title().equals(corpus.title(hit.number(), hit.revision()))) {
+        kind = Kind.WRONG_TITLE;
+      }
+      if (kind == null && !isInPlace(hits, i)) {
+        kind = Kind.WRONG_ORDER;
+      }
+      if (kind != null) {
+        found.add(new Violation(kind, "at rank " + (i + 1) + ": " + hit));
+      }
+    }
+    if (answer.shards() != shards || (quillstone && !isCoverageConsistent(answer))) {
+      found.add(
+          new Violation(
+              Kind.WRONG_COVERAGE,
+              "%s with timed_out=%b, and of %d shards %d successful and %d failed"
+                  .formatted(
+                      answer.coverage(),
+                      answer.timedOut(),
+                      answer.shards(),
+                      answer.successful(),
+                      answer.failed())));
+    }
+    return found;
+  }
+
+  /**
+   * Checks that a query for a document's title, sent after the put was acknowledged, found it. It
+   * need not have if 20 others match better or if the document has been written again.
+   */
+  public List<Violation> checkFound(SearchAnswer answer, Ledger.Entry write) {
+    boolean due =
+        write.action() == Ledger.Action.PUT
+            && answer.isComplete()
+            && answer.hits().size() < TextQuery.TOP
+            && ledger.isNewest(write);
+    if (due && answer.hits().stream().noneMatch(hit -> hit.number() == write.number())) {
+      String detail = Corpus.id(write.number()) + " at revision " + write.revision();
+      return List.of(new Violation(Kind.NEW_VERSION_NOT_FOUND, detail));
+    }
+    return List.of();
+  }
+
+  private boolean isInPlace(List<Hit> hits, int index) {
+    Hit hit = hits.get(index);
+    for (int i = 0; i < index; i++) {
+      if (hits.get(i).number() == hit.number()) {
+        return false;
+      }
+    }
+    if (index == 0) {
+      return hit.score() >= 0;
+    }
+    Hit above = hits.get(index - 1);
+    boolean tieInOrder = !quillstone || above.id().compareTo(hit.id()) < 0;
+    return index < TextQuery.TOP
+        && (hit.score() < above.score() || (hit.score() == above.score() && tieInOrder));
+  }
+
+  private boolean isCoverageConsistent(SearchAnswer answer) {
+    SearchAnswer.Coverage coverage = answer.coverage();
+    if (coverage == null) {
+      return false;
+    }
+    try {
+      BitSet covered = shardsIn(coverage.covered());
+      BitSet others = shardsIn(coverage.missing());
+      boolean partial = !others.isEmpty();
+      others.flip(0, shards);
+      return covered.equals(others)
+          && coverage.partial() == partial
+          && answer.timedOut() == partial
+          && answer.successful() == covered.cardinality()
+          && answer.failed() == shards - answer.successful()
+          && answer.hits().stream().allMatch(hit -> covered.get(hit.shard()));
+    } catch (NumberFormatException | IndexOutOfBoundsException e) {
+      return false;
+    }
+  }
+
+  /** Reads a list such as {@code 0-411,413}. */
+  private BitSet shardsIn(String ranges) {
+    var set = new BitSet(shards);
+    for (String range : ranges.isEmpty() ? new String[0] : ranges.split(",", -1)) {
+      int dash = range.indexOf('-');
+      int last = Integer.parseInt(range.substring(dash + 1));
+      int first = dash < 0 ? last : Integer.parseInt(range.substring(0, dash));
+      set.set(first, Objects.checkIndex(last, shards) + 1);
+    }
+    return set;
+  }
+}

@@ -1,0 +1,232 @@
+package quillstone.bench.check;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import quillstone.bench.workload.Share;
+
+/**
+ * The writes that one driver has sent, by document. No other driver writes those documents, and
+ * each has at most one write in flight. Times are {@link System#nanoTime}. Safe for any thread.
+ */
+public final class Ledger {
+  /** Stands for no revision: the document is deleted, taken down or not yet created. */
+  public static final int ABSENT = -1;
+
+  /** Older history is dropped. It must outlast any query, and the window of an {@link Audit}. */
+  private static final long HISTORY_NANOS = TimeUnit.MINUTES.toNanos(4);
+
+  private static final long NEVER = Long.MAX_VALUE;
+
+  /** What a write does. */
+  public enum Action {
+    PUT,
+    DELETE,
+    TAKEDOWN
+  }
+
+  /** How a write ended. */
+  public enum Status {
+    IN_FLIGHT,
+    ACKNOWLEDGED,
+    REFUSED,
+    UNKNOWN
+  }
+
+  /** One write, linked to the document's earlier ones. */
+  public static final class Entry {
+    private final long number;
+    private final int revision;
+    private final Action action;
+    private volatile Status status = Status.IN_FLIGHT;
+    private volatile long acknowledgedNanos = NEVER;
+    private volatile @Nullable Entry previous;
+
+    private Entry(long number, int revision, Action action, @Nullable Entry previous) {
+      this.number = number;
+      this.revision = revision;
+      this.action = action;
+      this.previous = previous;
+    }
+
+    public long number() {
+      return number;
+    }
+
+    public int revision() {
+      return revision;
+    }
+
+    public Action action() {
+      return action;
+    }
+
+    Status status() {
+      return status;
+    }
+
+    long acknowledgedNanos() {
+      return acknowledgedNanos;
+    }
+
+    private int liveRevision() {
+      return action == Action.PUT ? revision : ABSENT;
+    }
+  }
+
+  private final long loaded;
+  private final long loadedNanos;
+  private final Share share;
+  private final Map<Long, Entry> newest = new ConcurrentHashMap<>();
+  private final ArrayDeque<Entry> recentlyAcknowledged = new ArrayDeque<>();
+  private long firstUnused;
+  private boolean sealed;
+
+  /** A ledger for documents 0 to {@code loaded - 1} at revision 0, all loaded by this time. */
+  public Ledger(long loaded, long loadedNanos, Share share) {
+    this.loaded = loaded;
+    this.loadedNanos = loadedNanos;
+    this.share = share;
+    this.firstUnused = loaded;
+  }
+
+  public long loaded() {
+    return loaded;
+  }
+
+  public Share share() {
+    return share;
+  }
+
+  /** No document has this number or a higher one. */
+  public synchronized long firstUnused() {
+    return firstUnused;
+  }
+
+  /**
+   * Records a write that is about to be sent. Returns null if the document cannot take it: another
+   * is in flight, it may have been taken down, or there is nothing to remove.
+   */
+  public synchronized @Nullable Entry begin(long number, Action action) {
+    if (sealed) {
+      throw new IllegalStateException("the run was interrupted");
+    }
+    Entry last = newest.get(number);
+    Entry standing = standing(last);
+    int live = standing == null ? loadedRevision(number) : standing.liveRevision();
+    if ((last != null && last.status == Status.IN_FLIGHT)
+        || (standing != null && standing.action == Action.TAKEDOWN)
+        || (action != Action.PUT && live == ABSENT)) {
+      return null;
+    }
+    return add(number, (last == null ? loadedRevision(number) : last.revision) + 1, action);
+  }
+
+  /** Records how a write ended. The time must be taken after its answer arrived. */
+  public synchronized void end(Entry entry, Status status, long nowNanos) {
+    if (status == Status.ACKNOWLEDGED) {
+      entry.acknowledgedNanos = nowNanos;
+      recentlyAcknowledged.add(entry);
+      while (nowNanos - recentlyAcknowledged.getFirst().acknowledgedNanos > HISTORY_NANOS) {
+        recentlyAcknowledged.removeFirst().previous = null;
+      }
+    }
+    entry.status = status;
+  }
+
+  /** Whether no later write of the document has been sent. */
+  public boolean isNewest(Entry entry) {
+    return entry.equals(newest.get(entry.number));
+  }
+
+  /** What is wrong with this hit in a query sent at this time, or null if nothing is. */
+  Violation.@Nullable Kind judge(long number, int revision, long sentNanos) {
+    if (!share.owns(number)) {
+      return null;
+    }
+    for (Entry entry = newest.get(number); entry != null; entry = entry.previous) {
+      if (entry.revision <= revision) {
+        boolean written = entry.liveRevision() == revision && entry.status != Status.REFUSED;
+        return written ? null : Violation.Kind.UNWRITTEN_HIT;
+      }
+      if (entry.acknowledgedNanos < sentNanos) {
+        return switch (entry.action) {
+          case PUT -> Violation.Kind.SUPERSEDED_HIT;
+          case DELETE -> Violation.Kind.DELETED_HIT;
+          case TAKEDOWN -> Violation.Kind.TAKEN_DOWN_HIT;
+        };
+      }
+    }
+    return revision == loadedRevision(number) ? null : Violation.Kind.UNWRITTEN_HIT;
+  }
+
+  /** Every revision, {@link #ABSENT} included, that may have been live from this time on. */
+  List<Integer> revisionsSince(long number, long sinceNanos) {
+    var revisions = new ArrayList<Integer>(2);
+    for (Entry entry = standing(newest.get(number));
+        entry != null;
+        entry = standing(entry.previous)) {
+      revisions.add(entry.liveRevision());
+      if (entry.acknowledgedNanos < sinceNanos) {
+        return revisions;
+      }
+    }
+    revisions.add(loadedRevision(number));
+    return revisions;
+  }
+
+  /** A live revision, and the time since which it has certainly been the one. */
+  record Settled(int revision, long sinceNanos) {}
+
+  /** The document's present revision, or null if it is absent or in doubt. */
+  @Nullable Settled settled(long number) {
+    Entry entry = standing(newest.get(number));
+    if (entry == null) {
+      return number < loaded ? new Settled(0, loadedNanos) : null;
+    }
+    return entry.action == Action.PUT && entry.status == Status.ACKNOWLEDGED
+        ? new Settled(entry.revision, entry.acknowledgedNanos)
+        : null;
+  }
+
+  long loadedNanos() {
+    return loadedNanos;
+  }
+
+  /** Lets no more writes begin, and returns the history of each document, oldest write first. */
+  synchronized Collection<Entry> seal() {
+    sealed = true;
+    var entries = new ArrayDeque<Entry>();
+    for (Entry last : newest.values()) {
+      for (Entry entry = last; entry != null; entry = entry.previous) {
+        entries.addFirst(entry);
+      }
+    }
+    return entries;
+  }
+
+  synchronized Entry add(long number, int revision, Action action) {
+    var entry = new Entry(number, revision, action, newest.get(number));
+    newest.put(number, entry);
+    firstUnused = Math.max(firstUnused, number + 1);
+    return entry;
+  }
+
+  private int loadedRevision(long number) {
+    return number < loaded ? 0 : ABSENT;
+  }
+
+  /** The newest write from this one back that was not refused. */
+  private static @Nullable Entry standing(@Nullable Entry from) {
+    Entry entry = from;
+    while (entry != null && entry.status == Status.REFUSED) {
+      entry = entry.previous;
+    }
+    return entry;
+  }
+}

@@ -1,0 +1,174 @@
+package quillstone.bench.check;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParseException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quillstone.bench.workload.Corpus;
+import quillstone.bench.workload.TextQuery;
+
+/** What the checks need from a search response. Read with a streaming parser, to be cheap. */
+public final class SearchAnswer {
+  private static final JsonFactory JSON =
+      JsonFactory.builder().enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER).build();
+
+  /**
+   * One hit.
+   *
+   * @param number -1 if the id is none of the corpus's
+   * @param revision -1 if the hit has no version
+   * @param shard -1 if the hit names none
+   */
+  public record Hit(String id, long number, int revision, float score, String title, int shard) {}
+
+  /** Quillstone's {@code coverage} object. */
+  record Coverage(boolean partial, String covered, String missing) {}
+
+  private final List<Hit> hits = new ArrayList<>(TextQuery.TOP);
+  private boolean timedOut;
+  private int shards;
+  private int successful;
+  private int failed;
+  private @Nullable Coverage coverage;
+
+  private SearchAnswer() {}
+
+  public static SearchAnswer parse(byte[] body) throws IOException {
+    var answer = new SearchAnswer();
+    try (JsonParser json = JSON.createParser(body)) {
+      json.nextToken();
+      for (String name = firstField(json); name != null; name = nextField(json)) {
+        switch (name) {
+          case "timed_out" -> answer.timedOut = json.getBooleanValue();
+          case "_shards" -> answer.readShards(json);
+          case "coverage" -> answer.coverage = readCoverage(json);
+          case "hits" -> answer.readHits(json);
+          default -> json.skipChildren();
+        }
+      }
+    }
+    return answer;
+  }
+
+  public List<Hit> hits() {
+    return hits;
+  }
+
+  /** Whether a stock client would take the answer for complete. */
+  public boolean isComplete() {
+    return !timedOut && failed == 0 && successful == shards;
+  }
+
+  public boolean hasCoverage() {
+    return coverage != null;
+  }
+
+  public int shards() {
+    return shards;
+  }
+
+  public int successful() {
+    return successful;
+  }
+
+  int failed() {
+    return failed;
+  }
+
+  boolean timedOut() {
+    return timedOut;
+  }
+
+  @Nullable Coverage coverage() {
+    return coverage;
+  }
+
+  private void readShards(JsonParser json) throws IOException {
+    for (String name = firstField(json); name != null; name = nextField(json)) {
+      switch (name) {
+        case "total" -> shards = json.getIntValue();
+        case "successful" -> successful = json.getIntValue();
+        case "failed" -> failed = json.getIntValue();
+        default -> json.skipChildren();
+      }
+    }
+  }
+
+  private static Coverage readCoverage(JsonParser json) throws IOException {
+    boolean partial = false;
+    String covered = "";
+    String missing = "";
+    for (String name = firstField(json); name != null; name = nextField(json)) {
+      switch (name) {
+        case "partial" -> partial = json.getBooleanValue();
+        case "covered" -> covered = json.getText();
+        case "missing" -> missing = json.getText();
+        default -> json.skipChildren();
+      }
+    }
+    return new Coverage(partial, covered, missing);
+  }
+
+  private void readHits(JsonParser json) throws IOException {
+    for (String name = firstField(json); name != null; name = nextField(json)) {
+      if (name.equals("hits")) {
+        while (json.nextToken() != JsonToken.END_ARRAY) {
+          hits.add(readHit(json));
+        }
+      } else {
+        json.skipChildren();
+      }
+    }
+  }
+
+  private static Hit readHit(JsonParser json) throws IOException {
+    String id = "";
+    int version = 0;
+    float score = Float.NaN;
+    String title = "";
+    int shard = -1;
+    for (String name = firstField(json); name != null; name = nextField(json)) {
+      switch (name) {
+        case "_id" -> id = json.getText();
+        case "_version" -> version = json.getIntValue();
+        case "_score" -> score = json.getFloatValue();
+        case "_shard" -> shard = json.getValueAsInt(-1);
+        case "_source" -> title = readTitle(json);
+        default -> json.skipChildren();
+      }
+    }
+    return new Hit(id, Corpus.number(id), Math.max(0, version) - 1, score, title, shard);
+  }
+
+  private static String readTitle(JsonParser json) throws IOException {
+    String title = "";
+    for (String name = firstField(json); name != null; name = nextField(json)) {
+      if (name.equals("title")) {
+        title = json.getText();
+      }
+      json.skipChildren();
+    }
+    return title;
+  }
+
+  private static @Nullable String firstField(JsonParser json) throws IOException {
+    if (json.currentToken() != JsonToken.START_OBJECT) {
+      throw new JsonParseException(json, "expected an object");
+    }
+    return nextField(json);
+  }
+
+  /** Moves to the next field's value and returns its name, or null at the end of the object. */
+  private static @Nullable String nextField(JsonParser json) throws IOException {
+    String name = json.nextFieldName();
+    if (name != null) {
+      json.nextToken();
+    }
+    return name;
+  }
+}

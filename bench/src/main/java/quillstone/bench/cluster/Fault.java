@@ -1,0 +1,17 @@
+package quillstone.bench.cluster;
+
+/** The standard faults. */
+public enum Fault {
+  /** Each shard search is 1 s late with probability 1%. */
+  SLOW_SHARDS,
+  /** Each node is stopped 1% of the time, for 50 ms to 1 s. */
+  PAUSES,
+  /** One rack is stopped for 10 s, a third of the way into a step. */
+  RACK,
+  /** One rack's replicas fall 30 s behind, from a sixth of the way in, in a wave of takedowns. */
+  LAG;
+
+  public boolean stopsNodes() {
+    return this == PAUSES || this == RACK;
+  }
+}

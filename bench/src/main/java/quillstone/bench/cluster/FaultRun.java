@@ -1,0 +1,146 @@
+package quillstone.bench.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import quillstone.client.Request;
+import quillstone.client.Response;
+
+/** Applies faults for the length of one step, from a thread of its own. */
+public final class FaultRun implements AutoCloseable {
+  private static final long RACK_MILLIS = 10_000;
+  private static final long LAG_MILLIS = 30_000;
+  private static final long MIN_PAUSE_MILLIS = 50;
+  private static final long MAX_PAUSE_MILLIS = 1000;
+
+  /** 99 times the mean pause. */
+  private static final double MEAN_GAP_MILLIS = 99 * (MIN_PAUSE_MILLIS + MAX_PAUSE_MILLIS) / 2.0;
+
+  private final Target target;
+  private final Consumer<String> log;
+  private final long startNanos;
+
+  private final Pauser pauser = new Pauser();
+  private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
+  private final List<Future<?>> actions = new ArrayList<>();
+  private final List<CompletableFuture<Response>> injections = new ArrayList<>();
+
+  /** Schedules the faults of a step that starts at this time, and tells the log as each happens. */
+  public FaultRun(
+      Set<Fault> faults,
+      Target target,
+      long startNanos,
+      Duration length,
+      long seed,
+      Consumer<String> log) {
+    this.target = target;
+    this.log = log;
+    this.startNanos = startNanos;
+
+    long millis = length.toMillis();
+    for (Fault fault : faults) {
+      switch (fault) {
+        case SLOW_SHARDS ->
+            inject(
+                IntStream.range(0, target.coordinators()).boxed().toList(),
+                "\"kind\":\"slow_shards\",\"share\":0.01,\"delay_ms\":1000",
+                0,
+                millis,
+                "slow shards");
+        case PAUSES -> pauseAtRandom(millis, new SplittableRandom(seed));
+        case RACK -> pause(firstRack(), millis / 3, RACK_MILLIS, "rack stopped");
+        case LAG -> inject(firstRack(), "\"kind\":\"lag\"", millis / 6, LAG_MILLIS, "rack lags");
+      }
+    }
+  }
+
+  /** Whether {@link Fault#LAG}'s wave of takedowns is on, this far into a step. */
+  public static boolean inTakedownWave(long offsetNanos, Duration length) {
+    long sinceMillis = TimeUnit.NANOSECONDS.toMillis(offsetNanos) - length.toMillis() / 6;
+    return sinceMillis >= 0 && sinceMillis < LAG_MILLIS;
+  }
+
+  /** Ends every fault. Fails if one could not be applied, since the step then proves nothing. */
+  @Override
+  public void close() throws IOException {
+    actions.forEach(action -> action.cancel(false));
+    thread.close();
+    pauser.close();
+    for (CompletableFuture<Response> injection : injections) {
+      Target.ok(injection);
+    }
+    for (int node = 0; !injections.isEmpty() && node < target.coordinators(); node++) {
+      Target.ok(target.sendTo(node, Request.write("DELETE", "/_faults", new byte[0])));
+    }
+    for (Future<?> action : actions) {
+      if (action.state() == Future.State.FAILED) {
+        throw new IOException("a fault failed: " + action.exceptionNow().getMessage());
+      }
+    }
+  }
+
+  private List<Integer> firstRack() {
+    List<LocalNodes.Node> nodes = target.local().nodes();
+    return IntStream.range(0, nodes.size())
+        .filter(i -> nodes.get(i).rack().equals(nodes.getFirst().rack()))
+        .boxed()
+        .toList();
+  }
+
+  private void pauseAtRandom(long millis, SplittableRandom random) {
+    List<LocalNodes.Node> nodes = target.local().nodes();
+    for (int node = 0; node < nodes.size(); node++) {
+      long at = 0;
+      while ((at += (long) (random.nextExponential() * MEAN_GAP_MILLIS)) < millis) {
+        long length = random.nextLong(MIN_PAUSE_MILLIS, MAX_PAUSE_MILLIS + 1);
+        pause(List.of(node), at, length, nodes.get(node).name() + " stopped");
+        at += length;
+      }
+    }
+  }
+
+  private void pause(List<Integer> nodes, long atMillis, long lengthMillis, String what) {
+    List<ProcessHandle> processes =
+        nodes.stream().flatMap(i -> target.local().nodes().get(i).process().stream()).toList();
+    begin(atMillis, lengthMillis, what, () -> pauser.stop(processes));
+    at(atMillis + lengthMillis, () -> pauser.wake(processes));
+  }
+
+  /** Does not wait for the nodes here: one may be stopped, and only this thread can wake it. */
+  private void inject(
+      List<Integer> nodes, String fields, long atMillis, long lengthMillis, String what) {
+    byte[] body = ("{" + fields + ",\"ms\":" + lengthMillis + "}").getBytes(UTF_8);
+    Request request = Request.write("POST", "/_faults", body);
+    begin(
+        atMillis,
+        lengthMillis,
+        what,
+        () -> nodes.forEach(node -> injections.add(target.sendTo(node, request))));
+  }
+
+  private void begin(long atMillis, long lengthMillis, String what, Runnable action) {
+    at(
+        atMillis,
+        () -> {
+          action.run();
+          log.accept(what + " for " + lengthMillis + " ms");
+        });
+  }
+
+  private void at(long millis, Runnable action) {
+    long delayNanos = startNanos + TimeUnit.MILLISECONDS.toNanos(millis) - System.nanoTime();
+    actions.add(thread.schedule(action, delayNanos, TimeUnit.NANOSECONDS));
+  }
+}

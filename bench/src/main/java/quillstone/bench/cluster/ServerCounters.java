@@ -1,0 +1,56 @@
+package quillstone.bench.cluster;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import quillstone.client.Request;
+
+/** Follows the counters in each node's {@code /metrics} that tell of searches and hedges. */
+public final class ServerCounters {
+  private static final Pattern COUNTER =
+      Pattern.compile(
+          "quillstone_(\\w*(?:hedge|shard_search|rerout|shed|declin)\\w*)_total(\\{[^}]*})? (\\S+)");
+  private static final Request METRICS =
+      Request.read("/metrics").withTimeout(Duration.ofSeconds(1));
+
+  private final Target target;
+
+  /** Each node's last reading. */
+  private final Map<Integer, Map<String, Double>> readings = new HashMap<>();
+
+  public ServerCounters(Target target) {
+    this.target = target;
+  }
+
+  /** Reads every node, and reports for each that answers how far its counters have risen. */
+  public void poll(Consumer<Map<String, Double>> rises) {
+    for (int i = 0; i < target.coordinators(); i++) {
+      int node = i;
+      var _ =
+          target.sendTo(node, METRICS).thenAccept(page -> rises.accept(rise(node, page.text())));
+    }
+  }
+
+  private synchronized Map<String, Double> rise(int node, String page) {
+    var now = new TreeMap<String, Double>();
+    for (String line : page.lines().toList()) {
+      Matcher counter = COUNTER.matcher(line);
+      if (counter.matches()) {
+        String labels = Objects.requireNonNullElse(counter.group(2), "").replace("\"", "");
+        now.put(counter.group(1) + labels, Double.parseDouble(counter.group(3)));
+      }
+    }
+    Map<String, Double> before = readings.put(node, now);
+    var rise = new TreeMap<String, Double>();
+    if (before != null) {
+      now.forEach(
+          (name, value) -> rise.put(name, Math.max(0, value - before.getOrDefault(name, 0.0))));
+    }
+    return rise;
+  }
+}

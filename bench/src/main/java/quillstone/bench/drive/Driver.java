@@ -1,0 +1,219 @@
+package quillstone.bench.drive;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import quillstone.bench.check.Ledger;
+import quillstone.bench.cluster.Fault;
+import quillstone.bench.cluster.FaultRun;
+import quillstone.bench.cluster.LocalNodes;
+import quillstone.bench.cluster.ServerCounters;
+import quillstone.bench.cluster.Target;
+import quillstone.bench.report.Engine;
+import quillstone.bench.report.Step;
+import quillstone.bench.workload.Arrivals;
+import quillstone.bench.workload.TextQuery;
+import quillstone.bench.workload.WriteMix;
+
+/** Runs steps of load. Owned by the pacer, which is the thread that calls it. */
+public final class Driver {
+  private static final long SECOND_NANOS = SECONDS.toNanos(1);
+
+  /** Audited answers come from the end of a step, which keeps the bounds on statistics narrow. */
+  private static final long AUDITED_NANOS = SECONDS.toNanos(10);
+
+  /** A hopeless step still runs this long, to show how it misses. */
+  private static final long SHORTEST_NANOS = SECONDS.toNanos(3);
+
+  private static final int WRITES_PER_WAVE_TAKEDOWN = 4;
+
+  /**
+   * An open-loop step.
+   *
+   * @param rate this driver's queries a second
+   * @param startNanos when its lead-in starts
+   * @param leadIn load at the same rate that is checked but not measured
+   * @param giveUp whether to end early once the step cannot be met
+   */
+  public record OpenLoop(
+      String name,
+      double rate,
+      long startNanos,
+      Duration leadIn,
+      Duration length,
+      boolean giveUp) {}
+
+  /**
+   * A closed-loop step, which shows what the cluster can do but not what users would see.
+   *
+   * @param pause between one query and the next
+   */
+  public record ClosedLoop(
+      String name,
+      Supplier<TextQuery> queries,
+      double writesPerQuery,
+      int concurrency,
+      Duration pause,
+      Duration length) {}
+
+  private final Target target;
+  private final Plan plan;
+  private final Inspector inspector;
+  private final Traffic traffic;
+
+  /** Only the first driver applies faults and measures the servers. */
+  private final boolean leads;
+
+  private final boolean alone;
+  private long steps;
+
+  public Driver(Target target, Plan plan, Ledger ledger, Inspector inspector) {
+    this.target = target;
+    this.plan = plan;
+    this.inspector = inspector;
+    var writes = new WriteMix(ledger.loaded(), ledger.firstUnused(), plan.seed(), ledger.share());
+    this.traffic = new Traffic(target, plan.corpus(), ledger, writes, inspector);
+    this.leads = ledger.share().index() == 0;
+    this.alone = ledger.share().count() == 1;
+    this.steps = (long) ledger.share().index() << Integer.SIZE;
+  }
+
+  boolean isAlone() {
+    return alone;
+  }
+
+  Plan plan() {
+    return plan;
+  }
+
+  boolean voided() {
+    return inspector.voided();
+  }
+
+  public Step run(OpenLoop step) throws IOException, InterruptedException {
+    var leadIn = new Recorder(step.startNanos());
+    long startNanos = step.startNanos() + step.leadIn().toNanos();
+    var recorder = new Recorder(startNanos);
+    long lengthNanos;
+    Usage used;
+    Set<Fault> faults = leads ? plan.faults() : Set.of();
+    try (var _ =
+        new FaultRun(faults, target, startNanos, step.length(), nextSeed(), recorder::fault)) {
+      pace(step, step.startNanos(), step.leadIn(), false, leadIn);
+      Usage before = usage();
+      lengthNanos = pace(step, startNanos, step.length(), true, recorder);
+      used = usage().minus(before);
+    } finally {
+      leadIn.awaitAtMost(0);
+      recorder.awaitAtMost(0);
+    }
+    inspector.auditUnderLoad(recorder.samples());
+    return recorder.step(step.name(), step.rate(), lengthNanos, used);
+  }
+
+  public Step run(ClosedLoop step) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    var recorder = new Recorder(startNanos);
+    Usage before = usage();
+    double writesOwed = 0;
+    while (System.nanoTime() - startNanos < step.length().toNanos()) {
+      traffic.query(step.queries().get(), System.nanoTime(), false, recorder);
+      for (writesOwed += step.writesPerQuery(); writesOwed >= 1; writesOwed--) {
+        traffic.write(false, System.nanoTime(), recorder);
+      }
+      recorder.awaitAtMost(step.concurrency() - 1);
+      sleepUntil(System.nanoTime() + step.pause().toNanos());
+    }
+    recorder.awaitAtMost(0);
+    return recorder.step(step.name(), 0, System.nanoTime() - startNanos, usage().minus(before));
+  }
+
+  /** Sends each request when it is due. Returns for how long it did. */
+  private long pace(
+      OpenLoop step, long startNanos, Duration length, boolean measured, Recorder recorder)
+      throws InterruptedException {
+    var arrivals = new Arrivals(step.rate(), plan.writesPerQuery(), nextSeed());
+    var watch = new Watch(recorder, measured);
+    long lengthNanos = length.toNanos();
+    double queries = step.rate() * lengthNanos / 1e9;
+    long auditFromNanos = Math.max(0, lengthNanos - AUDITED_NANOS);
+    long auditGapNanos = (lengthNanos - auditFromNanos) / Math.max(1, plan.audited());
+    boolean audits = alone && target.engine() == Engine.QUILLSTONE && plan.audited() > 0;
+    long nextAuditNanos = measured && audits ? auditFromNanos : Long.MAX_VALUE;
+    boolean lags = measured && plan.faults().contains(Fault.LAG);
+    long writes = 0;
+    for (long from = 0; from < lengthNanos; from += SECOND_NANOS) {
+      long until = Math.min(lengthNanos, from + SECOND_NANOS);
+      for (long due; (due = arrivals.dueNanos()) < until; arrivals.advance()) {
+        if (arrivals.isWrite()) {
+          boolean wave = lags && FaultRun.inTakedownWave(due, length);
+          sleepUntil(startNanos + due);
+          traffic.write(
+              wave && writes++ % WRITES_PER_WAVE_TAKEDOWN == 0, startNanos + due, recorder);
+        } else {
+          TextQuery query = plan.queries().next();
+          boolean audited = due >= nextAuditNanos;
+          nextAuditNanos += audited ? auditGapNanos : 0;
+          sleepUntil(startNanos + due);
+          traffic.query(query, startNanos + due, audited, recorder);
+        }
+      }
+      sleepUntil(startNanos + until);
+      watch.closeSecond(startNanos + from);
+      boolean hopeless = voided() || recorder.isHopeless(queries, queries * plan.writesPerQuery());
+      if (step.giveUp() && until >= SHORTEST_NANOS && hopeless) {
+        return until;
+      }
+    }
+    return lengthNanos;
+  }
+
+  /** Reads the client's and the servers' counters at the end of each second. */
+  private final class Watch {
+    private final Recorder recorder;
+    private final boolean readsServers;
+    private final ServerCounters servers = new ServerCounters(target);
+    private long hedges = target.clientHedges();
+
+    Watch(Recorder recorder, boolean measured) {
+      this.recorder = recorder;
+      this.readsServers = measured && leads && target.engine() == Engine.QUILLSTONE;
+      if (readsServers) {
+        servers.poll(_ -> {});
+      }
+    }
+
+    void closeSecond(long secondNanos) {
+      long before = hedges;
+      hedges = target.clientHedges();
+      recorder.clientHedges(secondNanos, hedges - before);
+      if (readsServers) {
+        servers.poll(rises -> recorder.serverCounters(secondNanos, rises));
+      }
+    }
+  }
+
+  private Usage usage() {
+    return new Usage(
+        plan.queries().repeats(),
+        leads ? target.local().cpuSeconds() : 0,
+        LocalNodes.cpuSeconds(ProcessHandle.current()));
+  }
+
+  private long nextSeed() {
+    return plan.seed() * 1_000_003 + steps++;
+  }
+
+  private static void sleepUntil(long nanos) throws InterruptedException {
+    for (long left; (left = nanos - System.nanoTime()) > 0; ) {
+      LockSupport.parkNanos(left);
+      if (Thread.interrupted()) {
+        throw new InterruptedException();
+      }
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package quillstone.bench.drive;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import quillstone.bench.report.Step;
+import quillstone.bench.workload.QueryClass;
+import quillstone.bench.workload.QueryMix;
+import quillstone.bench.workload.TextQuery;
+
+/** The sequences of steps that the commands run. Each returns the steps that it measured. */
+public final class Experiments {
+  /** Covers what a step after a rest would otherwise be charged for: new connections, above all. */
+  private static final Duration LEAD_IN = Duration.ofSeconds(2);
+
+  private static final Duration WARM_UP_STEP = Duration.ofSeconds(2);
+  private static final Duration IDLE_PAUSE = Duration.ofMillis(20);
+  private static final int MAX_CONCURRENCY = 1024;
+
+  // A closed loop is held between these medians: busy, but short of the deadline.
+  private static final double EASY_MILLIS = 25;
+  private static final double HARD_MILLIS = 100;
+
+  /** Open-loop goodput is lower than closed-loop throughput, as queues form in bursts. */
+  private static final double FIRST_GUESS = 0.7;
+
+  private final Driver driver;
+  private final QueryMix queries;
+  private final Consumer<Step> progress;
+  private int concurrency = 4;
+
+  public Experiments(Driver driver, Consumer<Step> progress) {
+    this.driver = driver;
+    this.queries = driver.plan().queries();
+    this.progress = progress;
+  }
+
+  /**
+   * Runs each rate in turn, on a timetable that several drivers can keep with no messages.
+   *
+   * @param warmUp before the first step, at its rate
+   * @param rest between steps
+   */
+  public List<Step> fixedRates(
+      List<Double> rates, long startNanos, Duration warmUp, Duration length, Duration rest)
+      throws IOException, InterruptedException {
+    var steps = new ArrayList<Step>();
+    long nextNanos = startNanos;
+    for (double rate : rates) {
+      Duration leadIn = steps.isEmpty() ? warmUp : LEAD_IN;
+      String name = "step " + (steps.size() + 1);
+      steps.add(run(new Driver.OpenLoop(name, rate, nextNanos, leadIn, length, false)));
+      nextNanos += leadIn.plus(length).plus(rest).toNanos();
+      // A lone driver starts late if its audit overran. Several must keep to the timetable.
+      if (driver.isAlone()) {
+        nextNanos = Math.max(nextNanos, System.nanoTime());
+      }
+    }
+    return steps;
+  }
+
+  /**
+   * Warms up, and searches until the precision is reached or no step fits in the time left.
+   *
+   * @param guess the first rate to try, or 0 to take one from the warm-up
+   */
+  public List<Step> goodput(
+      Duration warmUp, double guess, Duration length, double precision, Duration budget)
+      throws IOException, InterruptedException {
+    long endNanos = System.nanoTime() + budget.minus(length).minus(LEAD_IN).toNanos();
+    double throughput = warmUp(warmUp);
+    var search = new RateSearch(guess > 0 ? guess : FIRST_GUESS * throughput, precision);
+    var steps = new ArrayList<Step>();
+    do {
+      String name = "step " + (steps.size() + 1);
+      long nowNanos = System.nanoTime();
+      steps.add(run(new Driver.OpenLoop(name, search.rate(), nowNanos, LEAD_IN, length, true)));
+      search.record(steps.getLast().met());
+    } while (!search.isDone() && !driver.voided() && System.nanoTime() < endNanos);
+    return steps;
+  }
+
+  /** With no writes: one query at a time on an idle cluster, and then each class on a busy one. */
+  public List<Step> profile(Duration warmUp, Duration length) throws InterruptedException {
+    warmUp(warmUp);
+    var steps = new ArrayList<Step>();
+    steps.add(run(new Driver.ClosedLoop("idle", queries::next, 0, 1, IDLE_PAUSE, length)));
+    steps.add(run(busy("all classes", queries::next, 0, length)));
+    for (QueryClass each : QueryClass.values()) {
+      if (queries.has(each)) {
+        steps.add(run(busy(each.label(), () -> queries.next(each), 0, length)));
+      }
+    }
+    return steps;
+  }
+
+  /** Keeps the cluster busy in a closed loop, and returns its throughput at the end. */
+  private double warmUp(Duration length) throws InterruptedException {
+    long endNanos = System.nanoTime() + length.toNanos();
+    Step last;
+    do {
+      last =
+          driver.run(busy("warm-up", queries::next, driver.plan().writesPerQuery(), WARM_UP_STEP));
+      double median = last.queries().p50Millis();
+      if (median > HARD_MILLIS || last.queries().misses() > last.queries().count() / 10) {
+        concurrency = Math.max(1, concurrency / 2);
+      } else if (median < EASY_MILLIS) {
+        concurrency = Math.min(MAX_CONCURRENCY, 2 * concurrency);
+      }
+    } while (System.nanoTime() < endNanos && !driver.voided());
+    progress.accept(last);
+    return last.throughput();
+  }
+
+  private Driver.ClosedLoop busy(
+      String name, Supplier<TextQuery> source, double writesPerQuery, Duration length) {
+    return new Driver.ClosedLoop(name, source, writesPerQuery, concurrency, Duration.ZERO, length);
+  }
+
+  private Step run(Driver.OpenLoop step) throws IOException, InterruptedException {
+    return shown(driver.run(step));
+  }
+
+  private Step run(Driver.ClosedLoop step) throws InterruptedException {
+    return shown(driver.run(step));
+  }
+
+  private Step shown(Step step) {
+    progress.accept(step);
+    return step;
+  }
+}

@@ -1,0 +1,132 @@
+package quillstone.bench.drive;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import quillstone.bench.check.Audit;
+import quillstone.bench.report.Outcome;
+import quillstone.bench.report.Second;
+import quillstone.bench.report.Step;
+import quillstone.bench.report.Tally;
+import quillstone.bench.workload.QueryClass;
+
+/** Gathers one step's measurements from all threads, under its own lock. */
+final class Recorder {
+  private static final class OpenSecond {
+    final Tally queries = new Tally();
+    final Tally writes = new Tally();
+    final Map<String, Double> serverCounters = new TreeMap<>();
+    final List<String> faults = new ArrayList<>();
+    double leastCoverage = 1;
+    long clientHedges;
+
+    Second close() {
+      return new Second(
+          queries,
+          writes,
+          leastCoverage,
+          clientHedges,
+          new TreeMap<>(serverCounters),
+          List.copyOf(faults));
+    }
+  }
+
+  private final long startNanos;
+  private final List<OpenSecond> seconds = new ArrayList<>();
+  private final Map<QueryClass, Tally> classes = new EnumMap<>(QueryClass.class);
+  private final Tally lateness = new Tally();
+  private final List<Audit.Sample> samples = new ArrayList<>();
+  private int queriesOut;
+  private int writesOut;
+  private long queryMisses;
+  private long writeMisses;
+
+  Recorder(long startNanos) {
+    this.startNanos = startNanos;
+  }
+
+  synchronized void sent(boolean write, long lateNanos) {
+    lateness.record(Outcome.GOOD, lateNanos);
+    queriesOut += write ? 0 : 1;
+    writesOut += write ? 1 : 0;
+  }
+
+  synchronized void query(
+      QueryClass queryClass, Outcome outcome, long dueNanos, long latencyNanos, double coverage) {
+    OpenSecond second = secondAt(dueNanos);
+    second.queries.record(outcome, latencyNanos);
+    second.leastCoverage = Math.min(second.leastCoverage, coverage);
+    classes.computeIfAbsent(queryClass, _ -> new Tally()).record(outcome, latencyNanos);
+    queryMisses += outcome == Outcome.GOOD ? 0 : 1;
+    queriesOut--;
+    notifyAll();
+  }
+
+  synchronized void write(Outcome outcome, long dueNanos, long latencyNanos) {
+    secondAt(dueNanos).writes.record(outcome, latencyNanos);
+    writeMisses += outcome == Outcome.GOOD ? 0 : 1;
+    writesOut--;
+    notifyAll();
+  }
+
+  synchronized void sample(Audit.Sample sample) {
+    samples.add(sample);
+  }
+
+  synchronized void clientHedges(long atNanos, long count) {
+    secondAt(atNanos).clientHedges += count;
+  }
+
+  synchronized void serverCounters(long atNanos, Map<String, Double> rises) {
+    rises.forEach((name, rise) -> secondAt(atNanos).serverCounters.merge(name, rise, Double::sum));
+  }
+
+  synchronized void fault(String what) {
+    secondAt(System.nanoTime()).faults.add(what);
+  }
+
+  /** Whether a step of this many queries and writes has already missed by a wide margin. */
+  synchronized boolean isHopeless(double queries, double writes) {
+    return queryMisses > 10 + 2 * queries / Step.QUERIES_PER_MISS
+        || writeMisses > 10 + 2 * writes / Step.WRITES_PER_MISS;
+  }
+
+  /** Waits until no more than this many queries are out, and no more writes. */
+  synchronized void awaitAtMost(int requests) throws InterruptedException {
+    while (queriesOut > requests || writesOut > requests) {
+      wait();
+    }
+  }
+
+  synchronized List<Audit.Sample> samples() {
+    return List.copyOf(samples);
+  }
+
+  /** The finished step. No request may be out. */
+  synchronized Step step(String name, double rate, long lengthNanos, Usage used) {
+    int length = (int) Math.ceilDiv(lengthNanos, TimeUnit.SECONDS.toNanos(1));
+    secondAt(startNanos + lengthNanos);
+    return new Step(
+        name,
+        rate,
+        lengthNanos / 1e9,
+        classes,
+        Tally.sum(seconds.stream().map(second -> second.writes).toList()),
+        used.repeats(),
+        lateness,
+        used.serverCpuSeconds(),
+        used.driverCpuSeconds(),
+        seconds.stream().limit(length).map(OpenSecond::close).toList());
+  }
+
+  private OpenSecond secondAt(long nanos) {
+    int index = (int) Math.max(0, TimeUnit.NANOSECONDS.toSeconds(nanos - startNanos));
+    while (seconds.size() <= index) {
+      seconds.add(new OpenSecond());
+    }
+    return seconds.get(index);
+  }
+}

@@ -1,0 +1,194 @@
+package quillstone.bench.drive;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import quillstone.bench.check.Audit;
+import quillstone.bench.check.Ledger;
+import quillstone.bench.check.SearchAnswer;
+import quillstone.bench.check.Violation;
+import quillstone.bench.cluster.Target;
+import quillstone.bench.report.Engine;
+import quillstone.bench.report.Outcome;
+import quillstone.bench.report.Step;
+import quillstone.bench.workload.Clause;
+import quillstone.bench.workload.Corpus;
+import quillstone.bench.workload.QueryClass;
+import quillstone.bench.workload.TextQuery;
+import quillstone.bench.workload.WriteMix;
+import quillstone.client.Client;
+import quillstone.client.NoAnswerException;
+import quillstone.client.Response;
+
+/** Sends single queries and writes for the pacer, and judges their answers on clients' threads. */
+final class Traffic {
+  /** One write in this many is followed by a query for its title, on top of the offered rate. */
+  private static final int WRITES_PER_PROBE = 10;
+
+  private static final int PROBE_WORDS = 8;
+  private static final int MAX_RETARGETS = 16;
+
+  private final Target target;
+  private final Corpus corpus;
+  private final Ledger ledger;
+  private final WriteMix writes;
+  private final Inspector inspector;
+  private long writesSent;
+
+  Traffic(Target target, Corpus corpus, Ledger ledger, WriteMix writes, Inspector inspector) {
+    this.target = target;
+    this.corpus = corpus;
+    this.ledger = ledger;
+    this.writes = writes;
+    this.inspector = inspector;
+  }
+
+  void query(TextQuery query, long dueNanos, boolean audited, Recorder recorder) {
+    byte[] body = query.requestBody();
+    long sentNanos = System.nanoTime();
+    recorder.sent(false, sentNanos - dueNanos);
+    var _ =
+        target
+            .search(body)
+            .whenComplete(
+                (response, _) -> {
+                  long latencyNanos = System.nanoTime() - dueNanos;
+                  SearchAnswer answer =
+                      response != null && response.ok()
+                          ? inspector.inspect(response, sentNanos)
+                          : null;
+                  double coverage = 1;
+                  if (answer != null) {
+                    coverage = answer.successful() / (double) answer.shards();
+                    answer.hits().stream().limit(1).forEach(hit -> writes.sawTopHit(hit.number()));
+                    if (audited && answer.isComplete()) {
+                      recorder.sample(new Audit.Sample(query, sentNanos, answer.hits()));
+                    }
+                  }
+                  Outcome outcome = outcome(response, answer, latencyNanos);
+                  recorder.query(query.queryClass(), outcome, dueNanos, latencyNanos, coverage);
+                });
+  }
+
+  /** Sends the next write of the mix, or else a takedown. */
+  void write(boolean takedown, long dueNanos, Recorder recorder) {
+    Ledger.Entry entry = begin(takedown ? writes.retarget(WriteMix.Kind.TAKEDOWN) : writes.next());
+    boolean probed = writesSent++ % WRITES_PER_PROBE == 0;
+    recorder.sent(true, System.nanoTime() - dueNanos);
+    var _ =
+        send(entry)
+            .whenComplete(
+                (response, failure) -> {
+                  long nowNanos = System.nanoTime();
+                  Ledger.Status status = status(entry, response, failure);
+                  ledger.end(entry, status, nowNanos);
+                  if (probed && status == Ledger.Status.ACKNOWLEDGED) {
+                    probe(entry);
+                  }
+                  Outcome outcome =
+                      switch (status) {
+                        case ACKNOWLEDGED -> timely(nowNanos - dueNanos);
+                        case REFUSED -> Outcome.REFUSED;
+                        case UNKNOWN, IN_FLIGHT -> Outcome.FAILED;
+                      };
+                  recorder.write(outcome, dueNanos, nowNanos - dueNanos);
+                });
+  }
+
+  private Ledger.Entry begin(WriteMix.Write wanted) {
+    WriteMix.Write write = wanted;
+    for (int tries = 0; ; tries++) {
+      Ledger.Action action =
+          switch (write.kind()) {
+            case UPDATE, CREATE -> Ledger.Action.PUT;
+            case DELETE -> Ledger.Action.DELETE;
+            case TAKEDOWN -> Ledger.Action.TAKEDOWN;
+          };
+
+      Ledger.Entry entry = ledger.begin(write.number(), action);
+      if (entry != null) {
+        return entry;
+      }
+      write = tries < MAX_RETARGETS ? writes.retarget(write.kind()) : writes.create();
+    }
+  }
+
+  private CompletableFuture<Response> send(Ledger.Entry entry) {
+    Client client = target.client();
+    String id = Corpus.id(entry.number());
+    long version = entry.revision() + 1L;
+    return switch (entry.action()) {
+      case PUT -> client.put(id, corpus.source(entry.number(), entry.revision()), version);
+      case TAKEDOWN ->
+          target.engine() == Engine.QUILLSTONE
+              ? client.takedown(id, "benchmark")
+              : client.delete(id, version);
+      case DELETE -> client.delete(id, version);
+    };
+  }
+
+  private Ledger.Status status(
+      Ledger.Entry entry, @Nullable Response response, @Nullable Throwable failure) {
+    if (response == null) {
+      boolean unsent = failure instanceof NoAnswerException lost && !lost.sent();
+      return unsent ? Ledger.Status.REFUSED : Ledger.Status.UNKNOWN;
+    }
+    return switch (response.status()) {
+      case 200, 201 -> Ledger.Status.ACKNOWLEDGED;
+      case 404 ->
+          entry.action() == Ledger.Action.DELETE
+              ? Ledger.Status.ACKNOWLEDGED
+              : Ledger.Status.UNKNOWN;
+      case 409, 410 -> {
+        String detail = "is the ledger this cluster's? " + response.text();
+        inspector.note(List.of(new Violation(Violation.Kind.WRONG_CONFLICT, detail)));
+        yield Ledger.Status.REFUSED;
+      }
+      // Only Quillstone promises that these wrote nothing.
+      case 400, 413, 429, 503 ->
+          target.engine() == Engine.QUILLSTONE ? Ledger.Status.REFUSED : Ledger.Status.UNKNOWN;
+      default -> Ledger.Status.UNKNOWN;
+    };
+  }
+
+  /** Asks for words that every revision's title has, so that a stale one would show as well. */
+  private void probe(Ledger.Entry write) {
+    List<Clause.Word> words =
+        Arrays.stream(corpus.document(write.number(), 0).title())
+            .distinct()
+            .limit(PROBE_WORDS)
+            .mapToObj(term -> new Clause.Word(term, corpus.word(term)))
+            .toList();
+    if (words.isEmpty()) {
+      return;
+    }
+    var clause = new Clause(Clause.Occur.MUST, Clause.Match.ALL, words);
+    byte[] body = new TextQuery(QueryClass.AND, List.of(clause), null).requestBody();
+    long sentNanos = System.nanoTime();
+    var _ =
+        target
+            .search(body)
+            .thenAccept(
+                response -> {
+                  if (response.ok()) {
+                    inspector.inspectProbe(response, sentNanos, write);
+                  }
+                });
+  }
+
+  private static Outcome outcome(
+      @Nullable Response response, @Nullable SearchAnswer answer, long latencyNanos) {
+    if (response == null) {
+      return Outcome.FAILED;
+    }
+    if (answer == null) {
+      return response.ok() ? Outcome.WRONG : Outcome.REFUSED;
+    }
+    return answer.isComplete() ? timely(latencyNanos) : Outcome.PARTIAL;
+  }
+
+  private static Outcome timely(long latencyNanos) {
+    return latencyNanos <= Step.DEADLINE_NANOS ? Outcome.GOOD : Outcome.LATE;
+  }
+}

@@ -1,0 +1,2 @@
+/** The {@code bench} command: its options, and how they become a run. See docs/bench.md. */
+package quillstone.bench;

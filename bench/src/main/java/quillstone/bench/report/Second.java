@@ -1,0 +1,31 @@
+package quillstone.bench.report;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * The requests that were due in one second of a step.
+ *
+ * @param leastCoverage the smallest share of the shards that any answer covered
+ * @param clientHedges reads that the client also sent to another coordinator
+ * @param serverCounters how much the servers' counters of searches and hedges rose
+ * @param faults what was done to the cluster
+ */
+public record Second(
+    Tally queries,
+    Tally writes,
+    double leastCoverage,
+    long clientHedges,
+    Map<String, Double> serverCounters,
+    List<String> faults) {
+  Second plus(Second other) {
+    return new Second(
+        queries.plus(other.queries),
+        writes.plus(other.writes),
+        Math.min(leastCoverage, other.leastCoverage),
+        clientHedges + other.clientHedges,
+        Merging.byKey(serverCounters, other.serverCounters, Double::sum),
+        Stream.concat(faults.stream(), other.faults.stream()).toList());
+  }
+}

@@ -1,0 +1,70 @@
+package quillstone.bench.report;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
+import java.util.Map;
+import quillstone.bench.workload.QueryClass;
+
+/**
+ * One stretch of load.
+ *
+ * @param offeredRate queries a second, or 0 for a closed loop
+ * @param repeats how many of the queries had been asked before
+ * @param lateness how long after it was due each request was handed to the client
+ * @param serverCpuSeconds 0 where the servers' processes are not known
+ */
+public record Step(
+    String name,
+    double offeredRate,
+    double seconds,
+    Map<QueryClass, Tally> classes,
+    Tally writes,
+    long repeats,
+    Tally lateness,
+    double serverCpuSeconds,
+    double driverCpuSeconds,
+    List<Second> series) {
+  public static final long DEADLINE_NANOS = 250_000_000;
+
+  /** One query in this many may miss. */
+  public static final int QUERIES_PER_MISS = 1000;
+
+  /** And one write in this many, which is to say that p99 is within the deadline. */
+  public static final int WRITES_PER_MISS = 100;
+
+  @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+  public Tally queries() {
+    return Tally.sum(classes.values());
+  }
+
+  /** Whether the cluster held this rate, by the definition of goodput. */
+  @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+  public boolean met() {
+    Tally queries = queries();
+    return queries.count() > 0
+        && queries.misses() * QUERIES_PER_MISS <= queries.count()
+        && writes.misses() * WRITES_PER_MISS <= writes.count();
+  }
+
+  /** Queries a second that were answered in full, in time or not. */
+  public double throughput() {
+    return (queries().count(Outcome.GOOD) + queries().count(Outcome.LATE)) / seconds;
+  }
+
+  Step plus(Step other) {
+    if (!name.equals(other.name)) {
+      throw new IllegalArgumentException("the reports differ: " + name + " and " + other.name);
+    }
+    return new Step(
+        name,
+        offeredRate + other.offeredRate,
+        Math.max(seconds, other.seconds),
+        Merging.byKey(classes, other.classes, Tally::plus),
+        writes.plus(other.writes),
+        repeats + other.repeats,
+        lateness.plus(other.lateness),
+        serverCpuSeconds + other.serverCpuSeconds,
+        driverCpuSeconds + other.driverCpuSeconds,
+        Merging.byPlace(series, other.series, Second::plus));
+  }
+}
