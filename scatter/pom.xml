@@ -15,6 +15,10 @@
       <artifactId>quillstone-model</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.carrotsearch</groupId>
+      <artifactId>hppc</artifactId>
+    </dependency>
+    <dependency>
       <groupId>quillstone</groupId>
       <artifactId>quillstone-testkit</artifactId>
       <scope>test</scope>

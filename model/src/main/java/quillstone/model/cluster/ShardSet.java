@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.Iterator;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import quillstone.model.wire.Codec;
@@ -39,6 +40,10 @@ public final class ShardSet implements Iterable<Integer> {
   /** The shards from {@code from} up to, but not including, {@code to}. */
   public static ShardSet range(int from, int to) {
     return EMPTY.edited(bits -> bits.set(from, to));
+  }
+
+  public static <T> ShardSet unionOf(Iterable<T> items, Function<T, ShardSet> shards) {
+    return EMPTY.edited(bits -> items.forEach(item -> bits.or(shards.apply(item).bits)));
   }
 
   public boolean contains(int shard) {

@@ -16,6 +16,19 @@ public sealed interface Finding {
    */
   record Ranked(List<Hit> hits, long total, boolean totalExact, List<Map<Value, Long>> facets)
       implements Finding {
+    public Ranked withHits(List<Hit> others) {
+      return new Ranked(others, total, totalExact, facets);
+    }
+
+    @Override
+    public long textBytes() {
+      long bytes = 0;
+      for (Hit hit : hits) {
+        bytes += hit.textBytes();
+      }
+      return bytes;
+    }
+
     private Ranked plus(Ranked other, Search search) {
       var allFacets = new ArrayList<Map<Value, Long>>(facets.size());
       for (int i = 0; i < facets.size(); i++) {
@@ -49,6 +62,11 @@ public sealed interface Finding {
    * The task is past a limit of work, such as too many facet buckets. No replica would do better.
    */
   record Rejected(String reason) implements Finding {}
+
+  /** About how much of the documents' text it carries. */
+  default long textBytes() {
+    return 0;
+  }
 
   /** The finding of a task over no shards. */
   static Finding empty(Task task) {

@@ -17,4 +17,14 @@ public record Hit(
     float score,
     List<Value> sortValues,
     byte[] source,
-    Map<String, List<String>> highlights) {}
+    Map<String, List<String>> highlights) {
+  long textBytes() {
+    long bytes = source.length;
+    for (List<String> snippets : highlights.values()) {
+      for (String snippet : snippets) {
+        bytes += snippet.length();
+      }
+    }
+    return bytes;
+  }
+}

@@ -10,7 +10,20 @@ public sealed interface Task {
    * @param floor when sorting by score, hits that score below it are not wanted; 0 for no floor. It
    *     changes no count and no facet.
    */
-  record Rank(Search search, Statistics statistics, float floor) implements Task {}
+  record Rank(Search search, Statistics statistics, float floor) implements Task {
+    public Rank withLimit(int limit) {
+      var shorter =
+          new Search(
+              search.query(),
+              limit,
+              search.sort(),
+              search.after(),
+              search.countUpTo(),
+              search.facets(),
+              search.fetch());
+      return new Rank(shorter, statistics, floor);
+    }
+  }
 
   /** Counts these terms and their fields, and answers with {@link Finding.Measured}. */
   record Measure(List<Query.Term> terms) implements Task {}

@@ -1,0 +1,48 @@
+package quillstone.scatter;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import quillstone.model.cluster.ShardMap;
+import quillstone.model.freshness.EvidenceSource;
+import quillstone.model.runtime.Loop;
+import quillstone.model.runtime.Network;
+import quillstone.model.search.Answer;
+import quillstone.model.search.Search;
+import quillstone.model.search.Searches;
+import quillstone.scatter.dispatch.Dispatcher;
+import quillstone.scatter.inquiry.Reception;
+import quillstone.scatter.message.Level;
+
+/** The top of the query path. */
+public final class SearchCoordinator implements Searches {
+  private final Loop loop;
+  private final Reception reception;
+
+  private SearchCoordinator(Loop loop, Reception reception) {
+    this.loop = loop;
+    this.reception = reception;
+  }
+
+  /** Any thread may call it. The loop polls {@code maps}, which must be cheap. */
+  public static SearchCoordinator start(
+      Loop loop,
+      Network network,
+      Supplier<ShardMap> maps,
+      EvidenceSource evidence,
+      Tuning tuning,
+      MeterRegistry meters) {
+    var dispatcher = Dispatcher.start(Level.COORDINATOR, loop, network, maps, tuning, meters);
+    return new SearchCoordinator(loop, new Reception(loop, dispatcher, evidence, tuning, meters));
+  }
+
+  @Override
+  public CompletableFuture<Answer> search(
+      Search search, boolean freshStatistics, long deadlineNanos) {
+    var answer = new CompletableFuture<Answer>();
+    long arrivedNanos = loop.nanos();
+    loop.execute(
+        () -> reception.receive(search, freshStatistics, arrivedNanos, deadlineNanos, answer));
+    return answer;
+  }
+}

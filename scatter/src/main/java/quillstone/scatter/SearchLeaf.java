@@ -1,0 +1,116 @@
+package quillstone.scatter;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.freshness.Evidence;
+import quillstone.model.freshness.Prover;
+import quillstone.model.runtime.Loop;
+import quillstone.model.runtime.Network;
+import quillstone.model.search.Finding;
+import quillstone.model.search.Task;
+import quillstone.model.store.ShardSearcher;
+import quillstone.scatter.message.Level;
+import quillstone.scatter.message.Part;
+import quillstone.scatter.serve.Order;
+import quillstone.scatter.serve.Responder;
+
+/**
+ * The bottom of the query path: it searches the replicas that prove themselves fresh, and declines
+ * the others. Owned by the replica's loop.
+ */
+public final class SearchLeaf {
+  /** Enough to ask a peer and take a few changes from it. Past that, another replica is quicker. */
+  private static final long PROOF_PATIENCE_NANOS = MILLISECONDS.toNanos(20);
+
+  private final Loop loop;
+  private final Prover prover;
+  private final ShardSearcher searcher;
+  private final Counter ranked;
+  private final Counter measured;
+  private final Counter unproven;
+
+  private SearchLeaf(Loop loop, Prover prover, ShardSearcher searcher, MeterRegistry meters) {
+    this.loop = loop;
+    this.prover = prover;
+    this.searcher = searcher;
+    ranked = meters.counter("quillstone.search.shard.searches", "task", "rank");
+    measured = meters.counter("quillstone.search.shard.searches", "task", "measure");
+    unproven = meters.counter("quillstone.search.shard.unproven");
+  }
+
+  /** Any thread may call it. */
+  public static void start(
+      Loop replicaLoop,
+      Network network,
+      Prover prover,
+      ShardSearcher searcher,
+      MeterRegistry meters) {
+    var leaf = new SearchLeaf(replicaLoop, prover, searcher, meters);
+    Responder.start(Level.LEAF, replicaLoop, network, leaf::proveAndSearch);
+  }
+
+  private void proveAndSearch(Evidence evidence, List<Order> orders) {
+    prover.prove(
+        ShardSet.unionOf(orders, Order::shards),
+        evidence,
+        PROOF_PATIENCE_NANOS,
+        new Prover.Verdict() {
+          @Override
+          public void fresh(ShardSet shards) {
+            // Invariant: the search starts inside the verdict. A moment later the replica may have
+            // been dropped and created anew, and the proof would be about other data.
+            searcher.search(jobs(orders, shards));
+          }
+
+          @Override
+          public void unproven(ShardSet shards) {
+            for (Order order : orders) {
+              ShardSet declined = order.shards().intersect(shards);
+              unproven.increment(declined.size());
+              order.decline(declined);
+            }
+          }
+        });
+  }
+
+  private List<Job> jobs(List<Order> orders, ShardSet fresh) {
+    var jobs = new ArrayList<Job>(orders.size());
+    for (Order order : orders) {
+      ShardSet shards = order.shards().intersect(fresh);
+      if (!shards.isEmpty()) {
+        (order.task() instanceof Task.Rank ? ranked : measured).increment(shards.size());
+        jobs.add(new Job(loop, order, shards));
+      }
+    }
+    return jobs;
+  }
+
+  /** Brings what the searcher's threads report back to the loop. */
+  private record Job(Loop loop, Order order, ShardSet shards) implements ShardSearcher.Job {
+    @Override
+    public Task task() {
+      return order.task();
+    }
+
+    @Override
+    public boolean abandoned() {
+      return order.isCancelled() || loop.nanos() - order.cutoffNanos() > 0;
+    }
+
+    @Override
+    public void answer(ShardSet covered, Finding finding) {
+      var part = new Part(covered, finding, false).shortenedTo(order.shortList());
+      loop.execute(() -> order.answer(part));
+    }
+
+    @Override
+    public void decline(ShardSet declined) {
+      loop.execute(() -> order.decline(declined));
+    }
+  }
+}

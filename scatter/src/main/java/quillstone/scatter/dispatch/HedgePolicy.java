@@ -1,0 +1,83 @@
+package quillstone.scatter.dispatch;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import quillstone.scatter.Tuning;
+import quillstone.scatter.message.Level;
+
+/** When a shard is late, and whether a hedge can be afforded. */
+final class HedgePolicy {
+  /** The delay settles where this share of attempts outlast it. */
+  private static final double LATE_SHARE = 0.012;
+
+  private static final double STEP = 0.01;
+
+  /** A hedge of at most this share of a task's shards costs next to nothing. */
+  private static final double SMALL_SHARE = 0.04;
+
+  /** The budget can save up for hedging this many whole tasks. */
+  private static final int SAVED_TASKS = 40;
+
+  private static final long STRAGGLER_NANOS = MILLISECONDS.toNanos(3);
+
+  private final Tuning.Hedging tuning;
+  private double delayNanos;
+  private double savedTasks;
+
+  HedgePolicy(Tuning.Hedging tuning) {
+    this.tuning = tuning;
+    this.delayNanos = tuning.delay().maxNanos();
+    this.savedTasks = tuning.budget() > 0 ? SAVED_TASKS : 0;
+  }
+
+  long delayNanos() {
+    return (long) delayNanos;
+  }
+
+  /** How long the attempt may take before its shards are late. */
+  long patienceNanos(Gather gather, Attempt attempt) {
+    if (!tuning.relative()) {
+      return delayNanos();
+    }
+    // A costly task is slow on every replica, and a hedge would only double it. So a shard is late
+    // only beside the task's other shards, unless a single peer has them all.
+    if (!gather.hasPace()) {
+      return gather.hasSoleAttempt() ? tuning.delay().maxNanos() : Long.MAX_VALUE;
+    }
+    long paced = 2 * gather.paceNanos();
+    if (attempt.peer().target().level() == Level.RELAY) {
+      // A relay that has begun to answer hedges for itself.
+      return Math.max(paced, attempt.hasAnswered() ? 3 * tuning.delay().maxNanos() : delayNanos());
+    }
+    boolean straggles = attempt.hasAnswered() || !attempt.isFirst();
+    return straggles && isSmall(attempt.pending().size(), gather)
+        ? Math.max(paced, attempt.answeredAfterNanos()) + STRAGGLER_NANOS
+        : Math.max(paced, delayNanos());
+  }
+
+  /** Moves the delay towards its share. The clamp keeps a sick node from switching hedges off. */
+  void observe(boolean late) {
+    double factor = late ? 1 + STEP : 1 - STEP * LATE_SHARE;
+    delayNanos = tuning.delay().clamp(delayNanos * factor);
+  }
+
+  /** Adds to the budget for a task that covers this many shards. */
+  void earn(int shards, int widest) {
+    savedTasks = Math.min(SAVED_TASKS, savedTasks + tuning.budget() * shards / widest);
+  }
+
+  /** Large hedges leave half the budget alone, so that they never starve the small ones. */
+  boolean tryTake(int shards, Gather gather, int widest) {
+    double cost = (double) shards / widest;
+    double reserve = isSmall(shards, gather) ? 0 : SAVED_TASKS / 2.0;
+    if (savedTasks - cost < reserve) {
+      return false;
+    }
+    savedTasks -= cost;
+    return true;
+  }
+
+  private static boolean isSmall(int shards, Gather gather) {
+    return shards <= Math.max(1, SMALL_SHARE * gather.size()) && shards < gather.size();
+  }
+}

@@ -1,0 +1,148 @@
+package quillstone.scatter.dispatch;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import quillstone.model.cluster.ShardSet;
+
+/**
+ * What one dispatcher knows of one target: whether it is alive, how quick, and what it declines.
+ */
+final class Peer {
+  /** How sure the dispatcher is that the peer is running. */
+  enum Health {
+    HEARD,
+    /** Another node of its rack went silent, and this one has yet to answer a ping. */
+    SUSPECT,
+    SILENT
+  }
+
+  private static final long DECLINE_MEMORY_NANOS = MILLISECONDS.toNanos(250);
+
+  /** An old latency counts half after this long, so that a peer once slow is tried again. */
+  private static final double LATENCY_HALF_LIFE_NANOS = MILLISECONDS.toNanos(300);
+
+  /** Differences in latency well below this are noise. */
+  private static final double LATENCY_GRAIN_NANOS = MILLISECONDS.toNanos(2);
+
+  private final Layout.Source source;
+  private final Outbox outbox;
+  private Health health = Health.HEARD;
+  private int warmthPercent = 100;
+  private int openAttempts;
+  private boolean owesReply;
+  private long quietSinceNanos;
+  private boolean pinged;
+  private long pingedNanos;
+  private long usedNanos;
+  private double latencyNanos;
+  private long latencyAtNanos;
+  private ShardSet declined = ShardSet.EMPTY;
+  private long declinedNanos;
+
+  Peer(Layout.Source source, long nowNanos) {
+    this.source = source;
+    this.outbox = new Outbox(source.target());
+    quietSinceNanos = nowNanos;
+    usedNanos = nowNanos;
+    latencyAtNanos = nowNanos;
+  }
+
+  Target target() {
+    return source.target();
+  }
+
+  String rack() {
+    return source.rack();
+  }
+
+  Outbox outbox() {
+    return outbox;
+  }
+
+  Health health() {
+    return health;
+  }
+
+  void setHealth(Health health) {
+    this.health = health;
+  }
+
+  /** Whether the peer should be sending something. */
+  boolean isAwaited() {
+    return owesReply || openAttempts > 0;
+  }
+
+  /** How long it has sent nothing, not counting time before it was awaited. */
+  long quietNanos(long nowNanos) {
+    return nowNanos - quietSinceNanos;
+  }
+
+  boolean isPinged() {
+    return pinged;
+  }
+
+  long sincePingNanos(long nowNanos) {
+    return nowNanos - pingedNanos;
+  }
+
+  long unusedNanos(long nowNanos) {
+    return nowNanos - usedNanos;
+  }
+
+  ShardSet declinedOfLate(long nowNanos) {
+    return nowNanos - declinedNanos < DECLINE_MEMORY_NANOS ? declined : ShardSet.EMPTY;
+  }
+
+  /** The peer's claim to the next batch, in proportion to that of others. */
+  double weight(long nowNanos) {
+    double remembered = latencyNanos / (1 + (nowNanos - latencyAtNanos) / LATENCY_HALF_LIFE_NANOS);
+    double expected = Math.max(remembered, isAwaited() ? quietNanos(nowNanos) : 0);
+    double delay = 1 + expected / LATENCY_GRAIN_NANOS;
+    return warmthPercent / (delay * delay);
+  }
+
+  void considered(long nowNanos) {
+    usedNanos = nowNanos;
+  }
+
+  void attemptOpened(long nowNanos) {
+    await(nowNanos);
+    openAttempts++;
+  }
+
+  void attemptClosed() {
+    openAttempts--;
+  }
+
+  void pingSent(long nowNanos) {
+    await(nowNanos);
+    pinged = true;
+    pingedNanos = nowNanos;
+  }
+
+  void heard(int warmthPercent, long nowNanos) {
+    this.warmthPercent = warmthPercent;
+    health = Health.HEARD;
+    owesReply = false;
+    pinged = false;
+    quietSinceNanos = nowNanos;
+  }
+
+  void answeredIn(long nanos, long nowNanos) {
+    boolean outdated = nowNanos - latencyAtNanos > LATENCY_HALF_LIFE_NANOS;
+    latencyNanos += (nanos - latencyNanos) * (outdated ? 1 : 0.25);
+    latencyAtNanos = nowNanos;
+  }
+
+  void declined(ShardSet shards, long nowNanos) {
+    declined = declinedOfLate(nowNanos).union(shards);
+    declinedNanos = nowNanos;
+  }
+
+  private void await(long nowNanos) {
+    if (!isAwaited()) {
+      quietSinceNanos = nowNanos;
+    }
+    owesReply = true;
+  }
+}

@@ -1,0 +1,166 @@
+package quillstone.scatter.dispatch;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardMap;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.freshness.Evidence;
+import quillstone.model.runtime.Loop;
+import quillstone.scatter.Tuning;
+import quillstone.scatter.dispatch.Peer.Health;
+import quillstone.scatter.message.Level;
+
+/** Chooses few, quick and fresh peers that together cover a set of shards. */
+final class Router {
+  /** The shards given to one peer. */
+  record Leg(Peer peer, ShardSet shards) {}
+
+  /** Longer than the pauses that a query can hope to outwait. */
+  private static final long GONE_NANOS = MILLISECONDS.toNanos(1_500);
+
+  /** So few shards are asked of their replicas directly, even in a large cluster. */
+  private static final int MAX_DIRECT_SHARDS = 8;
+
+  private final Level level;
+  private final NodeId self;
+  private final Loop loop;
+  private final Supplier<ShardMap> maps;
+  private final Peers peers;
+  private final Tuning tuning;
+  private @Nullable Chart chart;
+
+  /** The layouts of one revision of the map. */
+  private record Chart(ShardMap map, Layout replicas, @Nullable Layout relays) {}
+
+  Router(Level level, NodeId self, Loop loop, Supplier<ShardMap> maps, Peers peers, Tuning tuning) {
+    this.level = level;
+    this.self = self;
+    this.loop = loop;
+    this.maps = maps;
+    this.peers = peers;
+    this.tuning = tuning;
+  }
+
+  int shardCount() {
+    return maps.get().shardCount();
+  }
+
+  /** About how many leaves a query over all shards reaches. */
+  int width() {
+    return Math.ceilDiv(chart().replicas.sources().size(), 3);
+  }
+
+  /** Makes known the peers that a query would be sent to, so that their links are kept warm. */
+  void considerFirstHop() {
+    Chart chart = chart();
+    long nowNanos = loop.nanos();
+    for (Layout.Source source : (chart.relays == null ? chart.replicas : chart.relays).sources()) {
+      peers.consider(source, nowNanos);
+    }
+  }
+
+  /**
+   * Covers as many of the shards as it can, with no silent peer.
+   *
+   * @param barred the shards that a peer must not be given
+   */
+  List<Leg> route(ShardSet shards, Evidence evidence, Function<Peer, ShardSet> barred) {
+    Chart chart = chart();
+    long nowNanos = loop.nanos();
+    Function<Peer, ShardSet> unlikely =
+        peer ->
+            peer.health() == Health.SUSPECT
+                ? shards
+                : barred.apply(peer).union(doubts(peer, evidence, nowNanos));
+    var legs = new ArrayList<Leg>();
+    ShardSet left = shards;
+    if (chart.relays != null && shards.size() > MAX_DIRECT_SHARDS) {
+      left = cover(left, chart.relays, unlikely, legs);
+      left = cover(left, chart.relays, barred, legs);
+    }
+    left = cover(left, chart.replicas, unlikely, legs);
+    cover(left, chart.replicas, barred, legs);
+    return legs;
+  }
+
+  /** Whether some replica of these shards is worth waiting for, though none can be asked now. */
+  boolean mayRecover(ShardSet shards, Function<Peer, ShardSet> refusedForGood) {
+    long nowNanos = loop.nanos();
+    for (Layout.Source source : chart().replicas.sources()) {
+      if (source.shards().intersects(shards)) {
+        Peer peer = peers.consider(source, nowNanos);
+        boolean gone = peer.health() == Health.SILENT && peer.quietNanos(nowNanos) > GONE_NANOS;
+        if (!gone && !refusedForGood.apply(peer).containsAll(source.shards().intersect(shards))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private static ShardSet doubts(Peer peer, Evidence evidence, long nowNanos) {
+    return peer.target().level() == Level.LEAF
+        ? evidence.doubts(peer.target().node()).union(peer.declinedOfLate(nowNanos))
+        : ShardSet.EMPTY;
+  }
+
+  /** Greedy: a peer drawn for one shard takes all that it can. Returns what is left. */
+  private ShardSet cover(
+      ShardSet shards, Layout layout, Function<Peer, ShardSet> avoided, List<Leg> legs) {
+    ShardSet left = shards;
+    for (int shard = left.next(0); shard >= 0; shard = left.next(shard + 1)) {
+      Leg leg = draw(shard, left, layout, avoided);
+      if (leg != null) {
+        legs.add(leg);
+        left = left.minus(leg.shards);
+      }
+    }
+    return left;
+  }
+
+  /**
+   * Draws by weight rather than taking the best, because many dispatchers that all took the best
+   * would swamp it together.
+   */
+  private @Nullable Leg draw(
+      int shard, ShardSet left, Layout layout, Function<Peer, ShardSet> avoided) {
+    long nowNanos = loop.nanos();
+    Leg drawn = null;
+    double total = 0;
+    for (Layout.Source source : layout.sourcesOf(shard)) {
+      Peer peer = peers.consider(source, nowNanos);
+      if (peer.health() == Health.SILENT) {
+        continue;
+      }
+      ShardSet avoid = avoided.apply(peer);
+      if (avoid.contains(shard)) {
+        continue;
+      }
+      ShardSet offer = left.intersect(source.shards()).minus(avoid);
+      double gain = offer.size();
+      double weight = gain * gain * (tuning.routing().byLoad() ? peer.weight(nowNanos) : 1);
+      total += weight;
+      if (loop.random().nextDouble() * total <= weight) {
+        drawn = new Leg(peer, offer);
+      }
+    }
+    return drawn;
+  }
+
+  private Chart chart() {
+    ShardMap map = maps.get();
+    if (chart == null || chart.map.revision() != map.revision()) {
+      Layout replicas = Layout.ofReplicas(map);
+      boolean relayed =
+          level == Level.COORDINATOR && replicas.sources().size() > tuning.relayAbove();
+      chart = new Chart(map, replicas, relayed ? Layout.ofRelays(map, self) : null);
+    }
+    return chart;
+  }
+}

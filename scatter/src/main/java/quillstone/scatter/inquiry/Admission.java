@@ -1,0 +1,114 @@
+package quillstone.scatter.inquiry;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses whole queries that the cluster could not finish in time.
+ *
+ * <p>By Little's law a new query will take as long as those in flight need to drain at the recent
+ * rate. That alone would also refuse a harmless burst, so there must be a standing queue as well: a
+ * query has waited for a while, and no later one has overtaken it. A costly query or a slow shard
+ * is overtaken at once, and so sheds nothing.
+ */
+final class Admission {
+  /** The share of its time that a query may expect to take. The rest is for the unlucky. */
+  private static final double TARGET_SHARE = 0.4;
+
+  private static final double STANDING_SHARE = 0.1;
+  private static final double RATE_MEMORY_NANOS = MILLISECONDS.toNanos(500);
+
+  /** So many may arrive at once at an idle coordinator, for each 250 ms that they can wait. */
+  private static final double BURST_PER_NANO = 256.0 / MILLISECONDS.toNanos(250);
+
+  private static final int MAX_IN_FLIGHT = 20_000;
+  private static final double MIN_ALLOWANCE = 2;
+  private static final double MAX_ALLOWANCE = 32;
+
+  /** One admitted query. */
+  final class Ticket {
+    private final long arrivedNanos;
+    private final long deadlineNanos;
+    private boolean overtaken;
+    private boolean released;
+
+    private Ticket(long arrivedNanos, long deadlineNanos) {
+      this.arrivedNanos = arrivedNanos;
+      this.deadlineNanos = deadlineNanos;
+    }
+
+    long arrivedNanos() {
+      return arrivedNanos;
+    }
+
+    long deadlineNanos() {
+      return deadlineNanos;
+    }
+
+    /** The query no longer waits in any queue. It does nothing the second time. */
+    void release(long nowNanos) {
+      if (!released) {
+        released = true;
+        inFlight--;
+        learn(this, nowNanos);
+      }
+    }
+  }
+
+  private final ArrayDeque<Ticket> standing = new ArrayDeque<>();
+  private int inFlight;
+
+  /** Queries finished in time, each fading with its age. */
+  private double finished;
+
+  private long finishedAtNanos;
+
+  /**
+   * So many in flight are never refused, which covers rates too low to measure. It shrinks on a
+   * cluster too slow even for that.
+   */
+  private double allowance = MAX_ALLOWANCE;
+
+  @Nullable Ticket admit(long arrivedNanos, long deadlineNanos, long nowNanos) {
+    double timeoutNanos = (double) (deadlineNanos - arrivedNanos);
+    double drainable = fadedTo(nowNanos) / RATE_MEMORY_NANOS * timeoutNanos;
+    Ticket oldest = standing.peekFirst();
+    boolean queued =
+        oldest != null && nowNanos - oldest.arrivedNanos > STANDING_SHARE * timeoutNanos;
+    double limit =
+        queued ? TARGET_SHARE * drainable : Math.max(drainable, BURST_PER_NANO * timeoutNanos);
+    if (inFlight >= Math.clamp(limit, allowance, MAX_IN_FLIGHT)) {
+      return null;
+    }
+    var ticket = new Ticket(arrivedNanos, deadlineNanos);
+    standing.addLast(ticket);
+    inFlight++;
+    return ticket;
+  }
+
+  private void learn(Ticket ticket, long nowNanos) {
+    double usedShare =
+        (nowNanos - ticket.arrivedNanos) / (double) (ticket.deadlineNanos - ticket.arrivedNanos);
+    if (usedShare < 0.95) {
+      finished = fadedTo(nowNanos) + 1;
+    }
+    if (usedShare < TARGET_SHARE) {
+      allowance = Math.min(MAX_ALLOWANCE, allowance + 1 / allowance);
+    } else if (usedShare > 2 * TARGET_SHARE && !ticket.overtaken) {
+      allowance = Math.max(MIN_ALLOWANCE, allowance * 0.8);
+    }
+    while (!ticket.overtaken) {
+      standing.removeFirst().overtaken = true;
+    }
+  }
+
+  private double fadedTo(long nowNanos) {
+    if (finished > 0) {
+      finished *= StrictMath.exp((finishedAtNanos - nowNanos) / RATE_MEMORY_NANOS);
+    }
+    finishedAtNanos = nowNanos;
+    return finished;
+  }
+}

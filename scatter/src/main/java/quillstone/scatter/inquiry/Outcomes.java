@@ -1,0 +1,101 @@
+package quillstone.scatter.inquiry;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.search.Answer;
+import quillstone.model.search.Coverage;
+import quillstone.model.search.Search;
+
+/** Counts how queries end, and logs the slow ones. */
+final class Outcomes {
+  private static final Logger SLOW_LOG = LoggerFactory.getLogger("quillstone.search.slow");
+  private static final long SLOW_NANOS = MILLISECONDS.toNanos(150);
+
+  /** When one query is slow, thousands are. The log takes one in this time. */
+  private static final long LOG_GAP_NANOS = SECONDS.toNanos(1);
+
+  private static final int MAX_LOGGED_CHARS = 500;
+
+  private final Counter complete;
+  private final Counter partial;
+  private final Counter rejected;
+  private final Counter shed;
+  private final Counter missingShards;
+  private final Counter repeats;
+  private final Timer latency;
+  private boolean hasLogged;
+  private long loggedNanos;
+  private long unlogged;
+
+  Outcomes(MeterRegistry meters) {
+    complete = meters.counter("quillstone.search.queries", "outcome", "complete");
+    partial = meters.counter("quillstone.search.queries", "outcome", "partial");
+    rejected = meters.counter("quillstone.search.queries", "outcome", "rejected");
+    shed = meters.counter("quillstone.search.queries", "outcome", "shed");
+    missingShards = meters.counter("quillstone.search.shards.missing");
+    repeats = meters.counter("quillstone.search.repeats");
+    latency =
+        Timer.builder("quillstone.search.latency")
+            .serviceLevelObjectives(
+                IntStream.of(1, 2, 5, 10, 20, 50, 100, 150, 200, 250, 1_000)
+                    .mapToObj(Duration::ofMillis)
+                    .toArray(Duration[]::new))
+            .register(meters);
+  }
+
+  void shed() {
+    shed.increment();
+  }
+
+  /** A guess was wrong, and the query is ranked again. */
+  void repeated() {
+    repeats.increment();
+  }
+
+  void answered(Search search, Answer answer, String laggards, long arrivedNanos, long nowNanos) {
+    long tookNanos = nowNanos - arrivedNanos;
+    latency.record(tookNanos, NANOSECONDS);
+    if (!(answer instanceof Answer.Found(_, Coverage coverage))) {
+      rejected.increment();
+      return;
+    }
+    ShardSet missing = coverage.partial() ? coverage.missing() : ShardSet.EMPTY;
+    (missing.isEmpty() ? complete : partial).increment();
+    missingShards.increment(missing.size());
+    if (missing.isEmpty() && tookNanos < SLOW_NANOS) {
+      return;
+    }
+    if (hasLogged && nowNanos - loggedNanos < LOG_GAP_NANOS) {
+      unlogged++;
+      return;
+    }
+    SLOW_LOG.info(
+        "took {} ms, slow shards [{}], missing shards [{}], {} others since the last line: {}",
+        NANOSECONDS.toMillis(tookNanos),
+        brief(laggards),
+        brief(missing),
+        unlogged,
+        brief(search.query()));
+    hasLogged = true;
+    loggedNanos = nowNanos;
+    unlogged = 0;
+  }
+
+  /** One line of bounded length, whatever the user's text holds. */
+  private static String brief(Object value) {
+    String text = value.toString();
+    String start =
+        text.length() > MAX_LOGGED_CHARS ? text.substring(0, MAX_LOGGED_CHARS) + "…" : text;
+    return start.replaceAll("[\\p{Cc}\\p{Zl}\\p{Zp}]", " ");
+  }
+}

@@ -1,0 +1,105 @@
+package quillstone.scatter.inquiry;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import quillstone.model.freshness.Evidence;
+import quillstone.model.freshness.EvidenceSource;
+import quillstone.model.runtime.Loop;
+import quillstone.model.search.Answer;
+import quillstone.model.search.Search;
+import quillstone.scatter.Tuning;
+import quillstone.scatter.dispatch.Dispatcher;
+
+/** Admits queries, and sends them on their way in batches. Owned by the coordinator's loop. */
+public final class Reception {
+  /**
+   * A batch costs a message to every leaf that it reaches, so a wide one is worth a longer wait.
+   */
+  private static final long WINDOW_NANOS_PER_LEAF = 100_000;
+
+  private static final Answer OVERLOADED =
+      new Answer.Overloaded("more searches are waiting than the cluster can finish in time");
+
+  private final Loop loop;
+  private final Dispatcher dispatcher;
+  private final EvidenceSource evidenceSource;
+  private final Tuning.Span window;
+  private final Admission admission = new Admission();
+  private final Surveyor surveyor;
+  private final Inquiry.Context context;
+  private List<Inquiry> batch = new ArrayList<>();
+  private long nextBatchNanos;
+
+  public Reception(
+      Loop loop,
+      Dispatcher dispatcher,
+      EvidenceSource evidenceSource,
+      Tuning tuning,
+      MeterRegistry meters) {
+    this.loop = loop;
+    this.dispatcher = dispatcher;
+    this.evidenceSource = evidenceSource;
+    this.window = tuning.window();
+    this.surveyor = new Surveyor(loop, dispatcher, meters);
+    this.context = new Inquiry.Context(loop, dispatcher, new TextPolicy(), new Outcomes(meters));
+    this.nextBatchNanos = loop.nanos();
+  }
+
+  public void receive(
+      Search search,
+      boolean freshStatistics,
+      long arrivedNanos,
+      long deadlineNanos,
+      CompletableFuture<Answer> answer) {
+    long nowNanos = loop.nanos();
+    Admission.Ticket ticket = admission.admit(arrivedNanos, deadlineNanos, nowNanos);
+    if (ticket == null) {
+      context.outcomes().shed();
+      answer.complete(OVERLOADED);
+      return;
+    }
+    batch.add(new Inquiry(context, search, freshStatistics, ticket, answer));
+    if (batch.size() == 1) {
+      // A window follows each batch rather than precedes it, so a lone query never waits.
+      if (nextBatchNanos - nowNanos > 0) {
+        loop.schedule(nextBatchNanos - nowNanos, this::closeBatch);
+      } else {
+        loop.execute(this::closeBatch);
+      }
+    }
+  }
+
+  private void closeBatch() {
+    List<Inquiry> inquiries = batch;
+    batch = new ArrayList<>();
+    long nowNanos = loop.nanos();
+    double wantedNanos =
+        Math.max(dispatcher.paceNanos() / 4, (double) WINDOW_NANOS_PER_LEAF * dispatcher.width());
+    nextBatchNanos = nowNanos + window.clamp(wantedNanos);
+
+    // Invariant: the evidence is gathered after every query of the batch has arrived. Older
+    // evidence could lack the mark of a write that was acknowledged before one of them.
+    CompletableFuture<Evidence> gathering = evidenceSource.gather();
+    if (gathering.state() == CompletableFuture.State.SUCCESS) {
+      surveyor.prepare(inquiries, gathering.resultNow());
+      return;
+    }
+    // Asking a peer is always a valid proof, so a query with little time need not wait for marks.
+    var evidence = new CompletableFuture<Evidence>();
+    Runnable fallBack = () -> evidence.complete(new Evidence.ByPeer());
+    long soonestNanos = Long.MAX_VALUE;
+    for (Inquiry inquiry : inquiries) {
+      soonestNanos = Math.min(soonestNanos, inquiry.deadlineNanos() - nowNanos);
+    }
+    Loop.Timer patience = loop.schedule(soonestNanos / 2, fallBack);
+    loop.when(gathering, evidence::complete, _ -> fallBack.run());
+    var _ =
+        evidence.thenAccept(
+            gathered -> {
+              patience.cancel();
+              loop.execute(() -> surveyor.prepare(inquiries, gathered));
+            });
+  }
+}

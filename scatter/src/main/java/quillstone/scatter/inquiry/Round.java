@@ -1,0 +1,65 @@
+package quillstone.scatter.inquiry;
+
+import java.util.function.Consumer;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.search.Finding;
+import quillstone.model.search.Task;
+import quillstone.scatter.dispatch.Gather;
+import quillstone.scatter.message.Part;
+
+/** Joins the parts of one gather, and checks the guesses that it was sent with. */
+final class Round implements Gather.Listener {
+  private final Task task;
+  private final Runnable onStall;
+  private final Consumer<Round> onEnd;
+  private Part all;
+  private Part exact;
+  private String laggards = "";
+
+  Round(Task task, Runnable onStall, Consumer<Round> onEnd) {
+    this.task = task;
+    this.onStall = onStall;
+    this.onEnd = onEnd;
+    all = Part.none(task);
+    exact = all;
+  }
+
+  /** The widest result that no guess has spoilt. */
+  Part exact() {
+    return exact;
+  }
+
+  /** Whether shards answered that {@link #exact} lacks, because they were asked for too little. */
+  boolean guessedWrong() {
+    return !exact.shards().equals(all.shards());
+  }
+
+  String laggards() {
+    return laggards;
+  }
+
+  @Override
+  public void found(Part part) {
+    all = all.plus(part, task);
+    // Whatever a floor or a short list left out ranks below every hit that is here.
+    boolean mayLackHits =
+        task instanceof Task.Rank rank
+            && all.finding() instanceof Finding.Ranked
+            && (all.cut() || rank.floor() > 0)
+            && all.hits().size() < rank.search().limit();
+    if (!mayLackHits) {
+      exact = all;
+    }
+  }
+
+  @Override
+  public void stalled() {
+    onStall.run();
+  }
+
+  @Override
+  public void ended(ShardSet missing, String laggards) {
+    this.laggards = laggards;
+    onEnd.accept(this);
+  }
+}

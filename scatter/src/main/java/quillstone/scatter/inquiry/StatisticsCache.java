@@ -1,0 +1,127 @@
+package quillstone.scatter.inquiry;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import quillstone.model.search.Query;
+import quillstone.model.search.Statistics;
+
+/**
+ * Statistics that were measured over every shard.
+ *
+ * <p>Sixty seconds is too old for a collection that is small or is being loaded. So a number lives
+ * for a time in proportion to the collection's size, and a term's is dropped as soon as its field
+ * has grown or shrunk noticeably.
+ */
+final class StatisticsCache {
+  /** The promised 60 s, less the longest that a query is likely to go on using a number. */
+  private static final long MAX_AGE_NANOS = SECONDS.toNanos(55);
+
+  /** In this time for each document, loading 50,000 a second grows a collection by a tenth. */
+  private static final long FIELD_AGE_PER_DOCUMENT_NANOS = MICROSECONDS.toNanos(2);
+
+  /** In this time for each document, 1,000 updates a second replace a tenth of a collection. */
+  private static final long TERM_AGE_PER_DOCUMENT_NANOS = MICROSECONDS.toNanos(100);
+
+  private static final double MAX_DRIFT = 0.02;
+
+  /** A number that is used past this share of its life is measured again, with nobody waiting. */
+  private static final double REFRESH_SHARE = 0.7;
+
+  /** About 50 MB when full. */
+  private static final int MAX_TERMS = 250_000;
+
+  private static final int MAX_TERM_CHARS = 100;
+
+  /** One measurement of a field's totals, or of a term beside them. */
+  private static final class Entry {
+    final Statistics.Field totals;
+    final long holders;
+    final long measuredNanos;
+    boolean refreshing;
+
+    Entry(Statistics.Field totals, long holders, long measuredNanos) {
+      this.totals = totals;
+      this.holders = holders;
+      this.measuredNanos = measuredNanos;
+    }
+
+    /** The share of its life that has passed. */
+    double wear(long agePerDocumentNanos, long nowNanos) {
+      double lifeNanos = Math.min(MAX_AGE_NANOS, totals.documents() * agePerDocumentNanos);
+      return (nowNanos - measuredNanos + 1) / lifeNanos;
+    }
+
+    boolean startsRefresh(double wear) {
+      boolean starts = wear > REFRESH_SHARE && !refreshing;
+      refreshing |= starts;
+      return starts;
+    }
+  }
+
+  private final Map<String, Entry> fields = new HashMap<>();
+  private final LinkedHashMap<Query.Term, Entry> terms = new LinkedHashMap<>(16, 0.75f, true);
+
+  /** Returns what is known of the terms, and adds those that will soon be too old to a set. */
+  Statistics lookUp(Collection<Query.Term> wanted, Set<Query.Term> toRefresh, long nowNanos) {
+    var totals = new LinkedHashMap<String, Statistics.Field>();
+    var holders = new LinkedHashMap<Query.Term, Long>();
+    for (Query.Term term : wanted) {
+      Entry field = fields.get(term.field());
+      Entry entry = terms.get(term);
+      if (field == null || entry == null) {
+        continue;
+      }
+      double fieldWear = field.wear(FIELD_AGE_PER_DOCUMENT_NANOS, nowNanos);
+      double termWear =
+          Math.max(
+              entry.wear(TERM_AGE_PER_DOCUMENT_NANOS, nowNanos),
+              drift(entry.totals, field.totals) / MAX_DRIFT);
+      if (fieldWear < 1 && termWear < 1) {
+        totals.put(term.field(), field.totals);
+        holders.put(term, entry.holders);
+        if (entry.startsRefresh(termWear) || field.startsRefresh(fieldWear)) {
+          toRefresh.add(term);
+        }
+      }
+    }
+    return new Statistics(totals, holders);
+  }
+
+  /** Keeps a measurement of all shards, which began at the given time. */
+  void store(List<Query.Term> measured, Statistics statistics, long measuredNanos) {
+    statistics
+        .fields()
+        .forEach((name, totals) -> keepNewer(fields, name, totals, 0, measuredNanos));
+    for (Query.Term term : measured) {
+      Statistics.Field totals = statistics.fields().get(term.field());
+      if (totals != null && term.text().length() <= MAX_TERM_CHARS) {
+        long holders = statistics.documentFrequencies().getOrDefault(term, 0L);
+        keepNewer(terms, term, totals, holders, measuredNanos);
+      }
+    }
+    while (terms.size() > MAX_TERMS) {
+      terms.pollFirstEntry();
+    }
+  }
+
+  private static <K> void keepNewer(
+      Map<K, Entry> entries, K key, Statistics.Field totals, long holders, long measuredNanos) {
+    entries.merge(
+        key,
+        new Entry(totals, holders, measuredNanos),
+        (old, fresh) -> measuredNanos - old.measuredNanos >= 0 ? fresh : old);
+  }
+
+  private static double drift(Statistics.Field then, Statistics.Field now) {
+    return Math.max(
+        Math.abs(now.documents() - then.documents()) / (now.documents() + 1.0),
+        Math.abs(now.terms() - then.terms()) / (now.terms() + 1.0));
+  }
+}

@@ -1,0 +1,155 @@
+package quillstone.scatter.inquiry;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.freshness.Evidence;
+import quillstone.model.runtime.Loop;
+import quillstone.model.search.Finding;
+import quillstone.model.search.Query;
+import quillstone.model.search.Statistics;
+import quillstone.model.search.Task;
+import quillstone.scatter.dispatch.Dispatcher;
+import quillstone.scatter.dispatch.Gather;
+import quillstone.scatter.message.Parcel;
+
+/** Gives each query of a batch its statistics: from the cache, or from a survey that they share. */
+final class Surveyor {
+  /** A survey may take this share of its queries' time. The rest is for ranking. */
+  private static final double SURVEY_SHARE = 0.65;
+
+  /** A query that would take a survey past this many terms starts another. */
+  private static final int MAX_SHARED_TERMS = 256;
+
+  private record Waiter(Inquiry inquiry, Statistics cached, List<Query.Term> lacking) {}
+
+  /** One measurement, for queries that have about as much time as each other. */
+  private static final class Survey {
+    final Set<Query.Term> terms = new LinkedHashSet<>();
+    final List<Waiter> waiters = new ArrayList<>();
+    long remainingNanos;
+
+    Survey(long remainingNanos) {
+      this.remainingNanos = remainingNanos;
+    }
+
+    boolean suits(int moreTerms, long otherRemainingNanos) {
+      return terms.size() + moreTerms <= MAX_SHARED_TERMS
+          && Math.abs(otherRemainingNanos - remainingNanos) <= remainingNanos / 4;
+    }
+  }
+
+  private final Loop loop;
+  private final Dispatcher dispatcher;
+  private final StatisticsCache cache = new StatisticsCache();
+  private final Counter cached;
+  private final Counter surveyed;
+
+  Surveyor(Loop loop, Dispatcher dispatcher, MeterRegistry meters) {
+    this.loop = loop;
+    this.dispatcher = dispatcher;
+    cached = meters.counter("quillstone.search.statistics", "from", "cache");
+    surveyed = meters.counter("quillstone.search.statistics", "from", "shards");
+  }
+
+  /** Starts each query's ranking, now or once its terms are measured. */
+  void prepare(List<Inquiry> batch, Evidence evidence) {
+    long nowNanos = loop.nanos();
+    ShardSet all = ShardSet.range(0, dispatcher.shardCount());
+    var surveys = new ArrayList<Survey>();
+    var ready = new ArrayList<Waiter>();
+    for (Inquiry inquiry : batch) {
+      Set<Query.Term> terms = ScoredTerms.of(inquiry.search());
+      var toMeasure = new LinkedHashSet<Query.Term>();
+      Statistics known =
+          inquiry.wantsFreshStatistics()
+              ? Statistics.NONE
+              : cache.lookUp(terms, toMeasure, nowNanos);
+      terms.removeAll(known.documentFrequencies().keySet());
+      toMeasure.addAll(terms);
+      var waiter = new Waiter(inquiry, known, List.copyOf(terms));
+      if (!toMeasure.isEmpty()) {
+        Survey survey = surveyFor(surveys, toMeasure.size(), inquiry.deadlineNanos() - nowNanos);
+        survey.terms.addAll(toMeasure);
+        if (!terms.isEmpty()) {
+          survey.waiters.add(waiter);
+        }
+      }
+      if (terms.isEmpty()) {
+        ready.add(waiter);
+      }
+    }
+    cached.increment(ready.size());
+    surveyed.increment(batch.size() - ready.size());
+    // Surveys go first, since their queries have another round to come.
+    surveys.forEach(survey -> start(survey, all, evidence, nowNanos));
+    ready.forEach(waiter -> waiter.inquiry.rank(waiter.cached, all, evidence));
+  }
+
+  private static Survey surveyFor(List<Survey> surveys, int terms, long remainingNanos) {
+    for (Survey survey : surveys) {
+      if (survey.suits(terms, remainingNanos)) {
+        survey.remainingNanos = Math.min(survey.remainingNanos, remainingNanos);
+        return survey;
+      }
+    }
+    surveys.add(new Survey(remainingNanos));
+    return surveys.getLast();
+  }
+
+  private void start(Survey survey, ShardSet all, Evidence evidence, long nowNanos) {
+    var task = new Task.Measure(List.copyOf(survey.terms));
+    var round =
+        new Round(
+            task,
+            () -> survey.waiters.forEach(waiter -> waiter.inquiry.stall()),
+            ended -> {
+              if (ended.exact().finding() instanceof Finding.Measured(Statistics statistics)
+                  && ended.exact().shards().equals(all)) {
+                cache.store(task.terms(), statistics, nowNanos);
+              }
+              survey.waiters.forEach(waiter -> resume(waiter, ended, evidence));
+            });
+    long cutoffNanos = nowNanos + (long) (survey.remainingNanos * SURVEY_SHARE);
+    dispatcher.submit(new Gather(new Parcel(task), all, evidence, cutoffNanos, false, round));
+  }
+
+  /**
+   * Invariant: an answer marked complete was scored on statistics of all shards. So a query ranks
+   * only the shards that its survey covered, and is partial if the survey was.
+   */
+  private void resume(Waiter waiter, Round survey, Evidence evidence) {
+    ShardSet covered = survey.exact().shards();
+    waiter.inquiry.noteLaggards(survey);
+    switch (survey.exact().finding()) {
+      case Finding.Measured(Statistics measured) -> {
+        // Scaled up to the whole collection, a partial survey fits beside cached numbers.
+        double scale = (double) dispatcher.shardCount() / Math.max(1, covered.size());
+        waiter.inquiry.rank(complete(waiter, measured, scale), covered, evidence);
+      }
+      case Finding.Rejected rejection -> waiter.inquiry.reject(rejection);
+      case Finding.Ranked _ -> throw new IllegalStateException("a survey was ranked");
+    }
+  }
+
+  private static Statistics complete(Waiter waiter, Statistics measured, double scale) {
+    var fields = new LinkedHashMap<>(waiter.cached.fields());
+    var holders = new LinkedHashMap<>(waiter.cached.documentFrequencies());
+    for (Query.Term term : waiter.lacking) {
+      holders.put(term, Math.round(scale * measured.documentFrequencies().getOrDefault(term, 0L)));
+      Statistics.Field totals = measured.fields().get(term.field());
+      if (totals != null) {
+        fields.put(
+            term.field(),
+            new Statistics.Field(
+                Math.round(scale * totals.documents()), Math.round(scale * totals.terms())));
+      }
+    }
+    return new Statistics(fields, holders);
+  }
+}

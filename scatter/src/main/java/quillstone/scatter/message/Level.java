@@ -1,0 +1,24 @@
+package quillstone.scatter.message;
+
+import quillstone.model.runtime.Protocol;
+import quillstone.model.wire.Codec;
+
+/** A level of the query path. One node may be all three, so each listens on its own protocols. */
+public enum Level {
+  COORDINATOR,
+  RELAY,
+  LEAF;
+
+  private static final Codec<Request> REQUEST = Codec.of(Request.class);
+  private static final Codec<Reply> REPLY = Codec.of(Reply.class);
+
+  /** How requests reach this level: protocol 40 for a leaf, 41 for a relay. */
+  public Protocol<Request> requests() {
+    return new Protocol<>(this == LEAF ? 40 : 41, Protocol.Traffic.SEARCH, REQUEST);
+  }
+
+  /** How replies reach this level: protocol 42 for a coordinator, 43 for a relay. */
+  public Protocol<Reply> replies() {
+    return new Protocol<>(this == COORDINATOR ? 42 : 43, Protocol.Traffic.SEARCH, REPLY);
+  }
+}

@@ -1,0 +1,128 @@
+package quillstone.scatter.serve;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.search.Finding;
+import quillstone.model.search.Task;
+import quillstone.scatter.message.Parcel;
+import quillstone.scatter.message.Part;
+import quillstone.scatter.message.Reply;
+import quillstone.scatter.message.Request;
+
+/**
+ * An errand at the node that runs it. Each of its shards must be answered or declined once. Owned
+ * by the responder's loop, but any thread may read what was asked and whether it is cancelled.
+ */
+public final class Order {
+  private final Request.Errand errand;
+  private final Task task;
+  private final long cutoffNanos;
+  private final Shipment shipment;
+  private ShardSet open;
+  private @Nullable Part unsent;
+  private ShardSet unsentDeclines = ShardSet.EMPTY;
+  private Runnable onCancel = () -> {};
+  private volatile boolean cancelled;
+
+  Order(Request.Errand errand, long nowNanos, Shipment shipment) {
+    this.errand = errand;
+    this.task =
+        errand.shortList() > 0 && errand.parcel().task() instanceof Task.Rank rank
+            ? rank.withLimit(errand.shortList())
+            : errand.parcel().task();
+    this.cutoffNanos = nowNanos + MICROSECONDS.toNanos(errand.remainingMicros());
+    this.shipment = shipment;
+    this.open = errand.shards();
+  }
+
+  /** The task as its coordinator made it. */
+  public Parcel parcel() {
+    return errand.parcel();
+  }
+
+  /** The task with its limit lowered to the short list, if one is wanted. */
+  public Task task() {
+    return task;
+  }
+
+  public ShardSet shards() {
+    return errand.shards();
+  }
+
+  public int shortList() {
+    return errand.shortList();
+  }
+
+  public boolean wantsShortList() {
+    return errand.shortList() > 0;
+  }
+
+  public long cutoffNanos() {
+    return cutoffNanos;
+  }
+
+  public boolean isCancelled() {
+    return cancelled;
+  }
+
+  public void onCancel(Runnable action) {
+    onCancel = action;
+  }
+
+  public void answer(Part part) {
+    if (!cancelled && !part.shards().isEmpty()) {
+      unsent = unsent == null ? part : unsent.plus(part, task);
+      open = open.minus(part.shards());
+      shipment.progressed(this, false);
+    }
+  }
+
+  public void decline(ShardSet shards) {
+    if (!cancelled && !shards.isEmpty()) {
+      unsentDeclines = unsentDeclines.union(shards);
+      open = open.minus(shards);
+      shipment.progressed(this, true);
+    }
+  }
+
+  long id() {
+    return errand.id();
+  }
+
+  boolean isFinished() {
+    return open.isEmpty();
+  }
+
+  void cancel() {
+    cancelled = true;
+    unsent = null;
+    unsentDeclines = ShardSet.EMPTY;
+    open = ShardSet.EMPTY;
+    onCancel.run();
+    shipment.progressed(this, false);
+  }
+
+  /** Takes all that has not been sent, if there is any. */
+  Reply.@Nullable Piece takePiece() {
+    if (unsent == null && unsentDeclines.isEmpty()) {
+      return null;
+    }
+    Part part = unsent == null ? null : withinLimit(unsent.shortenedTo(errand.shortList()));
+    var piece = new Reply.Piece(errand.id(), part, unsentDeclines);
+    unsent = null;
+    unsentDeclines = ShardSet.EMPTY;
+    return piece;
+  }
+
+  private static Part withinLimit(Part part) {
+    if (part.finding().textBytes() <= Shipment.MAX_TEXT_BYTES) {
+      return part;
+    }
+    String reason =
+        "the hits carry more than %d MiB of text: lower size, or ask for less of _source"
+            .formatted(Shipment.MAX_TEXT_BYTES >> 20);
+    return new Part(part.shards(), new Finding.Rejected(reason), false);
+  }
+}

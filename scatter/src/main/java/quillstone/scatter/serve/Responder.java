@@ -1,0 +1,96 @@
+package quillstone.scatter.serve;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.freshness.Evidence;
+import quillstone.model.runtime.Loop;
+import quillstone.model.runtime.Network;
+import quillstone.scatter.message.Level;
+import quillstone.scatter.message.Reply;
+import quillstone.scatter.message.Request;
+
+/** Takes one level's requests on a node. Owned by its loop. */
+public final class Responder {
+  /** What runs the orders. */
+  public interface Worker {
+    void work(Evidence evidence, List<Order> orders);
+  }
+
+  /** Past this many open orders, new ones are declined. It is far more than can be in time. */
+  private static final int MAX_OPEN = 50_000;
+
+  /** After about this many tasks the JVM has compiled the hot path. */
+  private static final int TASKS_TO_WARM = 2_000;
+
+  private record Key(NodeId node, Level level, long errand) {}
+
+  private final Level level;
+  private final Loop loop;
+  private final Worker worker;
+  private final Network.Port<Reply> coordinators;
+  private final Network.Port<Reply> relays;
+  private final Map<Key, Order> open = new HashMap<>();
+  private long finished;
+
+  private Responder(Level level, Loop loop, Network network, Worker worker) {
+    this.level = level;
+    this.loop = loop;
+    this.worker = worker;
+    this.coordinators = network.port(Level.COORDINATOR.replies());
+    this.relays = network.port(Level.RELAY.replies());
+  }
+
+  public static void start(Level level, Loop loop, Network network, Worker worker) {
+    network.listen(level.requests(), loop, new Responder(level, loop, network, worker)::receive);
+  }
+
+  private void receive(NodeId from, Request request) {
+    if (request.ping()) {
+      reply(from, request.from(), List.of());
+    }
+    for (long id : request.cancels()) {
+      Order order = open.get(new Key(from, request.from(), id));
+      if (order != null) {
+        order.cancel();
+      }
+    }
+    for (Request.Batch batch : request.batches()) {
+      accept(from, request.from(), batch);
+    }
+  }
+
+  private void accept(NodeId from, Level sender, Request.Batch batch) {
+    var shipment =
+        new Shipment(
+            loop,
+            pieces -> reply(from, sender, pieces),
+            order -> {
+              open.remove(new Key(from, sender, order.id()));
+              finished++;
+            });
+    long nowNanos = loop.nanos();
+    var orders = new ArrayList<Order>(batch.errands().size());
+    for (Request.Errand errand : batch.errands()) {
+      var order = new Order(errand, nowNanos, shipment);
+      boolean duplicate = open.putIfAbsent(new Key(from, sender, errand.id()), order) != null;
+      if (!duplicate) {
+        shipment.add(order);
+        orders.add(order);
+      }
+    }
+    if (open.size() > MAX_OPEN) {
+      orders.forEach(order -> order.decline(order.shards()));
+    } else if (!orders.isEmpty()) {
+      worker.work(batch.evidence(), orders);
+    }
+  }
+
+  private void reply(NodeId to, Level sender, List<Reply.Piece> pieces) {
+    int warmthPercent = Math.clamp(100 * finished / TASKS_TO_WARM, 10, 100);
+    (sender == Level.RELAY ? relays : coordinators)
+        .send(to, new Reply(level, warmthPercent, pieces));
+  }
+}
