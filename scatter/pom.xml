@@ -23,5 +23,10 @@
       <artifactId>quillstone-testkit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>quillstone</groupId>
+      <artifactId>quillstone-control</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

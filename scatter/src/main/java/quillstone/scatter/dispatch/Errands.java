@@ -18,7 +18,6 @@ import quillstone.scatter.message.Request;
 
 /** Opens and closes attempts, and finds the one that a reply is about. */
 final class Errands {
-  private final Loop loop;
   private final Post post;
   private final Router router;
   private final ShortLists shortLists = new ShortLists();
@@ -27,7 +26,6 @@ final class Errands {
   private long nextId;
 
   Errands(Level level, Loop loop, Post post, Router router, MeterRegistry meters) {
-    this.loop = loop;
     this.post = post;
     this.router = router;
     for (Reason reason : Reason.values()) {

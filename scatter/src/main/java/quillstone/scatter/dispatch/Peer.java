@@ -96,7 +96,8 @@ final class Peer {
   /** The peer's claim to the next batch, in proportion to that of others. */
   double weight(long nowNanos) {
     double remembered = latencyNanos / (1 + (nowNanos - latencyAtNanos) / LATENCY_HALF_LIFE_NANOS);
-    double expected = Math.max(remembered, isAwaited() ? quietNanos(nowNanos) : 0);
+    double expected =
+        isAwaited() ? Math.max(remembered, (double) quietNanos(nowNanos)) : remembered;
     double delay = 1 + expected / LATENCY_GRAIN_NANOS;
     return warmthPercent / (delay * delay);
   }

@@ -1,6 +1,7 @@
 package quillstone.scatter.inquiry;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.search.Fetch;
@@ -68,15 +69,25 @@ final class TextRound {
       return null;
     }
     ShardSet lost = shards().minus(fetched.shards());
-    if (lost.isEmpty()) {
+    if (lost.isEmpty() && isUnchanged(hits)) {
       return new Part(ranked.shards(), counts.withHits(hits), false);
     }
-    // Counts cannot be taken apart by shard, and a missing shard must add nothing to the answer.
+    // The first round's counts include what has since gone, and cannot be taken apart.
     return search.countUpTo() > 0 || !search.facets().isEmpty()
         ? null
         : new Part(
             ranked.shards().minus(lost),
             new Finding.Ranked(hits, hits.size(), false, List.of()),
             false);
+  }
+
+  private boolean isUnchanged(List<Hit> hits) {
+    List<Hit> before = ranked.hits();
+    return hits.size() == Math.min(search.limit(), before.size())
+        && IntStream.range(0, hits.size())
+            .allMatch(
+                i ->
+                    hits.get(i).id().equals(before.get(i).id())
+                        && hits.get(i).version() == before.get(i).version());
   }
 }

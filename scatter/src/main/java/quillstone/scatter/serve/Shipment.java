@@ -79,7 +79,8 @@ final class Shipment {
       if (piece == null) {
         continue;
       }
-      long more = piece.part() instanceof Part part ? part.finding().textBytes() : 0;
+      Part part = piece.part();
+      long more = part == null ? 0 : part.finding().textBytes();
       if (bytes + more > MAX_TEXT_BYTES) {
         send.accept(pieces);
         pieces = new ArrayList<>();

@@ -1,0 +1,161 @@
+package quillstone.scatter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.testkit.world.Delay.MICROS;
+import static quillstone.testkit.world.Delay.MILLIS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Action;
+import quillstone.model.document.Change;
+import quillstone.model.document.Key;
+import quillstone.model.search.Answer;
+import quillstone.model.search.Fetch;
+import quillstone.model.search.Hit;
+import quillstone.model.search.Query;
+import quillstone.model.search.Search;
+import quillstone.model.search.Statistics;
+import quillstone.model.search.Task;
+import quillstone.scatter.message.Request;
+import quillstone.testkit.search.Findings;
+import quillstone.testkit.world.Delay;
+import quillstone.testkit.world.Fabric;
+
+/** Whatever happens on the way, an answer is exactly the best of the shards that it names. */
+class ExactAnswersTest {
+  private static final Search ALL_WITH_TEXT = Search.top(new Query.MatchAll(), 20, Fetch.SOURCE);
+
+  static LongStream seeds() {
+    return LongStream.range(0, 24);
+  }
+
+  private static SearchCluster clusterOfAnyShape(long seed) {
+    int nodes = List.of(3, 5, 6, 12, 31, 60).get((int) (seed % 6));
+    int shards = List.of(60, 1, 200, 7).get((int) (seed / 6));
+    var cluster = new SearchCluster(seed, nodes, shards, Tuning.DEFAULT.withRelayAbove(20));
+    cluster.write(cluster.corpus.add(250));
+    return cluster;
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void aQuietClusterAgreesWithBruteForceWhileItsDocumentsChange(long seed) {
+    var cluster = clusterOfAnyShape(seed);
+    for (int i = 0; i < 25; i++) {
+      Search search = cluster.queries.search(cluster.queries.any());
+      cluster.assertExact(search, cluster.search(search));
+      cluster.write(cluster.corpus.churn(10));
+      cluster.world.runFor(MILLIS);
+    }
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void noShardCountsTwiceUnderLossDuplicationSlowShardsAndPauses(long seed) {
+    var cluster = clusterOfAnyShape(seed);
+    var world = cluster.world;
+    world.fabric().setLoss(0.02);
+    world.fabric().setDuplication(0.1);
+    world.fabric().setLatency(Delay.anyScale(100 * MICROS, 20 * MILLIS));
+    Delay search = Delay.fixed(MILLIS).withTail(0.05, Delay.anyScale(MILLIS, 300 * MILLIS));
+    cluster.searchers.values().forEach(searcher -> searcher.setLatency(search));
+
+    var searches = new ArrayList<Search>();
+    var answers = new ArrayList<CompletableFuture<Answer>>();
+    for (int i = 0; i < 40; i++) {
+      searches.add(cluster.queries.search(new Query.ConstantScore(cluster.queries.any())));
+      answers.add(cluster.start(searches.getLast()));
+      if (i % 8 == 0) {
+        world.machine(cluster.replicasOf(0).get(i % 3)).pauseFor(80 * MILLIS);
+      }
+      world.runFor(20 * MILLIS);
+    }
+
+    int complete = 0;
+    for (int i = 0; i < answers.size(); i++) {
+      if (world.await(answers.get(i)) instanceof Answer.Found(var ranked, var coverage)) {
+        var task = new Task.Rank(searches.get(i), Statistics.NONE, 0);
+        List<Change> covered =
+            cluster.corpus.documents().stream()
+                .filter(change -> coverage.covered().contains(change.key().shard()))
+                .toList();
+        Findings.assertAgree(task, cluster.bruteForce.run(task, covered), ranked);
+        complete += coverage.partial() ? 0 : 1;
+      }
+    }
+    assertThat(complete).isGreaterThan(answers.size() / 2);
+  }
+
+  @Test
+  void aNodeThatHoldsMoreOfTheBestHitsThanGuessedIsAskedAgain() {
+    var cluster = new SearchCluster(1, 30, 100);
+    ShardSet crowded = cluster.copysetOf(0).shards();
+    IntStream.range(0, 400)
+        .mapToObj(i -> "!" + i)
+        .filter(id -> crowded.contains(Key.of(id, 100).shard()))
+        .forEach(id -> cluster.write(List.of(cluster.corpus.change(id, Action.PUT))));
+    cluster.write(cluster.corpus.add(100));
+    Search search = Search.top(new Query.MatchAll(), 20, Fetch.NOTHING);
+
+    cluster.assertExact(search, cluster.search(search));
+    assertThat(cluster.count("repeats")).isEqualTo(1);
+  }
+
+  @ParameterizedTest(name = "{0} hits change")
+  @MethodSource("fewAndMany")
+  void textFetchedInASecondRoundBelongsToTheVersionThatIsListed(int changed) {
+    var cluster = new SearchCluster(2, 60, 100);
+    cluster.write(cluster.corpus.add(300));
+    List<Hit> before = cluster.bruteForce.search(ALL_WITH_TEXT, cluster.corpus.documents()).hits();
+    Fabric.Rule secondRound = cluster.world.fabric().hold(ExactAnswersTest::asksForText);
+
+    var answer = cluster.start(ALL_WITH_TEXT);
+    assertThat(cluster.world.runUntil(() -> secondRound.count() > 0, 50 * MILLIS)).isTrue();
+    for (int i = 0; i < changed; i++) {
+      Action action = i % 2 == 0 ? Action.TAKEDOWN : Action.PUT;
+      cluster.write(List.of(cluster.corpus.change(before.get(i).id(), action)));
+    }
+    secondRound.lift();
+
+    cluster.assertExact(ALL_WITH_TEXT, cluster.world.await(answer));
+    assertThat(cluster.count("repeats")).isEqualTo(changed > 8 ? 1 : 0);
+  }
+
+  static IntStream fewAndMany() {
+    return IntStream.of(0, 4, 16);
+  }
+
+  @Test
+  void aReplyToTheCoordinatorsEarlierLifeAnswersNothing() {
+    var cluster = new SearchCluster(3, 3, 4);
+    cluster.write(cluster.corpus.add(30));
+    Fabric.Rule replies = cluster.world.fabric().hold(e -> e.to().name().equals("c0"));
+    var _ = cluster.start(ALL_WITH_TEXT);
+    cluster.world.runFor(100 * MILLIS);
+    String top =
+        cluster.bruteForce.search(ALL_WITH_TEXT, cluster.corpus.documents()).hits().getFirst().id();
+    cluster.write(List.of(cluster.corpus.change(top, Action.TAKEDOWN)));
+    cluster.restartCoordinator();
+    cluster.searchers.values().forEach(searcher -> searcher.setLatency(Delay.fixed(5 * MILLIS)));
+
+    var answer = cluster.start(ALL_WITH_TEXT);
+    cluster.world.runFor(MILLIS);
+    replies.lift();
+
+    cluster.assertExact(ALL_WITH_TEXT, cluster.world.await(answer));
+  }
+
+  private static boolean asksForText(Fabric.Envelope envelope) {
+    return envelope.message() instanceof Request request
+        && request.batches().stream()
+            .flatMap(batch -> batch.errands().stream())
+            .anyMatch(e -> e.parcel().task() instanceof Task.Rank r && r.search().fetch().source());
+  }
+}

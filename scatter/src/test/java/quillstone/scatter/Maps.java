@@ -1,0 +1,30 @@
+package quillstone.scatter;
+
+import java.util.ArrayList;
+import java.util.List;
+import quillstone.control.placement.Layout;
+import quillstone.model.cluster.Member;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.Role;
+import quillstone.model.cluster.ShardMap;
+
+/** Shard maps as the controllers would first lay them out. */
+public final class Maps {
+  private Maps() {}
+
+  /** Data nodes n0, n1, ... are dealt to racks r0, r1, ..., and so are coordinators c0, c1, .... */
+  public static ShardMap of(int nodes, int racks, int coordinators, int shards, int copysetsEach) {
+    List<Member> data = members("n", nodes, racks, Role.DATA);
+    var all = new ArrayList<>(data);
+    all.addAll(members("c", coordinators, racks, Role.COORDINATOR));
+    return new ShardMap(1, shards, all, Layout.place(shards, data, copysetsEach));
+  }
+
+  private static List<Member> members(String prefix, int count, int racks, Role role) {
+    var members = new ArrayList<Member>();
+    for (int i = 0; i < count; i++) {
+      members.add(new Member(new NodeId(prefix + i), "r" + i % racks, List.of(role), "", ""));
+    }
+    return members;
+  }
+}
