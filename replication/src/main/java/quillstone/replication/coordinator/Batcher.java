@@ -1,0 +1,87 @@
+package quillstone.replication.coordinator;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.ToIntFunction;
+import quillstone.control.shards.Group;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.runtime.Loop;
+import quillstone.replication.Placement;
+import quillstone.replication.ReplicationSettings;
+import quillstone.replication.message.Scope;
+
+/** Gathers the items that are ready for a step, and starts the step once for each group's. */
+final class Batcher<T> {
+  /** Items of one group, few enough for one message. */
+  record Batch<T>(Group group, Scope scope, List<T> items) {}
+
+  /** A step of the protocol, and what it needs to know of its items. */
+  record Step<T>(
+      Function<T, Operation> operation, ToIntFunction<T> bytes, Consumer<Batch<T>> start) {}
+
+  private final Loop loop;
+  private final Placement placement;
+  private final ReplicationSettings settings;
+  private final LongSupplier lingerNanos;
+  private final Step<T> step;
+  private List<T> waiting = new ArrayList<>();
+
+  Batcher(
+      Loop loop,
+      Placement placement,
+      ReplicationSettings settings,
+      LongSupplier lingerNanos,
+      Step<T> step) {
+    this.loop = loop;
+    this.placement = placement;
+    this.settings = settings;
+    this.lingerNanos = lingerNanos;
+    this.step = step;
+  }
+
+  void add(T item) {
+    waiting.add(item);
+    if (waiting.size() == 1) {
+      long delayNanos = lingerNanos.getAsLong();
+      if (delayNanos > 0) {
+        loop.schedule(delayNanos, this::flush);
+      } else {
+        loop.execute(this::flush);
+      }
+    }
+  }
+
+  private void flush() {
+    var byGroup = new TreeMap<Integer, List<T>>();
+    for (T item : waiting) {
+      Operation operation = step.operation.apply(item);
+      if (!operation.isDone()) {
+        int index = placement.indexOf(operation.key().shard());
+        byGroup.computeIfAbsent(index, _ -> new ArrayList<>()).add(item);
+      }
+    }
+    waiting = new ArrayList<>();
+    byGroup.forEach((index, items) -> start(placement.groups().list().get(index), items));
+  }
+
+  private void start(Group group, List<T> items) {
+    for (int from = 0, to = 0; from < items.size(); from = to) {
+      var shards = new BitSet();
+      long bytes = 0;
+      while (to < items.size()
+          && to - from < settings.pageSize()
+          && bytes < settings.batchBytes()) {
+        T item = items.get(to++);
+        bytes += step.bytes.applyAsInt(item);
+        shards.set(step.operation.apply(item).key().shard());
+      }
+      var scope = new Scope(group.view(), ShardSet.copyOf(shards));
+      step.start.accept(new Batch<>(group, scope, List.copyOf(items.subList(from, to))));
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package quillstone.replication.coordinator;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.document.Key;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Write;
+import quillstone.model.runtime.Loop;
+
+/**
+ * One client call, as operations. Those of one id run one after another. It is built on the
+ * caller's thread, and owned by the loop once started.
+ */
+final class Errand {
+  /** The rest of the timeout is for the answer to reach the client. */
+  private static final double ANSWER_BY = 0.95;
+
+  private final Deadline deadline;
+  private final Outcome[] outcomes;
+  private final List<Operation> operations = new ArrayList<>();
+  private final List<Operation> firstOfEachId = new ArrayList<>();
+  private final CompletableFuture<List<Outcome>> result = new CompletableFuture<>();
+  private Consumer<Operation> begin = _ -> {};
+  private Loop.@Nullable Timer timer;
+  private int finished;
+  private long bytes;
+
+  private Errand(int size, Deadline deadline) {
+    this.deadline = deadline;
+    this.outcomes = new Outcome[size];
+  }
+
+  static Errand toRead(List<String> ids, int shardCount, Deadline deadline) {
+    var errand = new Errand(ids.size(), deadline);
+    for (int i = 0; i < ids.size(); i++) {
+      errand.firstOfEachId.add(errand.add(Key.of(ids.get(i), shardCount), i, null));
+    }
+    return errand;
+  }
+
+  static Errand toWrite(List<Write> writes, int shardCount, Deadline deadline) {
+    var errand = new Errand(writes.size(), deadline);
+    var lastOfId = new HashMap<String, Operation>();
+    for (int i = 0; i < writes.size(); i++) {
+      Write write = writes.get(i);
+      errand.bytes += write.body().length;
+      Operation last = lastOfId.get(write.id());
+      if (last != null && last.absorb(i, write)) {
+        continue;
+      }
+      Operation added = errand.add(Key.of(write.id(), shardCount), i, write);
+      lastOfId.put(write.id(), added);
+      if (last == null) {
+        errand.firstOfEachId.add(added);
+      } else {
+        last.setNext(added);
+      }
+    }
+    return errand;
+  }
+
+  private Operation add(Key key, int item, @Nullable Write write) {
+    var operation = new Operation(this, key, item, write);
+    operations.add(operation);
+    bytes += Operation.OVERHEAD_BYTES;
+    return operation;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  Deadline deadline() {
+    return deadline;
+  }
+
+  CompletableFuture<List<Outcome>> outcomes() {
+    return result;
+  }
+
+  void start(Loop loop, Consumer<Operation> begin) {
+    this.begin = begin;
+    timer = loop.schedule(Math.max(0, deadline.nanosUntil(ANSWER_BY)), this::giveUp);
+    firstOfEachId.forEach(begin);
+    answerIfComplete();
+  }
+
+  /** Ends every operation that has not ended. */
+  void giveUp() {
+    begin = _ -> {};
+    operations.forEach(Operation::giveUp);
+    answerIfComplete();
+  }
+
+  void record(int item, Outcome outcome) {
+    outcomes[item] = outcome;
+  }
+
+  void finished(@Nullable Operation next) {
+    finished++;
+    if (next != null) {
+      begin.accept(next);
+    }
+    answerIfComplete();
+  }
+
+  private void answerIfComplete() {
+    if (finished == operations.size()) {
+      if (timer != null) {
+        timer.cancel();
+      }
+      result.complete(Arrays.asList(outcomes));
+    }
+  }
+}

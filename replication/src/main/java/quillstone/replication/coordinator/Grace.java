@@ -1,0 +1,44 @@
+package quillstone.replication.coordinator;
+
+import java.util.HashMap;
+import java.util.Map;
+import quillstone.control.shards.Seat;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.runtime.Loop;
+
+/** Decides how long to wait for a third replica once two have replied. */
+final class Grace {
+  /** However slow the first two were, a write must have time left for its mark. */
+  private static final int MAX_GRACES = 16;
+
+  /** A node that misses one grace may just have been unlucky. */
+  private static final int MISSES_OF_THE_SILENT = 3;
+
+  private final Loop loop;
+  private final long graceNanos;
+  private final Map<NodeId, Integer> missesInARow = new HashMap<>();
+
+  Grace(Loop loop, long graceNanos) {
+    this.loop = loop;
+    this.graceNanos = graceNanos;
+  }
+
+  /** Runs the task once waiting for the seat's reply is no longer worth while. */
+  Loop.Timer after(Seat third, long askedNanos, Runnable task) {
+    boolean silent = missesInARow.getOrDefault(third.node(), 0) >= MISSES_OF_THE_SILENT;
+    long tookNanos = loop.nanos() - askedNanos;
+    long waitNanos =
+        silent || !third.serving() ? 0 : Math.min(graceNanos + tookNanos, MAX_GRACES * graceNanos);
+    return loop.schedule(
+        waitNanos,
+        () -> {
+          missesInARow.merge(third.node(), 1, (a, b) -> Math.min(a + b, MISSES_OF_THE_SILENT));
+          task.run();
+        });
+  }
+
+  /** The node has stored something before its write was acknowledged without it. */
+  void keptUp(NodeId node) {
+    missesInARow.remove(node);
+  }
+}

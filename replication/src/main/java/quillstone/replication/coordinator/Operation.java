@@ -1,0 +1,194 @@
+package quillstone.replication.coordinator;
+
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+import quillstone.model.document.Action;
+import quillstone.model.document.Change;
+import quillstone.model.document.Head;
+import quillstone.model.document.Key;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Outcome.Reason;
+import quillstone.model.document.Outcome.Refused;
+import quillstone.model.document.Stamp;
+import quillstone.model.document.Version;
+import quillstone.model.document.Write;
+import quillstone.replication.message.Request.Intent;
+
+/** A read or a write of one id, and the rules that decide its outcome. */
+final class Operation {
+  /** About what an operation takes in memory, apart from its body. */
+  static final int OVERHEAD_BYTES = 400;
+
+  /** An item of the client's call, and the one before it that it overwrites. */
+  private record Item(int index, @Nullable Write write, @Nullable Item earlier) {}
+
+  private final Errand errand;
+  private final Key key;
+  private Item last;
+  private @Nullable Operation next;
+  private Reason obstacle = Reason.OVERLOADED;
+  private int surveys;
+  private boolean exposed;
+  private boolean done;
+
+  Operation(Errand errand, Key key, int index, @Nullable Write write) {
+    this.errand = errand;
+    this.key = key;
+    this.last = new Item(index, write, null);
+  }
+
+  /**
+   * Takes the next write of the same id, if it simply overwrites this one. Only the last of such a
+   * run is stored, so a bulk that repeats an id does not pay a round of messages each time.
+   */
+  boolean absorb(int index, Write write) {
+    boolean both = isPlain(requireNonNull(last.write)) && isPlain(write);
+    if (both) {
+      last = new Item(index, write, last);
+    }
+    return both;
+  }
+
+  void setNext(Operation operation) {
+    next = operation;
+  }
+
+  Key key() {
+    return key;
+  }
+
+  Deadline deadline() {
+    return errand.deadline();
+  }
+
+  boolean isDone() {
+    return done;
+  }
+
+  Intent intent() {
+    if (last.write == null) {
+      return Intent.READ;
+    }
+    return last.write.action() == Action.PUT ? Intent.PUT : Intent.REMOVE;
+  }
+
+  int bodyBytes() {
+    return last.write == null ? 0 : last.write.body().length;
+  }
+
+  void beginSurvey() {
+    surveys++;
+    obstacle = Reason.NO_MAJORITY;
+  }
+
+  int surveys() {
+    return surveys;
+  }
+
+  /** Names the reason to give if time runs out now. */
+  void blockedBy(Reason reason) {
+    obstacle = reason;
+  }
+
+  /**
+   * Whether the outcome rests on the version that was read. That version may have reached only one
+   * replica, and could yet be lost, so it must be settled first.
+   */
+  boolean restsOn(Version read) {
+    Write write = last.write;
+    if (write == null || refusal(read) != null) {
+      return true;
+    }
+    // A plain write takes on the external version that it read. Were that then to vanish, this
+    // write, though given up on, could override a later one that never saw it.
+    return isPlain(write) && read.external() != 0;
+  }
+
+  /** Why this write cannot follow the version that was read, or null if it can. */
+  @Nullable Refused refusal(Version read) {
+    Write write = requireNonNull(last.write);
+    if (write.action() == Action.TAKEDOWN) {
+      return null;
+    }
+    if (read.takenDown()) {
+      return new Refused(Reason.TAKEN_DOWN, "[" + key.id() + "] was taken down");
+    }
+    if (write.externalVersion() != 0 && write.externalVersion() <= read.external()) {
+      return new Refused(
+          Reason.VERSION_CONFLICT,
+          "[%s]: version conflict, current version [%d] is higher or equal to the one provided [%d]"
+              .formatted(key.id(), read.external(), write.externalVersion()));
+    }
+    return null;
+  }
+
+  /** This write as a change that is above the version that was read. */
+  Change change(Version read, Stamp stamp) {
+    Write write = requireNonNull(last.write);
+    if (write.action() == Action.TAKEDOWN) {
+      return new Change(key, new Version(true, 0, stamp), write.body());
+    }
+    long external = isPlain(write) ? read.external() : write.externalVersion();
+    return new Change(key, new Version(false, external, stamp), write.body());
+  }
+
+  /** Notes that this write has been sent to a replica. From now on it cannot be refused. */
+  void expose() {
+    exposed = true;
+  }
+
+  boolean isExposed() {
+    return exposed;
+  }
+
+  void acknowledge(Version version, boolean wasLive) {
+    if (!done) {
+      for (Item item = last; item != null; item = item.earlier) {
+        boolean liveBefore = item.earlier == null ? wasLive : isPut(item.earlier);
+        errand.record(
+            item.index, new Outcome.Written(new Head(key, version, isPut(item)), liveBefore));
+      }
+      end();
+    }
+  }
+
+  void finish(Outcome outcome) {
+    if (!done) {
+      for (Item item = last; item != null; item = item.earlier) {
+        errand.record(item.index, outcome);
+      }
+      end();
+    }
+  }
+
+  void giveUp() {
+    if (done) {
+      return;
+    }
+    if (exposed) {
+      finish(new Outcome.Unknown("shard " + key.shard() + " did not confirm the write in time"));
+      return;
+    }
+    String why =
+        switch (obstacle) {
+          case NO_MAJORITY -> " has no majority of replicas in reach";
+          case DISK_FULL -> " is on disks that are nearly full; deletes still work";
+          case OVERLOADED, TAKEN_DOWN, VERSION_CONFLICT -> " has too many writes waiting";
+        };
+    finish(new Refused(obstacle, "shard " + key.shard() + why));
+  }
+
+  private void end() {
+    done = true;
+    errand.finished(next);
+  }
+
+  private static boolean isPut(Item item) {
+    return requireNonNull(item.write).action() == Action.PUT;
+  }
+
+  private static boolean isPlain(Write write) {
+    return write.action() != Action.TAKEDOWN && write.externalVersion() == 0;
+  }
+}

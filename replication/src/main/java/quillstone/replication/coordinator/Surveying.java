@@ -1,0 +1,214 @@
+package quillstone.replication.coordinator;
+
+import static quillstone.control.shards.Group.MAJORITY;
+import static quillstone.control.shards.Group.REPLICAS;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.document.Change;
+import quillstone.model.document.Head;
+import quillstone.model.document.Key;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Outcome.Reason;
+import quillstone.model.document.Stamp;
+import quillstone.model.runtime.Loop;
+import quillstone.replication.coordinator.Batcher.Batch;
+import quillstone.replication.message.Exchanges;
+import quillstone.replication.message.Exchanges.Exchange;
+import quillstone.replication.message.Reply;
+import quillstone.replication.message.Reply.Obstacle;
+import quillstone.replication.message.Reply.Surveyed;
+import quillstone.replication.message.Request;
+import quillstone.replication.message.Request.Intent;
+
+/**
+ * Reads a batch's versions from a majority, and gives its writes a stamp.
+ *
+ * <p>The stamp's clock is above the clocks of one majority, and a majority raises its clocks to it
+ * before anything is stored. So a write that starts later gets a higher stamp, even than one that
+ * was given up on and is still on its way. Both majorities answer in one view, and any restart
+ * begins a higher one, so a replica may forget its clocks.
+ */
+final class Surveying {
+  /** A write that has waited this share of its time for busy replicas is refused. */
+  private static final double BUSY_UNTIL = 0.5;
+
+  private final Quorums quorums;
+  private final Batch<Operation> batch;
+  private final List<Key> keys;
+  private final Intent intent;
+  private final long startNanos;
+  private final Map<NodeId, Surveyed> replies = new LinkedHashMap<>();
+  private final Map<NodeId, Obstacle> obstacles = new TreeMap<>();
+
+  /** The places in the batch of the operations that have not gone on to their next step. */
+  private final List<Integer> waiting = new ArrayList<>();
+
+  private final List<Exchange> exchanges = new ArrayList<>();
+  private Loop.@Nullable Timer graceTimer;
+  private long clock;
+  private int raised;
+
+  Surveying(Quorums quorums, Batch<Operation> batch) {
+    this.quorums = quorums;
+    this.batch = batch;
+    this.keys = batch.items().stream().map(Operation::key).toList();
+    this.intent = batch.items().getFirst().intent();
+    this.startNanos = quorums.loop.nanos();
+  }
+
+  void start() {
+    for (int i = 0; i < keys.size(); i++) {
+      waiting.add(i);
+      batch.items().get(i).beginSurvey();
+    }
+    clock = intent == Intent.READ ? 0 : quorums.nextClock();
+    ask(new Request.Survey(intent, keys, clock), (from, reply) -> surveyed(from, (Surveyed) reply));
+  }
+
+  private void ask(Request request, BiConsumer<NodeId, Reply> onReply) {
+    var listener =
+        new Exchanges.Listener() {
+          @Override
+          public void onReply(NodeId from, Reply reply) {
+            onReply.accept(from, reply);
+          }
+
+          @Override
+          public void onDeclined(NodeId from, Obstacle obstacle) {
+            declined(from, obstacle);
+          }
+
+          @Override
+          public void onViewEnded() {
+            waiting.forEach(i -> quorums.survey(batch.items().get(i)));
+            end();
+          }
+        };
+    exchanges.add(
+        quorums.exchanges.open(
+            batch.group().members(),
+            batch.scope(),
+            () -> batch.items().stream().allMatch(Operation::isDone) ? null : request,
+            listener));
+  }
+
+  private void surveyed(NodeId from, Surveyed reply) {
+    quorums.heardOf(reply.nodeClock());
+    replies.put(from, reply);
+    obstacles.remove(from);
+    if (replies.size() == MAJORITY) {
+      if (intent == Intent.READ || replies.values().stream().allMatch(r -> r.clock() < clock)) {
+        raised = MAJORITY;
+        proceed();
+      } else {
+        clock = quorums.nextClock();
+        ask(new Request.Raise(keys, clock), (_, _) -> raisedOne());
+      }
+    } else if (raised >= MAJORITY) {
+      settle();
+    }
+  }
+
+  private void raisedOne() {
+    if (++raised == MAJORITY) {
+      proceed();
+    }
+  }
+
+  private void declined(NodeId from, Obstacle obstacle) {
+    obstacles.put(from, obstacle);
+    long full = obstacles.values().stream().filter(o -> o == Obstacle.DISK_FULL).count();
+    long busy = obstacles.values().stream().filter(o -> o == Obstacle.BUSY).count();
+    if (replies.size() >= MAJORITY || replies.size() + full + busy < MAJORITY) {
+      return;
+    }
+    for (Operation operation : batch.items()) {
+      operation.blockedBy(full > 0 ? Reason.DISK_FULL : Reason.OVERLOADED);
+      if (full >= MAJORITY || operation.deadline().hasSpent(BUSY_UNTIL)) {
+        operation.giveUp();
+      }
+    }
+  }
+
+  /** Stores the writes that need nothing more. The rest hope that the third replica agrees. */
+  private void proceed() {
+    waiting.removeIf(
+        i -> {
+          Head read = greatest(i);
+          boolean free = !batch.items().get(i).restsOn(read.version());
+          if (free) {
+            write(batch.items().get(i), read);
+          }
+          return free;
+        });
+    if (waiting.isEmpty() || replies.size() == REPLICAS) {
+      settle();
+    } else {
+      var third = batch.group().seats().stream().filter(s -> !replies.containsKey(s.node()));
+      graceTimer = quorums.grace.after(third.findFirst().orElseThrow(), startNanos, this::settle);
+    }
+  }
+
+  private void settle() {
+    var items = new ArrayList<Settling.Item>();
+    for (int i : waiting) {
+      Operation operation = batch.items().get(i);
+      Head read = greatest(i);
+      List<NodeId> holders =
+          replies.entrySet().stream()
+              .filter(reply -> reply.getValue().heads().get(i).equals(read))
+              .map(Map.Entry::getKey)
+              .toList();
+      items.add(new Settling.Item(operation, read, holders, c -> conclude(operation, read, c)));
+    }
+    end();
+    Settling.start(quorums, batch.scope(), items);
+  }
+
+  private void conclude(Operation operation, Head read, Change settled) {
+    if (intent == Intent.READ) {
+      operation.finish(new Outcome.Found(settled));
+    } else {
+      write(operation, read);
+    }
+  }
+
+  private void write(Operation operation, Head read) {
+    Outcome.Refused refusal = operation.refusal(read.version());
+    if (refusal != null) {
+      operation.finish(refusal);
+      return;
+    }
+    var stamp = new Stamp(batch.scope().view(), clock, quorums.loop.random().nextLong());
+    Change change = operation.change(read.version(), stamp);
+    quorums.store(
+        new Storing.Item(
+            operation, change, true, () -> operation.acknowledge(change.version(), read.live())));
+  }
+
+  private Head greatest(int index) {
+    Head greatest = Head.absent(keys.get(index));
+    for (Surveyed reply : replies.values()) {
+      Head head = reply.heads().get(index);
+      if (head.version().isAbove(greatest.version())) {
+        greatest = head;
+      }
+    }
+    return greatest;
+  }
+
+  private void end() {
+    waiting.clear();
+    exchanges.forEach(Exchange::close);
+    if (graceTimer != null) {
+      graceTimer.cancel();
+    }
+  }
+}

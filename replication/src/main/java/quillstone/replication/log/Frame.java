@@ -1,0 +1,34 @@
+package quillstone.replication.log;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Change;
+import quillstone.model.freshness.LogPosition;
+
+/**
+ * What one fsync makes durable.
+ *
+ * @param previous the position of the frame before, which shows if one is missing
+ * @param position the same as {@code previous} if the frame only brings knowledge
+ * @param knowledge present if it has changed, and in the first frame of each segment
+ * @param rebuilt shards whose content the log does not explain from here back, so that a peer must
+ *     compare them whole
+ */
+public record Frame(
+    LogPosition previous,
+    LogPosition position,
+    @Nullable Knowledge knowledge,
+    ShardSet rebuilt,
+    List<Batch> batches) {
+  /** Changes that arrived together, and a set that holds their shards. */
+  public record Batch(ShardSet shards, List<Change> changes) {}
+
+  /** The changes of the given shards. */
+  public Stream<Change> changesOf(ShardSet wanted) {
+    return batches.stream()
+        .flatMap(batch -> batch.changes.stream())
+        .filter(change -> wanted.contains(change.key().shard()));
+  }
+}

@@ -1,0 +1,175 @@
+package quillstone.replication.message;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.runtime.Loop;
+import quillstone.model.runtime.Network;
+import quillstone.model.runtime.Protocol;
+import quillstone.replication.Placement;
+import quillstone.replication.message.Protocols.Call;
+import quillstone.replication.message.Protocols.Return;
+import quillstone.replication.message.Reply.Declined;
+
+/** Requests that await their replies, and are sent again until they get them. */
+public final class Exchanges {
+  private static final long LIGHT_PATIENCE_NANOS = MILLISECONDS.toNanos(100);
+  private static final long HEAVY_PATIENCE_NANOS = MILLISECONDS.toNanos(400);
+  private static final long DECLINED_PATIENCE_NANOS = MILLISECONDS.toNanos(10);
+  private static final long LONGEST_PATIENCE_NANOS = MILLISECONDS.toNanos(1000);
+
+  /** Hears of one exchange. */
+  public interface Listener {
+    /** Gives each node's reply once. A {@link Declined} is no reply: the node is asked again. */
+    void onReply(NodeId from, Reply reply);
+
+    default void onDeclined(NodeId from, Reply.Obstacle obstacle) {}
+
+    /** The scope's view has ended, and the exchange with it. */
+    default void onViewEnded() {}
+  }
+
+  private final Loop loop;
+  private final Ports<Call> ports;
+  private final Placement placement;
+  private final Map<Long, Exchange> open = new LinkedHashMap<>();
+  private long nextId;
+
+  public Exchanges(
+      Loop loop, Network network, Placement placement, List<Protocol<Return>> replies) {
+    this.loop = loop;
+    this.ports = new Ports<>(network, Protocols.TO_REPLICA);
+    this.placement = placement;
+    // A reply to this node's previous process must match nothing.
+    this.nextId = loop.random().nextLong();
+    replies.forEach(protocol -> network.listen(protocol, loop, this::receive));
+  }
+
+  /**
+   * Sends a request to the nodes, until all have replied or the exchange is closed.
+   *
+   * @param request asked before each sending; null closes the exchange
+   */
+  public Exchange open(
+      List<NodeId> nodes, Scope scope, Supplier<@Nullable Request> request, Listener listener) {
+    var exchange = new Exchange(nextId++, nodes, scope, request, listener);
+    open.put(exchange.id, exchange);
+    exchange.sendToAll();
+    return exchange;
+  }
+
+  public boolean isIdle() {
+    return open.isEmpty();
+  }
+
+  /** Ends the exchanges whose view is over. */
+  public void endOldViews() {
+    for (Exchange exchange : List.copyOf(open.values())) {
+      if (exchange.isOpen()
+          && !placement.isCurrent(exchange.scope.view(), exchange.scope.shards())) {
+        exchange.close();
+        exchange.listener.onViewEnded();
+      }
+    }
+  }
+
+  private void receive(NodeId from, Return message) {
+    Exchange exchange = open.get(message.id());
+    if (exchange == null || !exchange.awaited.contains(from)) {
+      return;
+    }
+    if (message.reply() instanceof Declined(Reply.Obstacle obstacle, long revision)) {
+      placement.catchUpWith(revision);
+      exchange.askAgainSoon(from);
+      exchange.listener.onDeclined(from, obstacle);
+      return;
+    }
+    exchange.awaited.remove(from);
+    if (exchange.awaited.isEmpty()) {
+      exchange.close();
+    }
+    exchange.listener.onReply(from, message.reply());
+  }
+
+  /** One request to one or more nodes. */
+  public final class Exchange {
+    private final long id;
+    private final Scope scope;
+    private final Supplier<@Nullable Request> request;
+    private final Listener listener;
+    private final List<NodeId> awaited;
+    private final List<NodeId> declining = new ArrayList<>();
+    private Loop.@Nullable Timer timer;
+    private long patienceNanos;
+    private long declinedPatienceNanos = DECLINED_PATIENCE_NANOS;
+
+    private Exchange(
+        long id,
+        List<NodeId> nodes,
+        Scope scope,
+        Supplier<@Nullable Request> request,
+        Listener listener) {
+      this.id = id;
+      this.awaited = new ArrayList<>(nodes);
+      this.scope = scope;
+      this.request = request;
+      this.listener = listener;
+    }
+
+    public boolean isOpen() {
+      return open.containsKey(id);
+    }
+
+    public void close() {
+      open.remove(id);
+      if (timer != null) {
+        timer.cancel();
+      }
+    }
+
+    private void sendToAll() {
+      Request sent = send(awaited);
+      if (sent != null) {
+        long first = Protocols.isHeavy(sent) ? HEAVY_PATIENCE_NANOS : LIGHT_PATIENCE_NANOS;
+        patienceNanos = Math.clamp(2 * patienceNanos, first, LONGEST_PATIENCE_NANOS);
+        timer = loop.schedule(patienceNanos, this::sendToAll);
+      }
+    }
+
+    private void askAgainSoon(NodeId node) {
+      if (declining.contains(node) || declinedPatienceNanos > patienceNanos) {
+        return;
+      }
+      declining.add(node);
+      if (declining.size() == 1) {
+        loop.schedule(declinedPatienceNanos, this::sendToDeclining);
+      }
+    }
+
+    private void sendToDeclining() {
+      declinedPatienceNanos *= 2;
+      declining.retainAll(awaited);
+      if (isOpen()) {
+        var _ = send(declining);
+      }
+      declining.clear();
+    }
+
+    private @Nullable Request send(List<NodeId> nodes) {
+      Request current = request.get();
+      if (current == null) {
+        close();
+      } else {
+        var call = new Call(id, scope, current);
+        nodes.forEach(node -> ports.send(Protocols.carrying(current), node, call));
+      }
+      return current;
+    }
+  }
+}

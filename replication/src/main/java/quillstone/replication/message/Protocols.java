@@ -1,0 +1,52 @@
+package quillstone.replication.message;
+
+import java.util.List;
+import quillstone.model.runtime.Protocol;
+import quillstone.model.runtime.Protocol.Traffic;
+import quillstone.model.wire.Codec;
+
+/** Which protocol, and so which connection, each message takes. */
+public final class Protocols {
+  /** A request on its way. */
+  public record Call(long id, Scope scope, Request request) {}
+
+  /** A reply on its way back. */
+  public record Return(long id, Reply reply) {}
+
+  private static final Codec<Call> CALL = Codec.of(Call.class);
+  private static final Codec<Return> RETURN = Codec.of(Return.class);
+
+  private static final Protocol<Call> ASK = new Protocol<>(20, Traffic.CONTROL, CALL);
+  private static final Protocol<Call> STORE = new Protocol<>(21, Traffic.CHANGES, CALL);
+  private static final Protocol<Return> ACK = new Protocol<>(22, Traffic.CONTROL, RETURN);
+  private static final Protocol<Return> DOCUMENTS = new Protocol<>(23, Traffic.BULK, RETURN);
+  private static final Protocol<Return> HEADS = new Protocol<>(24, Traffic.CONTROL, RETURN);
+  private static final Protocol<Return> SCANS = new Protocol<>(25, Traffic.BULK, RETURN);
+  private static final Protocol<Return> COPIES = new Protocol<>(26, Traffic.CHANGES, RETURN);
+
+  public static final List<Protocol<Call>> TO_REPLICA = List.of(ASK, STORE);
+  public static final List<Protocol<Return>> TO_COORDINATOR = List.of(ACK, DOCUMENTS);
+  public static final List<Protocol<Return>> TO_PEER = List.of(HEADS, SCANS, COPIES);
+
+  private Protocols() {}
+
+  public static Protocol<Call> carrying(Request request) {
+    return request instanceof Request.Store ? STORE : ASK;
+  }
+
+  public static Protocol<Return> answering(Request request) {
+    return switch (request) {
+      case Request.Survey _, Request.Raise _, Request.Store _ -> ACK;
+      case Request.Read _ -> DOCUMENTS;
+      case Request.Hello _, Request.Follow _ -> HEADS;
+      case Request.Scan _ -> SCANS;
+      case Request.Fetch _ -> COPIES;
+    };
+  }
+
+  /** Whether the request or its reply may be large, so that repeating it early would cost. */
+  static boolean isHeavy(Request request) {
+    return carrying(request).traffic() != Traffic.CONTROL
+        || answering(request).traffic() != Traffic.CONTROL;
+  }
+}

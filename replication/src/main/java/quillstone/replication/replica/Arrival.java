@@ -1,0 +1,88 @@
+package quillstone.replication.replica;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quillstone.control.shards.Group;
+import quillstone.control.shards.Seat;
+import quillstone.control.shards.ShardCommand;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.runtime.Loop;
+import quillstone.replication.message.Scope;
+import quillstone.replication.replica.Conversation.Purpose;
+
+/**
+ * The duty of a move's target: to copy the shards at a limited rate while the three members go on
+ * serving, and then to take its seat. That leaves its {@link Recovery} only moments to make up.
+ */
+final class Arrival implements Duty {
+  private static final long PAUSE_NANOS = MILLISECONDS.toNanos(500);
+
+  private final Local local;
+  private final Scope scope;
+  private final Copying copying;
+  private Group group;
+  private Loop.Timer timer;
+  private int turn;
+  private boolean closed;
+
+  Arrival(Local local, Scope scope, Group group) {
+    this.local = local;
+    this.scope = scope;
+    this.group = group;
+    this.copying = new Copying(local, scope, Purpose.MOVE);
+    this.timer = local.loop.schedule(0, this::copy);
+  }
+
+  @Override
+  public void update(Group latest) {
+    group = latest;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    copying.stop();
+    timer.cancel();
+  }
+
+  @Override
+  public @Nullable String waitsFor() {
+    NodeId source = copying.source();
+    return source == null ? "moving here, once a member serves" : "moving here from " + source;
+  }
+
+  /** Copies from a member that stays, as the one that goes is often dead. */
+  private void copy() {
+    Group.Move move = group.move();
+    List<NodeId> sources =
+        group.seats().stream()
+            .filter(Seat::serving)
+            .map(Seat::node)
+            .filter(node -> move == null || !node.equals(move.from()))
+            .toList();
+    if (sources.isEmpty()) {
+      copyLater();
+      return;
+    }
+    copying.from(
+        sources.get((scope.shards().next(0) + turn) % sources.size()),
+        complete -> {
+          if (complete) {
+            local.submit(
+                new ShardCommand.TakeSeat(local.self, local.boot, scope.view(), scope.shards()),
+                _ -> copyLater());
+          } else {
+            turn++;
+            copy();
+          }
+        });
+  }
+
+  private void copyLater() {
+    if (!closed) {
+      timer = local.loop.schedule(PAUSE_NANOS, this::copy);
+    }
+  }
+}

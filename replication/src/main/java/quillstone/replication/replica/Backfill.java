@@ -1,0 +1,96 @@
+package quillstone.replication.replica;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Change;
+import quillstone.model.document.Head;
+import quillstone.model.document.Key;
+import quillstone.replication.message.Reply;
+import quillstone.replication.message.Request;
+import quillstone.replication.replica.Conversation.Purpose;
+
+/** Sees to it that this node has each of a peer's heads, or a greater, durable and searchable. */
+final class Backfill {
+  private static final int KEYS_PER_FETCH = 512;
+
+  private final Conversation talk;
+  private final Local local;
+  private final ShardSet shards;
+  private final Runnable onDone;
+  private final ArrayDeque<Head> missing = new ArrayDeque<>();
+  private long ticket;
+
+  private Backfill(Conversation talk, ShardSet shards, Runnable onDone) {
+    this.talk = talk;
+    this.local = talk.local;
+    this.shards = shards;
+    this.onDone = onDone;
+  }
+
+  /** Heads of other shards are passed over. */
+  static void run(Conversation talk, ShardSet shards, List<Head> heads, Runnable onDone) {
+    new Backfill(talk, shards, onDone).start(heads);
+  }
+
+  private void start(List<Head> heads) {
+    var greatest = new LinkedHashMap<Key, Head>();
+    for (Head head : heads) {
+      if (shards.contains(head.key().shard()) && !wasTaken(head)) {
+        greatest.merge(head.key(), head, (a, b) -> b.version().isAbove(a.version()) ? b : a);
+      }
+    }
+    if (greatest.isEmpty()) {
+      fetch();
+      return;
+    }
+    List<Head> unknown = List.copyOf(greatest.values());
+    talk.await(local.store.heads(List.copyOf(greatest.keySet())), own -> compare(unknown, own));
+  }
+
+  private void compare(List<Head> theirs, List<Head> own) {
+    ticket = Math.max(ticket, local.intake.ticketOfAllShown());
+    for (int i = 0; i < theirs.size(); i++) {
+      if (theirs.get(i).version().isAbove(own.get(i).version())) {
+        missing.add(theirs.get(i));
+      }
+    }
+    if (!missing.isEmpty() && talk.purpose() == Purpose.BACKGROUND) {
+      // The coordinator sent these to this node too, and they may only be a little late.
+      talk.pause(local.settings.followNanos(), this::fetch);
+    } else {
+      fetch();
+    }
+  }
+
+  private void fetch() {
+    missing.removeIf(this::wasTaken);
+    if (missing.isEmpty()) {
+      talk.awaitTicket(ticket, onDone);
+      return;
+    }
+    List<Key> keys = missing.stream().limit(KEYS_PER_FETCH).map(Head::key).toList();
+    talk.ask(shards, new Request.Fetch(keys), reply -> take(((Reply.Bodies) reply).changes()));
+  }
+
+  private void take(List<Change> changes) {
+    long bytes = 0;
+    for (Change change : changes) {
+      if (missing.removeFirst().version().isAbove(change.version())) {
+        talk.fail(); // The peer has lost its copy since it named this version.
+        return;
+      }
+      bytes += change.body().length;
+    }
+    local.fetched.increment(changes.size());
+    ticket = Math.max(ticket, local.intake.take(shards, changes));
+    talk.pace(bytes, () -> talk.awaitTicket(local.intake.hasBacklog() ? ticket : 0, this::fetch));
+  }
+
+  private boolean wasTaken(Head head) {
+    long taken = local.intake.ticketOf(head);
+    ticket = Math.max(ticket, taken);
+    return taken >= 0;
+  }
+}

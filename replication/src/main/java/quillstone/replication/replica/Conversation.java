@@ -1,0 +1,123 @@
+package quillstone.replication.replica;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.runtime.Loop;
+import quillstone.replication.message.Exchanges.Exchange;
+import quillstone.replication.message.Reply;
+import quillstone.replication.message.Request;
+import quillstone.replication.message.Scope;
+
+/** The steps of one {@link Pull}, one at a time. Once it is closed, no further step runs. */
+final class Conversation {
+  /** Why a node is copying from a peer, which decides how it goes about it. */
+  enum Purpose {
+    /** Nobody is waiting, and what is missing is most likely on its way. */
+    BACKGROUND,
+    /** A mark or a query is waiting. */
+    CATCH_UP,
+    RECOVER,
+    /** Limited in rate. */
+    MOVE
+  }
+
+  final Local local;
+  final NodeId peer;
+
+  private final long view;
+  private final Runnable onFailure;
+  private Purpose purpose;
+  private @Nullable Exchange exchange;
+  private long askedNanos;
+  private Loop.@Nullable Timer timer;
+  private @Nullable Runnable afterPause;
+  private boolean closed;
+
+  Conversation(Local local, NodeId peer, long view, Purpose purpose, Runnable onFailure) {
+    this.local = local;
+    this.peer = peer;
+    this.view = view;
+    this.purpose = purpose;
+    this.onFailure = onFailure;
+  }
+
+  Purpose purpose() {
+    return purpose;
+  }
+
+  void ask(ShardSet shards, Request request, Consumer<Reply> then) {
+    askedNanos = local.loop.nanos();
+    exchange =
+        local.exchanges.open(
+            List.of(peer), new Scope(view, shards), () -> request, (_, r) -> then.accept(r));
+  }
+
+  /** How long the peer has left the present question unanswered. */
+  long unansweredNanos() {
+    return exchange != null && exchange.isOpen() ? local.loop.nanos() - askedNanos : 0;
+  }
+
+  <T> void await(CompletableFuture<T> work, Consumer<T> then) {
+    local.loop.when(work, value -> ifOpen(() -> then.accept(value)), _ -> fail());
+  }
+
+  void awaitTicket(long ticket, Runnable then) {
+    local.intake.after(ticket, () -> ifOpen(then));
+  }
+
+  void pause(long nanos, Runnable then) {
+    afterPause = then;
+    timer = local.loop.schedule(nanos, this::resume);
+  }
+
+  /** Goes on after receiving so many bytes, at once unless the rate is limited. */
+  void pace(long bytes, Runnable then) {
+    if (purpose == Purpose.MOVE) {
+      pause(local.moves.charge(bytes), then);
+    } else {
+      then.run();
+    }
+  }
+
+  /** Turns background work into catching up. */
+  void hurry() {
+    purpose = Purpose.CATCH_UP;
+    if (timer != null && afterPause != null) {
+      timer.cancel();
+      timer = local.loop.schedule(0, this::resume);
+    }
+  }
+
+  /** Gives up, after a pause that keeps a lasting failure from spinning. */
+  void fail() {
+    ifOpen(() -> pause(local.settings.followNanos(), onFailure));
+  }
+
+  void close() {
+    closed = true;
+    if (exchange != null) {
+      exchange.close();
+    }
+    if (timer != null) {
+      timer.cancel();
+    }
+  }
+
+  private void resume() {
+    Runnable then = afterPause;
+    afterPause = null;
+    if (then != null) {
+      then.run();
+    }
+  }
+
+  private void ifOpen(Runnable step) {
+    if (!closed) {
+      step.run();
+    }
+  }
+}

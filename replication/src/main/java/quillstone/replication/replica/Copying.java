@@ -1,0 +1,79 @@
+package quillstone.replication.replica;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.runtime.Loop;
+import quillstone.replication.message.Scope;
+import quillstone.replication.replica.Conversation.Purpose;
+
+/** Pulls from one peer until every shard has caught up, or gives up if the peer stops answering. */
+final class Copying {
+  private static final long FIRST_PATIENCE_NANOS = MILLISECONDS.toNanos(1500);
+  private static final long LONGEST_PATIENCE_NANOS = MILLISECONDS.toNanos(24_000);
+
+  private final Local local;
+  private final Scope scope;
+  private final Purpose purpose;
+  private long patienceNanos = FIRST_PATIENCE_NANOS;
+  private @Nullable Pull pull;
+  private Loop.@Nullable Timer timer;
+
+  Copying(Local local, Scope scope, Purpose purpose) {
+    this.local = local;
+    this.scope = scope;
+    this.purpose = purpose;
+  }
+
+  /** The peer that is being copied from, or null. */
+  @Nullable NodeId source() {
+    return pull == null ? null : pull.conversation().peer;
+  }
+
+  /** Starts to copy, and says in the end whether all was copied. */
+  void from(NodeId peer, Consumer<Boolean> onEnd) {
+    pull(peer, onEnd);
+    watch(onEnd);
+  }
+
+  void stop() {
+    if (pull != null) {
+      pull.conversation().close();
+      pull = null;
+    }
+    if (timer != null) {
+      timer.cancel();
+    }
+  }
+
+  private void pull(NodeId peer, Consumer<Boolean> onEnd) {
+    pull =
+        new Pull(
+            local,
+            scope,
+            peer,
+            purpose,
+            result -> {
+              if (result.caughtUp().equals(scope.shards())) {
+                stop();
+                onEnd.accept(true);
+              } else {
+                pull(peer, onEnd);
+              }
+            });
+    pull.start();
+  }
+
+  private void watch(Consumer<Boolean> onEnd) {
+    if (pull != null && pull.conversation().unansweredNanos() >= patienceNanos) {
+      // The peer may just be slow, and the only one, so the next try gets longer.
+      patienceNanos = Math.min(2 * patienceNanos, LONGEST_PATIENCE_NANOS);
+      stop();
+      onEnd.accept(false);
+    } else {
+      timer = local.loop.schedule(FIRST_PATIENCE_NANOS / 4, () -> watch(onEnd));
+    }
+  }
+}

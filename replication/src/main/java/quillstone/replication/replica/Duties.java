@@ -1,0 +1,136 @@
+package quillstone.replication.replica;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quillstone.control.shards.Group;
+import quillstone.control.shards.Seat;
+import quillstone.control.shards.ShardCommand;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.freshness.LogPosition;
+import quillstone.replication.message.Scope;
+
+/** Keeps one duty running for each group that concerns this node, and does the node's chores. */
+final class Duties {
+  private enum Role {
+    SERVING,
+    RECOVERING,
+    ARRIVING
+  }
+
+  private record Post(Role role, Scope scope) {}
+
+  private final Local local;
+  private final Consumer<ReplicaStatus> onStatus;
+  private final Proofs proofs;
+  private final Shelving shelving;
+  private final Map<Post, Duty> running = new LinkedHashMap<>();
+  private LogPosition reported = LogPosition.START;
+
+  Duties(Local local, Consumer<ReplicaStatus> onStatus) {
+    this.local = local;
+    this.onStatus = onStatus;
+    this.proofs = new Proofs(local, shards -> forFollowing(shards, Following::urge));
+    this.shelving = new Shelving(local, this::reconcile);
+  }
+
+  void start() {
+    new Responder(local).listen();
+    local.placement.watch(this::reconcile);
+    local.intake.watch(
+        () -> {
+          local.trimmer.changed();
+          forFollowing(local.holdings.held(), Following::wake);
+        });
+    local.trimmer.changed();
+    local.meters.gauge("quillstone.replica.intake.bytes", local.intake, i -> i.heldBytes());
+    reconcile();
+    doChores();
+  }
+
+  Proofs proofs() {
+    return proofs;
+  }
+
+  void reconcile() {
+    var wanted = new LinkedHashMap<Post, Group>();
+    for (Group group : local.seating().groups()) {
+      Post post = postIn(group);
+      if (post != null && !post.scope.shards().isEmpty()) {
+        wanted.put(post, group);
+      }
+    }
+    for (Post post : List.copyOf(running.keySet())) {
+      if (!wanted.containsKey(post)) {
+        running.remove(post).close();
+      }
+    }
+    wanted.forEach(
+        (post, group) -> running.computeIfAbsent(post, p -> begin(p, group)).update(group));
+    shelving.reconcile();
+    proofs.reconsider();
+    publishStatus();
+  }
+
+  private @Nullable Post postIn(Group group) {
+    var scope = new Scope(group.view(), group.shards().intersect(local.holdings.held()));
+    Seat seat = group.seatOf(local.self);
+    if (seat != null) {
+      return new Post(seat.serving() ? Role.SERVING : Role.RECOVERING, scope);
+    }
+    return group.isIncoming(local.self) ? new Post(Role.ARRIVING, scope) : null;
+  }
+
+  private Duty begin(Post post, Group group) {
+    return switch (post.role) {
+      case SERVING -> new Following(local, post.scope, group, proofs);
+      case RECOVERING -> new Recovery(local, post.scope, group);
+      case ARRIVING -> new Arrival(local, post.scope, group);
+    };
+  }
+
+  private void forFollowing(ShardSet shards, Consumer<Following> action) {
+    running.forEach(
+        (post, duty) -> {
+          if (duty instanceof Following following && post.scope.shards().intersects(shards)) {
+            action.accept(following);
+          }
+        });
+  }
+
+  private void doChores() {
+    local.loop.schedule(local.settings.reportNanos(), this::doChores);
+    local.watermark.measure();
+    local.trimmer.trimIfDue();
+    local.intake.recordKnowledgeIfChanged();
+    publishStatus();
+    LogPosition end = local.intake.end();
+    if (reported.isBefore(end)) {
+      local.submit(
+          new ShardCommand.Report(local.self, end),
+          answered -> reported = answered ? reported.max(end) : reported);
+    }
+  }
+
+  private void publishStatus() {
+    var waits = new ArrayList<String>();
+    if (local.seating().superseded()) {
+      waits.add("another process has started under this node's name, so this one serves nothing");
+    }
+    if (local.watermark.isReached()) {
+      waits.add("the disk is nearly full, so puts are refused");
+    }
+    running.forEach(
+        (post, duty) -> {
+          String wait = duty.waitsFor();
+          if (wait != null) {
+            waits.add("shards " + post.scope.shards() + ": " + wait);
+          }
+        });
+    ShardSet serving = local.serving();
+    onStatus.accept(new ReplicaStatus(serving, local.seating().wanted().minus(serving), waits));
+  }
+}

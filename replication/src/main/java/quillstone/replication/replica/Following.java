@@ -1,0 +1,127 @@
+package quillstone.replication.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import quillstone.control.shards.Group;
+import quillstone.control.shards.Seat;
+import quillstone.control.shards.ShardCommand.ClearMark;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.freshness.LogPosition;
+import quillstone.model.freshness.Mark;
+import quillstone.replication.log.Cursors;
+import quillstone.replication.message.Scope;
+
+/** A serving replica's duty: to follow its serving peers, and to have its marks cleared. */
+final class Following implements Duty {
+  private final Local local;
+  private final Scope scope;
+  private final Proofs proofs;
+  private final TreeMap<NodeId, Follower> followers = new TreeMap<>();
+  private Group group;
+  private boolean clearing;
+  private boolean closed;
+
+  Following(Local local, Scope scope, Group group, Proofs proofs) {
+    this.local = local;
+    this.scope = scope;
+    this.group = group;
+    this.proofs = proofs;
+    pruneCursors();
+  }
+
+  @Override
+  public void update(Group latest) {
+    group = latest;
+    for (Seat seat : group.seats()) {
+      if (seat.serving() && !seat.node().equals(local.self)) {
+        followers.computeIfAbsent(
+            seat.node(), peer -> new Follower(local, scope, peer, proofs, this::progressed));
+      }
+    }
+    if (!behind().isEmpty()) {
+      urge();
+    }
+    clearMark();
+  }
+
+  void urge() {
+    followers.values().forEach(Follower::urge);
+  }
+
+  void wake() {
+    followers.values().forEach(Follower::wake);
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    followers.values().forEach(Follower::close);
+  }
+
+  @Override
+  public @Nullable String waitsFor() {
+    Mark mark = mark();
+    return mark == null || behind().isEmpty()
+        ? null
+        : "missing writes that " + mark.first() + " and " + mark.second() + " have";
+  }
+
+  private void progressed() {
+    proofs.reconsider();
+    clearMark();
+  }
+
+  private @Nullable Mark mark() {
+    return requireNonNull(group.seatOf(local.self)).mark();
+  }
+
+  private ShardSet behind() {
+    Mark mark = mark();
+    return mark == null ? ShardSet.EMPTY : local.vouched().shortOf(mark).intersect(scope.shards());
+  }
+
+  private void clearMark() {
+    Mark mark = mark();
+    if (mark != null && !clearing && !closed) {
+      clearing =
+          clearBy(mark.first(), mark.inFirst(), mark)
+              || clearBy(mark.second(), mark.inSecond(), mark);
+    }
+  }
+
+  private boolean clearBy(NodeId holder, LogPosition needed, Mark mark) {
+    Cursors cursors = local.vouched();
+    ShardSet met = cursors.reaching(holder, needed).intersect(scope.shards());
+    if (!met.intersects(mark.shards())) {
+      return false;
+    }
+    LogPosition reached = cursors.earliest(holder, met).position();
+    local.submit(
+        new ClearMark(local.self, scope.view(), met, holder, reached),
+        _ ->
+            // A replica that is marked again and again must not keep the controllers busy too.
+            local.loop.schedule(
+                local.settings.graceNanos(),
+                () -> {
+                  clearing = false;
+                  clearMark();
+                }));
+    return true;
+  }
+
+  /** Keeps cursors only on the nodes that a mark names, or could yet name. */
+  private void pruneCursors() {
+    var named = new HashSet<>(group.members());
+    for (Seat seat : group.seats()) {
+      if (seat.mark() != null) {
+        named.addAll(List.of(seat.mark().first(), seat.mark().second()));
+      }
+    }
+    local.holdings.prune(scope.shards(), node -> !named.contains(node) && !group.concerns(node));
+  }
+}

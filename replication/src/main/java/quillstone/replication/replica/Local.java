@@ -1,0 +1,107 @@
+package quillstone.replication.replica;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.function.Consumer;
+import quillstone.control.Controllers;
+import quillstone.control.shards.Groups;
+import quillstone.control.shards.ShardCommand;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.runtime.Loop;
+import quillstone.model.runtime.Network;
+import quillstone.model.store.ShardStore;
+import quillstone.replication.Placement;
+import quillstone.replication.ReplicationSettings;
+import quillstone.replication.log.Cursors;
+import quillstone.replication.log.LogReader.Opened;
+import quillstone.replication.message.Exchanges;
+import quillstone.replication.message.Protocols;
+import quillstone.replication.storage.History;
+import quillstone.replication.storage.Holdings;
+import quillstone.replication.storage.Intake;
+import quillstone.replication.storage.Trimmer;
+import quillstone.replication.storage.Watermark;
+
+/** The parts of a node that has booted, which all its groups share. */
+final class Local {
+  private static final long SUBMIT_NANOS = SECONDS.toNanos(1);
+
+  final NodeId self;
+  final long boot;
+  final Loop loop;
+  final Network network;
+  final ShardStore store;
+  final ReplicationSettings settings;
+  final MeterRegistry meters;
+  final Placement placement;
+  final Exchanges exchanges;
+  final Holdings holdings;
+  final History history;
+  final Intake intake;
+  final Trimmer trimmer;
+  final Watermark watermark;
+  final Pacer moves;
+  final Counter fetched;
+  final Counter compared;
+
+  private final Controllers controllers;
+  private Groups seatedIn;
+  private Seating seating;
+
+  Local(Surroundings outside, Opened opened, long boot, Holdings holdings, History history) {
+    this.self = outside.network().self();
+    this.boot = boot;
+    this.loop = outside.loop();
+    this.network = outside.network();
+    this.store = outside.store();
+    this.settings = outside.settings();
+    this.meters = outside.meters();
+    this.controllers = outside.controllers();
+    this.holdings = holdings;
+    this.history = history;
+    this.placement = new Placement(loop, controllers);
+    this.exchanges = new Exchanges(loop, network, placement, Protocols.TO_PEER);
+    this.intake = new Intake(loop, opened, boot, holdings, history, settings);
+    this.trimmer = new Trimmer(loop, intake, opened.writer(), store, settings);
+    this.watermark = new Watermark(loop, outside.disk(), settings.reserveShare());
+    this.moves = new Pacer(loop, settings.moveBytesPerSecond());
+    this.fetched = meters.counter("quillstone.replica.fetched.changes");
+    this.compared = meters.counter("quillstone.replica.compared.shards");
+    this.seatedIn = placement.groups();
+    this.seating = Seating.of(seatedIn, self, boot);
+  }
+
+  Seating seating() {
+    if (!seatedIn.equals(placement.groups())) {
+      seatedIn = placement.groups();
+      seating = Seating.of(seatedIn, self, boot);
+    }
+    return seating;
+  }
+
+  /** The shards for which this node counts in quorums and may prove itself fresh. */
+  ShardSet serving() {
+    return seating().serving().intersect(holdings.knowledge().recovered());
+  }
+
+  /** How far this node has caught up with each log, its own included. */
+  Cursors vouched() {
+    return holdings.knowledge().vouchedAt(self, intake.end());
+  }
+
+  /**
+   * Tries a command once, and says whether the controllers answered. Its effect is known by then.
+   */
+  void submit(ShardCommand command, Consumer<Boolean> then) {
+    loop.when(
+        controllers.submit(command, SUBMIT_NANOS),
+        _ -> {
+          placement.refresh();
+          then.accept(true);
+        },
+        _ -> then.accept(false));
+  }
+}

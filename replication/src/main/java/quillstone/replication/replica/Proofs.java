@@ -1,0 +1,150 @@
+package quillstone.replication.replica;
+
+import io.micrometer.core.instrument.Counter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.freshness.Evidence;
+import quillstone.model.freshness.Mark;
+import quillstone.model.freshness.Prover;
+import quillstone.model.runtime.Loop;
+
+/**
+ * Decides whether this node holds every write acknowledged before a batch of queries began. Only a
+ * serving replica can, in one of two ways.
+ *
+ * <ul>
+ *   <li><b>By marks.</b> Such a write was acknowledged by this seat, or a mark against it was
+ *       committed first. The evidence holds the marks as read after the queries began, so it is
+ *       enough to have reached those.
+ *   <li><b>By a peer.</b> Such a write was acknowledged by two seats, so by this one or by the
+ *       peer. It is enough to have taken all that a serving peer held, in this view, after the
+ *       queries arrived.
+ * </ul>
+ *
+ * <p>A replica acknowledges a change, and moves a cursor past it, only once it is searchable. So
+ * both proofs are about what a search will see, and not merely about the log.
+ */
+final class Proofs implements Prover {
+  /** Batches wait some tens of milliseconds at most, so this is many times the usual number. */
+  private static final int MAX_WAITING = 4096;
+
+  private static final class Waiter {
+    final long number;
+    final Evidence evidence;
+    final Verdict verdict;
+    ShardSet shards;
+    Loop.@Nullable Timer timer;
+
+    Waiter(long number, ShardSet shards, Evidence evidence, Verdict verdict) {
+      this.number = number;
+      this.shards = shards;
+      this.evidence = evidence;
+      this.verdict = verdict;
+    }
+  }
+
+  private final Local local;
+  private final Consumer<ShardSet> urgeFollowers;
+  private final List<Waiter> waiting = new ArrayList<>();
+  private final Counter waited;
+  private final Counter declined;
+  private long latestQuery;
+
+  Proofs(Local local, Consumer<ShardSet> urgeFollowers) {
+    this.local = local;
+    this.urgeFollowers = urgeFollowers;
+    this.waited = local.meters.counter("quillstone.proofs.waited");
+    this.declined = local.meters.counter("quillstone.proofs.declined");
+  }
+
+  @Override
+  public void prove(ShardSet shards, Evidence evidence, long patienceNanos, Verdict verdict) {
+    if (evidence instanceof Evidence.ByMarks marks) {
+      local.placement.catchUpWith(marks.mapRevision());
+    }
+    var waiter = new Waiter(++latestQuery, shards, evidence, verdict);
+    judge(waiter, freshByMarks(evidence));
+    if (waiter.shards.isEmpty()) {
+      return;
+    }
+    urgeFollowers.accept(waiter.shards);
+    if (patienceNanos <= 0 || waiting.size() >= MAX_WAITING) {
+      decline(waiter, waiter.shards);
+      return;
+    }
+    waited.increment();
+    waiting.add(waiter);
+    waiter.timer =
+        local.loop.schedule(
+            patienceNanos,
+            () -> {
+              waiting.remove(waiter);
+              decline(waiter, waiter.shards);
+            });
+  }
+
+  /**
+   * The number of the latest batch to arrive. A pull that begins now can prove it, and no later.
+   */
+  long latestQuery() {
+    return latestQuery;
+  }
+
+  /** These shards have caught up with a serving peer, by a pull begun after the given batch. */
+  void provenByPeer(ShardSet shards, long latestQueryBefore) {
+    for (Waiter waiter : List.copyOf(waiting)) {
+      if (waiter.number <= latestQueryBefore) {
+        judge(waiter, shards);
+      }
+    }
+    waiting.removeIf(waiter -> waiter.shards.isEmpty());
+  }
+
+  /** Judges the waiting batches again, after cursors or groups have changed. */
+  void reconsider() {
+    for (Waiter waiter : List.copyOf(waiting)) {
+      judge(waiter, freshByMarks(waiter.evidence));
+    }
+    waiting.removeIf(waiter -> waiter.shards.isEmpty());
+  }
+
+  private ShardSet freshByMarks(Evidence evidence) {
+    // Behind the evidence's revision, this node may have lost its seat without knowing. Nobody
+    // marks a former member, so the lack of a mark would prove nothing.
+    if (!(evidence instanceof Evidence.ByMarks(long revision, List<Mark> marks))
+        || local.placement.groups().revision() < revision) {
+      return ShardSet.EMPTY;
+    }
+    ShardSet fresh = local.holdings.held();
+    for (Mark mark : marks) {
+      if (mark.against().equals(local.self)) {
+        fresh = fresh.minus(local.vouched().shortOf(mark));
+      }
+    }
+    return fresh;
+  }
+
+  private void judge(Waiter waiter, ShardSet proven) {
+    ShardSet serving = local.serving();
+    decline(waiter, waiter.shards.minus(serving));
+    ShardSet fresh = waiter.shards.intersect(proven);
+    waiter.shards = waiter.shards.minus(fresh);
+    if (waiter.shards.isEmpty() && waiter.timer != null) {
+      waiter.timer.cancel();
+    }
+    if (!fresh.isEmpty()) {
+      waiter.verdict.fresh(fresh);
+    }
+  }
+
+  private void decline(Waiter waiter, ShardSet shards) {
+    if (!shards.isEmpty()) {
+      declined.increment();
+      waiter.shards = waiter.shards.minus(shards);
+      waiter.verdict.unproven(shards);
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package quillstone.replication.replica;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import quillstone.control.shards.Group;
+import quillstone.control.shards.Seat;
+import quillstone.control.shards.ShardCommand;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.runtime.Loop;
+import quillstone.replication.message.Exchanges.Exchange;
+import quillstone.replication.message.Request;
+import quillstone.replication.message.Scope;
+import quillstone.replication.replica.Conversation.Purpose;
+
+/**
+ * The duty of a member that does not serve yet: to copy from its peers, one at a time, until its
+ * {@link Testimony} is enough, and then to tell the controllers.
+ */
+final class Recovery implements Duty {
+  private static final long ROUND_PAUSE_NANOS = MILLISECONDS.toNanos(250);
+
+  private final Local local;
+  private final Scope scope;
+  private final Testimony testimony;
+  private final Copying copying;
+  private final Exchange hello;
+  private final TreeSet<NodeId> answering = new TreeSet<>();
+  private final TreeSet<NodeId> triedThisRound = new TreeSet<>();
+  private Group group;
+  private Loop.@Nullable Timer nextRound;
+  private boolean finishing;
+  private boolean closed;
+
+  Recovery(Local local, Scope scope, Group group) {
+    this.local = local;
+    this.scope = scope;
+    this.group = group;
+    this.testimony = new Testimony(local.self, scope.shards(), group);
+    this.copying = new Copying(local, scope, Purpose.RECOVER);
+    this.hello =
+        local.exchanges.open(
+            sources(),
+            scope,
+            Request.Hello::new,
+            (peer, _) -> {
+              answering.add(peer);
+              proceed();
+            });
+  }
+
+  @Override
+  public void update(Group latest) {
+    group = latest;
+    proceed();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    hello.close();
+    copying.stop();
+    if (nextRound != null) {
+      nextRound.cancel();
+    }
+  }
+
+  @Override
+  public String waitsFor() {
+    if (finishing) {
+      return "recovered, and waiting to record it";
+    }
+    List<NodeId> silent = sources().stream().filter(node -> !testimony.hasCopied(node)).toList();
+    NodeId source = copying.source();
+    if (source != null && silent.contains(source)) {
+      return "copying from " + source;
+    }
+    return silent.isEmpty()
+        ? "no replica can show that it has every acknowledged write; only an override can go on"
+        : "cannot tell whether it has every acknowledged write without one of " + silent;
+  }
+
+  private List<NodeId> sources() {
+    var sources = new ArrayList<>(group.members());
+    if (group.leaving() != null) {
+      sources.add(group.leaving().former());
+    }
+    sources.remove(local.self);
+    return sources;
+  }
+
+  private void proceed() {
+    if (closed || finishing || copying.source() != null) {
+      return;
+    }
+    ShardSet ready = testimony.recovered(group, local.vouched());
+    if (!ready.isEmpty()) {
+      finish(ready);
+      return;
+    }
+    Optional<NodeId> source =
+        answering.stream()
+            .filter(node -> !triedThisRound.contains(node))
+            .min(Comparator.comparingInt(this::drawbacks));
+    if (source.isPresent()) {
+      copyFrom(source.get());
+    } else if (nextRound == null && !answering.isEmpty()) {
+      nextRound = local.loop.schedule(ROUND_PAUSE_NANOS, this::startRound);
+    }
+  }
+
+  private void startRound() {
+    nextRound = null;
+    triedThisRound.clear();
+    proceed();
+  }
+
+  private int drawbacks(NodeId source) {
+    Seat seat = group.seatOf(source);
+    if (seat == null || seat.status() == Seat.Status.INCOMPLETE) {
+      return 3;
+    }
+    return (seat.serving() ? 0 : 1) + (seat.mark() == null ? 0 : 1);
+  }
+
+  private void copyFrom(NodeId source) {
+    triedThisRound.add(source);
+    // A mark that the source has cleared since says nothing of the state that was copied.
+    Group before = group;
+    copying.from(
+        source,
+        complete -> {
+          if (complete) {
+            testimony.copied(source, before.seatOf(source));
+          }
+          proceed();
+        });
+  }
+
+  private void finish(ShardSet ready) {
+    finishing = true;
+    local.holdings.markRecovered(ready);
+    local.intake.recordKnowledge(() -> announce(ready));
+  }
+
+  /** The outcome changes the group, which ends this duty. */
+  private void announce(ShardSet ready) {
+    if (!closed) {
+      local.submit(
+          new ShardCommand.Recovered(local.self, scope.view(), ready, local.intake.end()),
+          _ -> announce(ready));
+    }
+  }
+}

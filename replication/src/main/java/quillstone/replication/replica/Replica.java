@@ -1,0 +1,144 @@
+package quillstone.replication.replica;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quillstone.control.Controllers;
+import quillstone.control.shards.ShardCommand;
+import quillstone.control.shards.ShardOutcome;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.freshness.Evidence;
+import quillstone.model.freshness.Prover;
+import quillstone.model.runtime.Disk;
+import quillstone.model.runtime.Loop;
+import quillstone.model.runtime.Network;
+import quillstone.model.store.ShardStore;
+import quillstone.replication.ReplicationSettings;
+import quillstone.replication.log.Frame;
+import quillstone.replication.log.LogReader;
+import quillstone.replication.log.LogReader.Opened;
+import quillstone.replication.storage.History;
+import quillstone.replication.storage.Holdings;
+
+/**
+ * All the replicas of one data node, owned by the loop. It replays the log and takes a boot number
+ * from the controllers. Until then it answers nobody, as it cannot know how old its disk is.
+ */
+public final class Replica implements Prover {
+  private static final long ATTEMPT_NANOS = SECONDS.toNanos(1);
+  private static final long PAUSE_NANOS = MILLISECONDS.toNanos(100);
+
+  private final Surroundings outside;
+  private final History history;
+  private final Holdings holdings;
+  private @Nullable Duties duties;
+  private volatile ReplicaStatus status =
+      new ReplicaStatus(ShardSet.EMPTY, ShardSet.EMPTY, List.of());
+
+  private Replica(Surroundings outside) {
+    this.outside = outside;
+    this.history = new History(outside.settings().historyBytes());
+    this.holdings = new Holdings(outside.loop(), outside.store(), this::shardsLost);
+  }
+
+  /**
+   * Any thread may call it, once the node has joined the cluster.
+   *
+   * @param disk a folder for the log alone
+   */
+  public static Replica start(
+      Loop loop,
+      Network network,
+      Disk disk,
+      ShardStore store,
+      Controllers controllers,
+      ReplicationSettings settings,
+      MeterRegistry meters) {
+    var replica =
+        new Replica(new Surroundings(loop, network, disk, store, controllers, settings, meters));
+    replica.waitFor("replaying its log");
+    loop.execute(() -> LogReader.open(loop, disk, replica::replay, replica::boot));
+    return replica;
+  }
+
+  /** Any thread may call it. */
+  public ReplicaStatus status() {
+    return status;
+  }
+
+  @Override
+  public void prove(ShardSet shards, Evidence evidence, long patienceNanos, Verdict verdict) {
+    if (duties == null) {
+      verdict.unproven(shards);
+    } else {
+      duties.proofs().prove(shards, evidence, patienceNanos, verdict);
+    }
+  }
+
+  private void replay(List<Frame> frames, Runnable next) {
+    frames.forEach(history::add);
+    holdings.apply(frames, next);
+  }
+
+  private void boot(Opened log) {
+    Loop loop = outside.loop();
+    Controllers controllers = outside.controllers();
+    ShardSet intact = holdings.held();
+    loop.when(
+        controllers
+            .read(ATTEMPT_NANOS)
+            .thenCompose(
+                state ->
+                    controllers.submit(
+                        new ShardCommand.Boot(
+                            outside.network().self(), state.groups().revision(), log.end(), intact),
+                        ATTEMPT_NANOS)),
+        receipt -> {
+          switch (receipt.outcome()) {
+            case ShardOutcome.Booted(long boot) -> begin(log, boot);
+            case ShardOutcome.Rejected(String why) -> bootLater(log, "cannot start: " + why);
+            case ShardOutcome.Marked _, ShardOutcome.Changed _ ->
+                throw new IllegalStateException("a boot gave " + receipt.outcome());
+          }
+        },
+        _ -> bootLater(log, "waiting for the controllers, to learn whether its disk is old"));
+  }
+
+  private void bootLater(Opened log, String why) {
+    waitFor(why);
+    outside.loop().schedule(PAUSE_NANOS, () -> boot(log));
+  }
+
+  private void begin(Opened opened, long boot) {
+    var local = new Local(outside, opened, boot, holdings, history);
+    holdings.learn(opened.knowledge().vouchedAt(local.self, opened.end()));
+    // A disk that is known to be old may have been copied file by file, so that its log and its
+    // index are of different moments. Its data is of use, but not what the log says of it.
+    ShardSet doubtful = local.seating().incomplete().intersect(holdings.held());
+    holdings.forget(doubtful);
+    waitFor("writing to its log");
+    local.intake.recordRebuilt(
+        opened.damaged() ? holdings.held() : doubtful,
+        () -> {
+          duties = new Duties(local, this::publish);
+          duties.start();
+        });
+  }
+
+  private void shardsLost() {
+    if (duties != null) {
+      duties.reconcile();
+    }
+  }
+
+  private void waitFor(String what) {
+    publish(new ReplicaStatus(ShardSet.EMPTY, holdings.held(), List.of(what)));
+  }
+
+  private void publish(ReplicaStatus latest) {
+    status = latest;
+  }
+}

@@ -1,0 +1,207 @@
+package quillstone.replication.replica;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Change;
+import quillstone.model.document.Head;
+import quillstone.model.document.Key;
+import quillstone.model.freshness.LogPosition;
+import quillstone.replication.message.Ports;
+import quillstone.replication.message.Protocols;
+import quillstone.replication.message.Protocols.Call;
+import quillstone.replication.message.Protocols.Return;
+import quillstone.replication.message.Reply;
+import quillstone.replication.message.Reply.Obstacle;
+import quillstone.replication.message.Request;
+import quillstone.replication.message.Request.Intent;
+import quillstone.replication.storage.History;
+
+/** Answers coordinators and peers. */
+final class Responder {
+  /** Bodies are read a few at a time, since their sizes are not known beforehand. */
+  private static final int BODIES_PER_READ = 32;
+
+  private final Local local;
+  private final Clocks clocks;
+  private final Ports<Return> ports;
+
+  Responder(Local local) {
+    this.local = local;
+    this.clocks = new Clocks(local.settings.clockSlots());
+    this.ports =
+        new Ports<>(
+            local.network,
+            Stream.concat(Protocols.TO_COORDINATOR.stream(), Protocols.TO_PEER.stream()).toList());
+  }
+
+  void listen() {
+    for (var protocol : Protocols.TO_REPLICA) {
+      local.network.listen(protocol, local.loop, (from, call) -> new Answer(from, call).start());
+    }
+  }
+
+  /** The work on one request. */
+  private final class Answer {
+    private final NodeId from;
+    private final Call call;
+    private final ShardSet shards;
+
+    Answer(NodeId from, Call call) {
+      this.from = from;
+      this.call = call;
+      this.shards = call.scope().shards();
+    }
+
+    void start() {
+      local.placement.catchUpWith(call.scope().view());
+      Obstacle obstacle = unfit();
+      if (obstacle != null) {
+        decline(obstacle);
+        return;
+      }
+      switch (call.request()) {
+        case Request.Survey survey -> survey(survey);
+        case Request.Raise(List<Key> keys, long clock) -> {
+          var _ = clocks.raise(keys, clock);
+          reply(new Reply.Done());
+        }
+        case Request.Store(List<Change> changes) -> store(changes);
+        case Request.Read(List<Key> keys) -> readBodies(keys, new ArrayList<>(), 0);
+        case Request.Fetch(List<Key> keys) -> readBodies(keys, new ArrayList<>(), 0);
+        case Request.Hello() -> reply(new Reply.Done());
+        case Request.Follow(LogPosition after, boolean toRecover) ->
+            // A version that all three replicas showed counts as settled, so a recovery must not
+            // miss one that the index shows a moment before the log's end has moved past it.
+            local.intake.after(
+                toRecover ? local.intake.ticketOfAllShown() : 0, () -> follow(after));
+        case Request.Scan(String afterId) ->
+            scan(afterId, new Reply.Scanned(List.of(), ShardSet.EMPTY, local.intake.end()));
+      }
+    }
+
+    private @Nullable Obstacle unfit() {
+      if (!local.placement.isCurrent(call.scope().view(), shards)) {
+        return Obstacle.OTHER_VIEW;
+      }
+      ShardSet ready =
+          switch (call.request()) {
+            case Request.FromCoordinator _ -> local.serving();
+            case Request.FromPeer _ -> local.holdings.held().intersect(local.seating().wanted());
+          };
+      return ready.containsAll(shards) ? null : Obstacle.NOT_READY;
+    }
+
+    private void survey(Request.Survey survey) {
+      if (survey.intent() == Intent.PUT && local.watermark.isReached()) {
+        decline(Obstacle.DISK_FULL);
+      } else if (survey.intent() != Intent.READ && isBusy(survey.intent())) {
+        decline(Obstacle.BUSY);
+      } else {
+        long before = clocks.raise(survey.keys(), survey.clock());
+        await(
+            local.store.heads(survey.keys()),
+            heads -> reply(new Reply.Surveyed(heads, before, clocks.highest())));
+      }
+    }
+
+    /** Writes are turned away at their survey if at all, while a refusal is still certain. */
+    private boolean isBusy(Intent intent) {
+      return local.intake.heldBytes() > local.settings.intakeBytes()
+          || (intent == Intent.PUT && local.trimmer.isFarBehind());
+    }
+
+    private void store(List<Change> changes) {
+      if (local.intake.heldBytes() > 2 * local.settings.intakeBytes()) {
+        decline(Obstacle.BUSY);
+      } else {
+        local.intake.after(
+            local.intake.take(shards, changes), () -> reply(new Reply.Stored(local.intake.end())));
+      }
+    }
+
+    private void readBodies(List<Key> keys, List<Change> found, long bytes) {
+      if (found.size() == keys.size() || bytes >= local.settings.batchBytes()) {
+        reply(new Reply.Bodies(found));
+        return;
+      }
+      int end = Math.min(keys.size(), found.size() + BODIES_PER_READ);
+      await(
+          local.store.read(keys.subList(found.size(), end)),
+          changes -> {
+            long total = bytes;
+            for (int i = 0; i < changes.size() && total < local.settings.batchBytes(); i++) {
+              found.add(changes.get(i));
+              total += changes.get(i).body().length;
+            }
+            readBodies(keys, found, total);
+          });
+    }
+
+    private void follow(LogPosition after) {
+      History.Page page = local.history.after(after, shards, local.settings.pageSize());
+      reply(
+          page == null
+              ? new Reply.Gap()
+              : new Reply.Followed(
+                  page.heads(),
+                  page.reached(),
+                  local.intake.end(),
+                  local.vouched().about(shards),
+                  local.serving().containsAll(shards)));
+    }
+
+    /** Adds the next shard to the page: any part of the first, and the others only whole. */
+    private void scan(String afterId, Reply.Scanned page) {
+      int shard = shards.minus(page.finished()).next(0);
+      int limit = local.settings.pageSize();
+      await(
+          local.store.scan(shard, afterId, limit),
+          heads -> {
+            if (heads.size() == limit) {
+              boolean first = page.finished().isEmpty();
+              reply(first ? new Reply.Scanned(heads, ShardSet.EMPTY, page.logEnd()) : page);
+              return;
+            }
+            List<Head> all = Stream.concat(page.heads().stream(), heads.stream()).toList();
+            var longer =
+                new Reply.Scanned(all, page.finished().union(ShardSet.of(shard)), page.logEnd());
+            if (longer.finished().equals(shards) || all.size() >= limit / 2 || !afterId.isEmpty()) {
+              reply(longer);
+            } else {
+              scan("", longer);
+            }
+          });
+    }
+
+    private <T> void await(CompletableFuture<T> work, Consumer<T> then) {
+      local.loop.when(work, then, _ -> decline(Obstacle.NOT_READY));
+    }
+
+    /**
+     * The view is checked again here. A peer that recovered in a newer one may have copied from
+     * this node while the change was still on its way to the disk, and would then lack it unmarked.
+     */
+    private void reply(Reply reply) {
+      Obstacle obstacle = unfit();
+      if (obstacle == null) {
+        send(reply);
+      } else {
+        decline(obstacle);
+      }
+    }
+
+    private void decline(Obstacle obstacle) {
+      send(new Reply.Declined(obstacle, local.placement.groups().revision()));
+    }
+
+    private void send(Reply reply) {
+      ports.send(Protocols.answering(call.request()), from, new Return(call.id(), reply));
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package quillstone.replication.replica;
+
+import java.util.List;
+import java.util.function.Predicate;
+import quillstone.control.shards.Group;
+import quillstone.control.shards.Groups;
+import quillstone.control.shards.Seat;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardSet;
+
+/**
+ * This node's part in the groups.
+ *
+ * @param groups those that concern it
+ * @param superseded whether a later process has started under this node's name
+ */
+record Seating(
+    List<Group> groups,
+    ShardSet wanted,
+    ShardSet serving,
+    ShardSet incomplete,
+    boolean superseded) {
+  static Seating of(Groups all, NodeId self, long boot) {
+    List<Group> groups = all.list().stream().filter(group -> group.concerns(self)).toList();
+    if (!seated(groups, self, seat -> seat.boot() > boot).isEmpty()) {
+      return new Seating(List.of(), ShardSet.EMPTY, ShardSet.EMPTY, ShardSet.EMPTY, true);
+    }
+    return new Seating(
+        groups,
+        groups.stream().map(Group::shards).reduce(ShardSet.EMPTY, ShardSet::union),
+        seated(groups, self, Seat::serving),
+        seated(groups, self, seat -> seat.status() == Seat.Status.INCOMPLETE),
+        false);
+  }
+
+  private static ShardSet seated(List<Group> groups, NodeId self, Predicate<Seat> test) {
+    ShardSet shards = ShardSet.EMPTY;
+    for (Group group : groups) {
+      Seat seat = group.seatOf(self);
+      if (seat != null && test.test(seat)) {
+        shards = shards.union(group.shards());
+      }
+    }
+    return shards;
+  }
+}

@@ -1,0 +1,101 @@
+package quillstone.replication.replica;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import quillstone.control.shards.Group;
+import quillstone.control.shards.Seat;
+import quillstone.control.shards.ShardCommand;
+import quillstone.model.cluster.ShardSet;
+import quillstone.replication.Retry;
+
+/** Creates the shards that this node should hold and drops the others, one step at a time. */
+final class Shelving {
+  private final Local local;
+  private final Runnable onChange;
+  private ShardSet lastHeld;
+
+  /** The revision that was known when a shard was last found corrupt. */
+  private long revisionAtLoss;
+
+  private boolean busy;
+
+  Shelving(Local local, Runnable onChange) {
+    this.local = local;
+    this.onChange = onChange;
+    this.lastHeld = local.holdings.held();
+  }
+
+  void reconcile() {
+    ShardSet held = local.holdings.held();
+    if (!held.containsAll(lastHeld)) {
+      revisionAtLoss = local.placement.groups().revision();
+    }
+    lastHeld = held;
+    Seating seating = local.seating();
+    if (busy || seating.superseded()) {
+      return;
+    }
+    ShardSet surplus = held.minus(seating.wanted());
+    if (!surplus.isEmpty()) {
+      local.holdings.release(surplus);
+      lastHeld = local.holdings.held();
+      change(surplus, () -> local.store.drop(surplus.intersect(local.store.shards())), () -> {});
+      return;
+    }
+    ShardSet missing = ShardSet.EMPTY;
+    for (Group group : seating.groups()) {
+      ShardSet absent = group.shards().minus(held);
+      if (absent.isEmpty() || mayStartEmpty(group)) {
+        missing = missing.union(absent);
+      } else {
+        busy = true;
+        local.submit(new ShardCommand.Lost(local.self, group.view(), absent), _ -> done());
+        return;
+      }
+    }
+    if (!missing.isEmpty()) {
+      ShardSet created = missing;
+      change(created, () -> local.store.create(created), () -> hold(created));
+    }
+  }
+
+  /**
+   * Peers copy from a member in the belief that it holds what its seat acknowledged. So an empty
+   * shard may appear only in a view, begun since the loss, in which the seat says otherwise.
+   */
+  private boolean mayStartEmpty(Group group) {
+    Seat seat = group.seatOf(local.self);
+    if (seat == null) {
+      return true;
+    }
+    boolean knownEmpty =
+        seat.status() == Seat.Status.INCOMPLETE || seat.status() == Seat.Status.NEW;
+    return knownEmpty && group.view() > revisionAtLoss;
+  }
+
+  private void hold(ShardSet shards) {
+    lastHeld = lastHeld.union(shards);
+    local.holdings.add(shards);
+  }
+
+  /** The log forgets the shards first, or after a crash old cursors would vouch for new files. */
+  private void change(ShardSet shards, Supplier<CompletableFuture<Void>> step, Runnable then) {
+    busy = true;
+    local.intake.recordRebuilt(
+        shards,
+        () ->
+            Retry.untilDone(
+                local.loop,
+                "creating or dropping shards " + shards,
+                step,
+                () -> {
+                  then.run();
+                  done();
+                }));
+  }
+
+  private void done() {
+    busy = false;
+    onChange.run();
+  }
+}

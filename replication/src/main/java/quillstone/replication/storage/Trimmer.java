@@ -1,0 +1,63 @@
+package quillstone.replication.storage;
+
+import quillstone.model.runtime.Loop;
+import quillstone.model.store.ShardStore;
+import quillstone.replication.ReplicationSettings;
+import quillstone.replication.Retry;
+import quillstone.replication.log.LogWriter;
+
+/**
+ * Checkpoints the index and deletes the log before it. Size bounds the disk used and the time to
+ * restart. Age bounds how long the text of a deleted document stays in the log.
+ */
+public final class Trimmer {
+  /** A log this many segments long means that checkpoints are not keeping up. */
+  private static final int MAX_SEGMENTS = 8;
+
+  private final Loop loop;
+  private final Intake intake;
+  private final LogWriter log;
+  private final ShardStore store;
+  private final ReplicationSettings settings;
+  private boolean trimming;
+  private boolean holdsChanges;
+  private long oldestChangeNanos;
+
+  public Trimmer(
+      Loop loop, Intake intake, LogWriter log, ShardStore store, ReplicationSettings settings) {
+    this.loop = loop;
+    this.intake = intake;
+    this.log = log;
+    this.store = store;
+    this.settings = settings;
+  }
+
+  public boolean isFarBehind() {
+    return log.bytes() / MAX_SEGMENTS > settings.checkpointBytes();
+  }
+
+  /** Notes that the log holds changes that no checkpoint has begun to cover. */
+  public void changed() {
+    if (!holdsChanges) {
+      holdsChanges = true;
+      oldestChangeNanos = loop.nanos();
+    }
+    trimIfDue();
+  }
+
+  public void trimIfDue() {
+    boolean old = holdsChanges && loop.nanos() - oldestChangeNanos >= settings.checkpointNanos();
+    if (trimming || !(old || log.bytes() >= settings.checkpointBytes())) {
+      return;
+    }
+    trimming = true;
+    holdsChanges = false;
+    intake.startSegment(
+        () ->
+            Retry.untilDone(
+                loop,
+                "the index's checkpoint",
+                store::checkpoint,
+                () -> log.deleteSealed(() -> trimming = false)));
+  }
+}
