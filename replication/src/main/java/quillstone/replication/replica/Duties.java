@@ -1,5 +1,7 @@
 package quillstone.replication.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -65,7 +67,7 @@ final class Duties {
     }
     for (Post post : List.copyOf(running.keySet())) {
       if (!wanted.containsKey(post)) {
-        running.remove(post).close();
+        requireNonNull(running.remove(post)).close();
       }
     }
     wanted.forEach(
