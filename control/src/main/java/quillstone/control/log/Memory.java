@@ -9,8 +9,8 @@ public record Memory(long cluster, Position position) {
   /** Of a node that has never joined a cluster. */
   public static final Memory BLANK = new Memory(0, Position.START);
 
-  /** Whether both are of a cluster, and not of the same one. */
-  public boolean isForeignTo(long otherCluster) {
-    return cluster != 0 && otherCluster != 0 && cluster != otherCluster;
+  /** Whether two cluster ids agree, where 0 stands for a disk that may yet join any cluster. */
+  public static boolean areOfOneCluster(long first, long second) {
+    return first == 0 || second == 0 || first == second;
   }
 }

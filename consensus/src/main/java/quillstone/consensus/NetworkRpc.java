@@ -1,0 +1,162 @@
+package quillstone.consensus;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.jspecify.annotations.Nullable;
+import quillstone.consensus.Calls.Method;
+import quillstone.model.cluster.NodeId;
+
+/** The calls that one Ratis server makes, on its own threads. {@link Doorkeeper} takes them. */
+final class NetworkRpc implements RaftServerRpc, ServerFactory {
+  private final Calls calls;
+  private final Vetting vetting;
+
+  /** The latest for each follower. Those of an earlier term are no longer running. */
+  private final Map<RaftPeerId, LogAppender> appenders = new ConcurrentHashMap<>();
+
+  NetworkRpc(Calls calls, Vetting vetting) {
+    this.calls = calls;
+    this.vetting = vetting;
+  }
+
+  NodeId self() {
+    return calls.self();
+  }
+
+  /** Tells the followers of a commit now, where Ratis would wait for the next heartbeat. */
+  void announceCommit() {
+    appenders.values().stream()
+        .filter(LogAppender::isRunning)
+        .forEach(LogAppender::triggerHeartbeat);
+  }
+
+  /** The followers that have flushed entries past the index. */
+  List<RaftPeerId> followersPast(long index) {
+    return appenders.values().stream()
+        .filter(appender -> appender.isRunning() && appender.getFollower().getMatchIndex() > index)
+        .map(LogAppender::getFollowerId)
+        .toList();
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    RequestVoteReplyProto refusal = vetting.refusalOf(request);
+    if (refusal != null) {
+      return refusal;
+    }
+    // Its own vote must be durable first, and a controller on a stalled disk should not stand.
+    Method readiness = request.getPreVote() ? Method.PASS_GATE : Method.SYNC;
+    calls.call(self(), readiness, new byte[0], () -> {});
+    // Ratis ignores the vote of an empty log, in case it was wiped. The floor is the better guard,
+    // and two wiped controllers must be able to elect the third.
+    return RequestVoteReplyProto.parseFrom(call(request.getServerRequest(), Method.VOTE, request))
+        .toBuilder()
+        .clearLastEntry()
+        .build();
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    var reply =
+        AppendEntriesReplyProto.parseFrom(call(request.getServerRequest(), Method.APPEND, request));
+    FollowerInfo follower = callingFollower(request.getServerRequest());
+    if (follower != null
+        && reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
+        && reply.getNextIndex() <= follower.getMatchIndex()) {
+      // Its disk has gone back. Ratis would go on counting the lost entries, and returning to the
+      // place after them. This is the one call that lowers the match index.
+      follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+    }
+    return reply;
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    return InstallSnapshotReplyProto.parseFrom(
+        call(request.getServerRequest(), Method.INSTALL_SNAPSHOT, request));
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    return StartLeaderElectionReplyProto.parseFrom(
+        call(request.getServerRequest(), Method.START_ELECTION, request));
+  }
+
+  @Override
+  public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo f) {
+    LogAppender appender = ServerFactory.super.newLogAppender(server, state, f);
+    appenders.put(f.getId(), appender);
+    return appender;
+  }
+
+  @Override
+  public RaftServerRpc newRaftServerRpc(RaftServer server) {
+    return this;
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new NetworkRpcType();
+  }
+
+  /** Peers are reached by name, so this is never used. */
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return InetSocketAddress.createUnresolved(self().name(), 0);
+  }
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+  @Override
+  public void handleException(RaftPeerId peer, Exception e, boolean reconnect) {}
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void close() {
+    calls.serveWith(null);
+  }
+
+  private byte[] call(RaftRpcRequestProto header, Method method, MessageLite request)
+      throws IOException {
+    FollowerInfo follower = callingFollower(header);
+    // A follower that is slow to flush is still there, and no reason for the leader to step down.
+    Runnable onWord = follower == null ? () -> {} : follower::updateLastRpcResponseTime;
+    var to = new NodeId(header.getReplyId().toStringUtf8());
+    return calls.call(to, method, request.toByteArray(), onWord);
+  }
+
+  private @Nullable FollowerInfo callingFollower(RaftRpcRequestProto header) {
+    LogAppender appender = appenders.get(RaftPeerId.valueOf(header.getReplyId()));
+    return appender != null && appender.isRunning() ? appender.getFollower() : null;
+  }
+}

@@ -1,0 +1,78 @@
+package quillstone.consensus;
+
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.RaftServerConfigKeys.LeaderElection;
+import org.apache.ratis.server.RaftServerConfigKeys.Log;
+import org.apache.ratis.server.RaftServerConfigKeys.RetryCache;
+import org.apache.ratis.server.RaftServerConfigKeys.Rpc;
+import org.apache.ratis.server.RaftServerConfigKeys.Snapshot;
+import org.apache.ratis.server.RaftServerConfigKeys.ThreadPool;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** Where we depart from Ratis's defaults, and why. */
+final class RatisSettings {
+  /** With a quarter of this kept behind it, the log holds about 5,000 entries at most. */
+  static final int ENTRIES_PER_SNAPSHOT = 4096;
+
+  private RatisSettings() {}
+
+  static RaftProperties properties(Path root) {
+    var properties = new RaftProperties();
+    RaftConfigKeys.Rpc.setType(properties, new NetworkRpcType());
+    RaftServerConfigKeys.setStorageDir(properties, List.of(root.toFile()));
+    setTimes(properties);
+    setLog(properties);
+    ThreadPool.setProxySize(properties, 1);
+    ThreadPool.setServerSize(properties, 2);
+    ThreadPool.setClientSize(properties, 1);
+    return properties;
+  }
+
+  private static void setTimes(RaftProperties properties) {
+    // A follower looks once a timeout, so it notices a silent leader after one to two of them.
+    // Heartbeats come every half of the least.
+    Rpc.setTimeoutMin(properties, millis(200));
+    Rpc.setTimeoutMax(properties, millis(350));
+    Rpc.setFirstElectionTimeoutMin(properties, millis(50));
+    Rpc.setFirstElectionTimeoutMax(properties, millis(200));
+    // By default a leader that lost its majority stays out of elections for 10 s, though it may
+    // have the only log that can win.
+    LeaderElection.setLeaderStepDownWaitTime(properties, millis(700));
+    // By default a pause of a minute closes the server for good.
+    RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, DAYS));
+    // No call is ever repeated under the same id.
+    RetryCache.setExpiryTime(properties, millis(1000));
+  }
+
+  private static void setLog(RaftProperties properties) {
+    // By default each commit is itself logged, which doubles the fsyncs.
+    Log.setLogMetadataEnabled(properties, false);
+    // Segments are filled with zeros beforehand, so a torn tail looks like damage. Cutting the log
+    // there makes an old disk of it, which admission deals with.
+    Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
+    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("1MB"));
+    Log.setPreallocatedSize(properties, SizeInBytes.valueOf("256KB"));
+    Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf("2MB"));
+    Log.setWriteBufferSize(properties, SizeInBytes.valueOf("3MB"));
+    Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("256KB"));
+    // By default the log keeps whatever an absent controller has not seen.
+    Log.setPurgeUptoSnapshotIndex(properties, true);
+    Log.setPurgePreservationLogNum(properties, ENTRIES_PER_SNAPSHOT / 4);
+    Snapshot.setAutoTriggerEnabled(properties, true);
+    Snapshot.setAutoTriggerThreshold(properties, ENTRIES_PER_SNAPSHOT);
+    Snapshot.setTriggerWhenStopEnabled(properties, false);
+    Snapshot.setRetentionFileNum(properties, 2);
+  }
+
+  private static TimeDuration millis(long millis) {
+    return TimeDuration.valueOf(millis, MILLISECONDS);
+  }
+}

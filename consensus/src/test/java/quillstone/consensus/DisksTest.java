@@ -1,0 +1,226 @@
+package quillstone.consensus;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static quillstone.consensus.LiveCluster.CONTROLLERS;
+import static quillstone.consensus.LiveCluster.COORDINATOR;
+import static quillstone.consensus.LiveCluster.PATIENCE_NANOS;
+import static quillstone.consensus.LiveCluster.eventually;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quillstone.control.log.Standing;
+import quillstone.model.cluster.NodeId;
+
+/** Controllers that come back on intact, old, empty, damaged and foreign disks. */
+class DisksTest {
+  @TempDir Path root;
+  private LiveCluster cluster;
+  private NodeId first;
+  private NodeId second;
+  private NodeId third;
+
+  @BeforeEach
+  void start() {
+    cluster = new LiveCluster(root.resolve("cluster")).startAll();
+    first = cluster.leader();
+    List<NodeId> followers = CONTROLLERS.stream().filter(id -> !id.equals(first)).toList();
+    second = followers.get(0);
+    third = followers.get(1);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aColdStartWithOneMachineGoneKeepsEverything() {
+    cluster.stop(third);
+    long revision = cluster.change();
+    cluster.stopAll();
+
+    List.of(second, third, COORDINATOR).forEach(cluster::start);
+    cluster.awaitJoined(COORDINATOR);
+
+    assertThat(cluster.revisionReadBy(COORDINATOR)).isGreaterThanOrEqualTo(revision);
+    assertThat(cluster.change()).isGreaterThan(revision);
+  }
+
+  @Test
+  void aWipedFollowerCatchesUpUnderTheSameLeader() throws IOException {
+    long revision = cluster.change();
+    cluster.stop(second);
+    cluster.wipe(second);
+    cluster.start(second);
+
+    assertCarriesTheLog(second, revision);
+  }
+
+  @Test
+  void aWipedControllerCannotElectOneThatLags() throws IOException {
+    long revision = commitOnFirstAndSecondOnly();
+    cluster.stop(second);
+    cluster.wipe(second);
+    cluster.start(second);
+
+    assertWaitsFor("nodes remember");
+    cluster.start(first);
+    assertThat(cluster.revisionReadBy(third)).isGreaterThanOrEqualTo(revision);
+  }
+
+  @Test
+  void anOldDiskIsExposedByWhatANodeRemembers() throws IOException {
+    Path old = backUp(second);
+    long revision = commitOnFirstAndSecondOnly();
+    cluster.stop(second);
+    LiveCluster.copy(old, cluster.folder(second));
+    cluster.start(second);
+
+    assertWaitsFor("nodes remember");
+    cluster.start(first);
+    assertThat(cluster.revisionReadBy(third)).isGreaterThanOrEqualTo(revision);
+  }
+
+  @Test
+  void twoWipedControllersRecoverFromTheThird() throws IOException {
+    long revision = cluster.change();
+    assertThat(cluster.revisionReadBy(third)).isEqualTo(revision);
+    eventually("the third has it", () -> cluster.node(third).standing().bound() >= position());
+    for (NodeId id : List.of(first, second)) {
+      cluster.stop(id);
+      cluster.wipe(id);
+    }
+    List.of(first, second).forEach(cluster::start);
+
+    assertThat(cluster.change()).isGreaterThan(revision);
+  }
+
+  @Test
+  void theOperatorCanAcceptALossAndNoViewIsUsedTwice() throws IOException {
+    long lost = commitOnFirstAndSecondOnly();
+    cluster.stop(second);
+    cluster.wipe(second);
+    cluster.start(second);
+    assertWaitsFor("accept-loss");
+
+    cluster.front().acceptLoss(PATIENCE_NANOS).join();
+
+    for (NodeId id : List.of(COORDINATOR, third)) {
+      eventually(id + " stops itself", () -> !cluster.node(id).failures.isEmpty());
+      assertThat(cluster.node(id).failures.peek()).hasMessageContaining("start the node again");
+    }
+    for (NodeId id : List.of(COORDINATOR, third)) {
+      cluster.stop(id);
+      cluster.start(id);
+    }
+    cluster.awaitJoined(COORDINATOR);
+    long revision = cluster.change();
+    assertThat(revision).isGreaterThan(lost + 1);
+    cluster.start(first);
+    cluster.awaitJoined(first);
+    assertThat(cluster.revisionReadBy(first)).isGreaterThanOrEqualTo(revision);
+    cluster.awaitAdmitted(first);
+  }
+
+  @Test
+  void aDamagedLogIsMadeGood() throws IOException {
+    long revision = cluster.change();
+    cluster.stop(second);
+    damage(cluster.files(second, "log_").getFirst());
+    cluster.start(second);
+
+    assertCarriesTheLog(second, revision);
+  }
+
+  @Test
+  void snapshotsBoundTheLogAndRebuildEmptyAndDamagedDisks() throws IOException {
+    long revision = 0;
+    while (position() < RatisSettings.ENTRIES_PER_SNAPSHOT + 10) {
+      revision = cluster.change();
+    }
+    // A new term closes the open segment, and only closed ones can be purged.
+    eventually("a snapshot", () -> !cluster.files(second, "snapshot").isEmpty());
+    cluster.stop(second);
+    damage(cluster.files(second, "snapshot").getFirst());
+    cluster.start(second);
+    cluster.awaitAdmitted(second);
+
+    assertThat(cluster.logFolder(second).resolve("set-aside")).exists();
+    assertThat(cluster.files(second, "log_0-")).as("entries that the snapshot covers").isEmpty();
+    assertThat(cluster.files(second, "log_inprogress_0")).isEmpty();
+    assertCarriesTheLog(second, revision);
+  }
+
+  @Test
+  void aDiskFromAnotherClusterIsRefusedAndHarmsNobody() throws IOException {
+    cluster.stop(second);
+    try (var other = new LiveCluster(root.resolve("other")).startAll()) {
+      for (int i = 0; i < 10; i++) {
+        other.change();
+      }
+      eventually("a claim", () -> Files.exists(other.logFolder(second).resolve("claim")));
+      other.stopAll();
+      LiveCluster.copy(other.folder(second), cluster.folder(second));
+    }
+    long revision = cluster.change();
+    cluster.start(second);
+
+    assertThatThrownBy(() -> cluster.awaitJoined(second))
+        .hasMessageContaining("belongs to cluster");
+    assertThat(cluster.change()).isBetween(revision + 1, revision + 5);
+  }
+
+  /** Leaves the first stopped, and the third running without the last entry. */
+  private long commitOnFirstAndSecondOnly() {
+    cluster.isolate(third);
+    long revision = cluster.change();
+    cluster.stop(first);
+    cluster.drop((from, to) -> from.equals(second) || to.equals(second) || to.equals(third));
+    return revision;
+  }
+
+  private void assertWaitsFor(String words) {
+    cluster.heal();
+    eventually(words, () -> cluster.waits().stream().anyMatch(wait -> wait.contains(words)));
+    assertThatThrownBy(cluster.node(third).client.read(SECONDS.toNanos(3))::join)
+        .hasCauseInstanceOf(TimeoutException.class);
+    assertThat(cluster.node(second).standing().rank()).isEqualTo(Standing.Rank.UNSURE);
+    assertThat(cluster.node(third).standing().rank()).isEqualTo(Standing.Rank.FOLLOWER);
+  }
+
+  /** Once it counts, it must be able to make a majority with any one other. */
+  private void assertCarriesTheLog(NodeId restarted, long revision) {
+    cluster.awaitAdmitted(restarted);
+    cluster.stop(first);
+    assertThat(cluster.change()).isGreaterThan(revision);
+  }
+
+  private Path backUp(NodeId id) throws IOException {
+    eventually("a claim", () -> Files.exists(cluster.logFolder(id).resolve("claim")));
+    cluster.stop(id);
+    Path backup = root.resolve("backup");
+    LiveCluster.copy(cluster.folder(id), backup);
+    cluster.start(id);
+    cluster.awaitAdmitted(id);
+    return backup;
+  }
+
+  private long position() {
+    return cluster.front().state().position().index();
+  }
+
+  private static void damage(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(file, bytes);
+  }
+}

@@ -1,0 +1,113 @@
+package quillstone.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static quillstone.consensus.LiveCluster.CONTROLLERS;
+import static quillstone.consensus.LiveCluster.COORDINATOR;
+import static quillstone.consensus.LiveCluster.eventually;
+
+import java.nio.file.Path;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quillstone.model.cluster.NodeId;
+import quillstone.transport.fault.Fault;
+
+class LeadershipTest {
+  private LiveCluster cluster;
+
+  @BeforeEach
+  void start(@TempDir Path root) {
+    cluster = new LiveCluster(root).startAll();
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void everyNodeReadsWhatWasCommitted() {
+    long revision = cluster.change();
+
+    for (NodeId node : CONTROLLERS) {
+      assertThat(cluster.revisionReadBy(node)).isEqualTo(revision);
+    }
+    assertThat(cluster.front().state().members()).hasSize(4);
+  }
+
+  @Test
+  void aLeaderThatIsCutOffIsReplacedAndReadsNothingStale() {
+    NodeId old = cluster.leader();
+    cluster.isolate(old);
+
+    long revision = cluster.change();
+
+    assertThat(cluster.leader()).isNotEqualTo(old);
+    assertThatThrownBy(cluster.node(old).client.read(TimeUnit.MILLISECONDS.toNanos(300))::join)
+        .hasCauseInstanceOf(TimeoutException.class);
+    cluster.heal();
+    assertThat(cluster.revisionReadBy(old)).isGreaterThanOrEqualTo(revision);
+  }
+
+  @Test
+  void aLeaderThatCanSendButNotHearIsReplaced() {
+    NodeId old = cluster.leader();
+    cluster.drop((_, to) -> to.equals(old));
+
+    cluster.change();
+
+    assertThat(cluster.leader()).isNotEqualTo(old);
+  }
+
+  @Test
+  void aLeaderOnAStalledDiskHandsOver() {
+    NodeId old = cluster.leader();
+    cluster.node(old).faults.add(new Fault.DiskStall(), 120_000);
+
+    long revision = cluster.change();
+
+    assertThat(cluster.leader()).isNotEqualTo(old);
+    assertThat(cluster.revisionReadBy(old)).isGreaterThanOrEqualTo(revision);
+  }
+
+  @Test
+  void nothingIsCommittedWhileBothFollowersDisksAreStalled() {
+    cluster.followers().forEach(id -> cluster.node(id).faults.add(new Fault.DiskStall(), 120_000));
+
+    assertThatThrownBy(cluster.change(TimeUnit.SECONDS.toNanos(1))::join)
+        .hasCauseInstanceOf(TimeoutException.class);
+
+    CONTROLLERS.forEach(id -> cluster.node(id).faults.clear());
+    assertThat(cluster.change()).isGreaterThan(1);
+  }
+
+  @Test
+  void aNodeCutOffFromTheLeaderAloneStillCommitsAndReads() {
+    NodeId leader = cluster.leader();
+    cluster.drop(
+        (from, to) ->
+            (from.equals(leader) && to.equals(COORDINATOR))
+                || (from.equals(COORDINATOR) && to.equals(leader)));
+
+    long revision = cluster.change();
+
+    assertThat(cluster.revisionReadBy(COORDINATOR)).isGreaterThanOrEqualTo(revision);
+  }
+
+  @Test
+  void commandsGetThroughALossyNetwork() {
+    cluster.drop((_, _) -> ThreadLocalRandom.current().nextInt(10) == 0);
+
+    for (int i = 0; i < 20; i++) {
+      long revision = cluster.change();
+      assertThat(cluster.revisionReadBy(CONTROLLERS.get(i % 3))).isGreaterThanOrEqualTo(revision);
+    }
+    cluster.heal();
+    eventually("all are alive", () -> cluster.waits().stream().noneMatch(w -> w.contains("away")));
+  }
+}

@@ -1,0 +1,279 @@
+package quillstone.consensus;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.awaitility.Awaitility.await;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
+import quillstone.control.ControlClient;
+import quillstone.control.ControlSettings;
+import quillstone.control.Controller;
+import quillstone.control.Controllers.Receipt;
+import quillstone.control.Founding;
+import quillstone.control.log.Standing;
+import quillstone.control.shards.ShardCommand;
+import quillstone.control.state.ClusterState;
+import quillstone.model.cluster.Member;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.Role;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.freshness.LogPosition;
+import quillstone.model.runtime.Loop;
+import quillstone.model.runtime.Network;
+import quillstone.model.runtime.Protocol;
+import quillstone.model.schema.Archive;
+import quillstone.model.schema.Mapping;
+import quillstone.transport.disk.FileDisk;
+import quillstone.transport.fault.Faults;
+import quillstone.transport.thread.ThreadLoop;
+
+/**
+ * Three controllers, which are also the data nodes, and a coordinator: real Ratis servers, threads
+ * and files in one process, joined by a network in memory.
+ */
+final class LiveCluster implements AutoCloseable {
+  static final List<NodeId> CONTROLLERS =
+      IntStream.rangeClosed(1, 3).mapToObj(i -> new NodeId("c" + i)).toList();
+  static final NodeId COORDINATOR = new NodeId("front");
+  static final long PATIENCE_NANOS = SECONDS.toNanos(60);
+
+  private static final Founding FOUNDING =
+      new Founding(new Archive("archive", 12, Mapping.DEFAULT), 3);
+
+  private final Path root;
+  private final Map<NodeId, Node> running = new ConcurrentHashMap<>();
+  private volatile BiPredicate<NodeId, NodeId> drops = (_, _) -> false;
+
+  /** One process. */
+  final class Node implements Network {
+    final NodeId id;
+    final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
+    final Faults faults = new Faults();
+    final ThreadLoop loop;
+    final FileDisk disk;
+    final RatisConsensus consensus;
+    final ControlClient client;
+    private final Map<Integer, Receiver<byte[]>> receivers = new ConcurrentHashMap<>();
+
+    private Node(NodeId id) throws IOException {
+      this.id = id;
+      loop = new ThreadLoop(id.name(), failures::add);
+      disk = new FileDisk(folder(id).resolve("membership"), faults.diskGate());
+      var meters = new SimpleMeterRegistry();
+      boolean controls = CONTROLLERS.contains(id);
+      consensus =
+          controls
+              ? RatisConsensus.open(logFolder(id), this, loop, CONTROLLERS, faults.diskGate())
+              : null;
+      if (controls) {
+        Controller.start(loop, this, consensus, FOUNDING, ControlSettings.DEFAULT, meters);
+      }
+      var roles = controls ? List.of(Role.CONTROLLER, Role.DATA) : List.of(Role.COORDINATOR);
+      var member = new Member(id, "rack of " + id, roles, id + ":1", "http://" + id);
+      client =
+          ControlClient.start(
+              loop, this, disk, member, CONTROLLERS, ControlSettings.DEFAULT, meters);
+    }
+
+    Standing standing() {
+      return CompletableFuture.supplyAsync(consensus::standing, loop).join();
+    }
+
+    @Override
+    public NodeId self() {
+      return id;
+    }
+
+    @Override
+    public <M> Port<M> port(Protocol<M> protocol) {
+      return (to, message) -> {
+        Node peer = running.get(to);
+        Receiver<byte[]> receiver = peer == null ? null : peer.receivers.get(protocol.id());
+        if (receiver != null && running.containsKey(id) && (to.equals(id) || !drops.test(id, to))) {
+          receiver.receive(id, protocol.codec().encode(message));
+        }
+      };
+    }
+
+    @Override
+    public <M> void listen(Protocol<M> protocol, Loop on, Receiver<M> receiver) {
+      receivers.put(
+          protocol.id(),
+          (from, bytes) ->
+              on.execute(() -> receiver.receive(from, protocol.codec().decode(bytes))));
+    }
+  }
+
+  LiveCluster(Path root) {
+    this.root = root;
+  }
+
+  static void eventually(String what, Callable<Boolean> condition) {
+    await(what)
+        .pollInterval(Duration.ofMillis(5))
+        .atMost(Duration.ofNanos(PATIENCE_NANOS))
+        .until(condition);
+  }
+
+  /** Starts every node, and waits until all have joined and every controller counts. */
+  LiveCluster startAll() {
+    CONTROLLERS.forEach(this::start);
+    start(COORDINATOR);
+    running.keySet().forEach(this::awaitJoined);
+    CONTROLLERS.forEach(this::awaitAdmitted);
+    return this;
+  }
+
+  void start(NodeId id) {
+    try {
+      running.put(id, new Node(id));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void stop(NodeId id) {
+    Node node = running.remove(id);
+    node.faults.clear();
+    if (node.consensus != null) {
+      node.consensus.close();
+    }
+    node.loop.close();
+    node.disk.close();
+  }
+
+  Node node(NodeId id) {
+    return running.get(id);
+  }
+
+  ControlClient front() {
+    return node(COORDINATOR).client;
+  }
+
+  void drop(BiPredicate<NodeId, NodeId> fromTo) {
+    drops = fromTo;
+  }
+
+  void isolate(NodeId node) {
+    drop((from, to) -> from.equals(node) || to.equals(node));
+  }
+
+  void heal() {
+    drop((_, _) -> false);
+  }
+
+  void awaitJoined(NodeId id) {
+    eventually(id + " has joined", () -> node(id).client.joined().isDone());
+    node(id).client.joined().join();
+  }
+
+  void awaitAdmitted(NodeId id) {
+    eventually(id + " counts", () -> node(id).standing().rank() != Standing.Rank.UNSURE);
+  }
+
+  /** The one in the highest term. */
+  NodeId leader() {
+    var found = new ArrayList<NodeId>();
+    eventually(
+        "a leader",
+        () -> {
+          long best = -1;
+          for (NodeId id : CONTROLLERS) {
+            Standing standing = running.containsKey(id) ? node(id).standing() : Standing.UNSURE;
+            if (standing.rank() == Standing.Rank.LEADER && standing.term() > best) {
+              best = standing.term();
+              found.add(id);
+            }
+          }
+          return best >= 0;
+        });
+    return found.getLast();
+  }
+
+  List<NodeId> followers() {
+    NodeId leader = leader();
+    return CONTROLLERS.stream().filter(id -> !id.equals(leader)).toList();
+  }
+
+  /** Commits a command that raises the revision. */
+  CompletableFuture<Receipt> change(long timeoutNanos) {
+    var boot =
+        new ShardCommand.Boot(
+            CONTROLLERS.getFirst(), Long.MAX_VALUE, LogPosition.START, ShardSet.EMPTY);
+    return front().submit(boot, timeoutNanos);
+  }
+
+  /** Commits a change, and returns the revision after it. */
+  long change() {
+    return change(PATIENCE_NANOS).join().state().groups().revision();
+  }
+
+  long revisionReadBy(NodeId id) {
+    ClusterState state = node(id).client.read(PATIENCE_NANOS).join();
+    return state.groups().revision();
+  }
+
+  List<String> waits() {
+    return front().status(PATIENCE_NANOS).join().waits();
+  }
+
+  Path folder(NodeId id) {
+    return root.resolve(id.name());
+  }
+
+  Path logFolder(NodeId id) {
+    return folder(id).resolve("controller");
+  }
+
+  List<Path> files(NodeId id, String namePrefix) throws IOException {
+    try (Stream<Path> all = Files.walk(logFolder(id).resolve("log"))) {
+      return all.filter(path -> path.getFileName().toString().startsWith(namePrefix))
+          .filter(Files::isRegularFile)
+          .sorted()
+          .toList();
+    }
+  }
+
+  void wipe(NodeId id) throws IOException {
+    IOUtils.rm(folder(id));
+  }
+
+  /** Replaces one folder with a copy of another. */
+  static void copy(Path from, Path to) throws IOException {
+    IOUtils.rm(to);
+    try (Stream<Path> all = Files.walk(from)) {
+      for (Path path : all.toList()) {
+        Files.copy(path, to.resolve(from.relativize(path)));
+      }
+    }
+  }
+
+  void stopAll() {
+    List.copyOf(running.keySet()).forEach(this::stop);
+  }
+
+  @Override
+  public void close() {
+    List<Throwable> failures = running.values().stream().flatMap(n -> n.failures.stream()).toList();
+    stopAll();
+    if (!failures.isEmpty()) {
+      throw new AssertionError("a node broke an invariant", failures.getFirst());
+    }
+  }
+}

@@ -1,0 +1,240 @@
+package quillstone.control.admission;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import quillstone.control.log.Memory;
+import quillstone.control.log.Position;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.runtime.Loop;
+import quillstone.model.runtime.Network;
+
+/**
+ * Keeps a controller whose disk may be old from breaking a promise that it has forgotten.
+ *
+ * <p>Whatever it voted for or acknowledged, another controller knows of too. So it asks the others
+ * where their terms and logs stand, adds what the nodes remember, and takes the highest as its
+ * {@link Floor}. Until then it takes part in nothing. From then on it votes only for a log that
+ * reaches the floor. Once its own log does, it is <em>admitted</em>, and counts in reads.
+ *
+ * <p>If too few others answer, a controller with an empty disk waits. One whose disk looks whole
+ * goes on after a while with the answers that it has, or no cluster could start with a machine
+ * gone. Only the nodes' memory then stands between an old disk and a lost entry.
+ *
+ * <p>Owned by the controller's loop. Any thread may call {@link #floor} and {@link #admitted}.
+ */
+public final class Admission {
+  /**
+   * Where the controller's own log stands.
+   *
+   * @param cluster the one that the disk is known to belong to, or 0 if the disk counts as empty
+   */
+  public record Log(long cluster, long term, Position end) {}
+
+  private record Heard(Position end, boolean admitted, long round) {}
+
+  private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** Time for every live node to send a heartbeat, when no controller can speak for them. */
+  private static final int ROUNDS_FOR_NODES = 8;
+
+  private static final int ROUNDS_OF_PATIENCE = 40;
+  private static final int MAX_CLUSTERS = 16;
+
+  private final Loop loop;
+  private final NodeId self;
+  private final List<NodeId> others;
+  private final Network.Port<Survey> port;
+  private final Map<NodeId, Heard> heard = new HashMap<>();
+
+  /** By cluster. */
+  private final Map<Long, Position> remembered = new HashMap<>();
+
+  private Supplier<@Nullable Log> log = () -> null;
+  private long nonce;
+  private long round;
+  private long openedAtRound;
+  private long othersCluster;
+  private long othersTerm;
+  private boolean lossAccepted;
+  private Loop.@Nullable Timer timer;
+  private volatile @Nullable Floor floor;
+  private volatile boolean admitted;
+
+  public Admission(Loop loop, Network network, List<NodeId> controllers) {
+    this.loop = loop;
+    this.self = network.self();
+    this.others = controllers.stream().filter(node -> !node.equals(self)).toList();
+    this.port = network.port(Survey.PROTOCOL);
+    network.listen(Survey.PROTOCOL, loop, this::receive);
+  }
+
+  /** Begins a new life, in which nothing that the log holds is taken on trust. */
+  public void restart() {
+    log = () -> null;
+    floor = null;
+    admitted = false;
+    lossAccepted = false;
+    heard.clear();
+    nonce = loop.random().nextLong();
+    if (timer != null) {
+      timer.cancel();
+    }
+    ask();
+  }
+
+  /** The supplier gives null once the log has closed. */
+  public void opened(Supplier<@Nullable Log> opened) {
+    log = opened;
+    openedAtRound = round;
+    reconsider();
+  }
+
+  /** Null while this controller must take part in nothing. */
+  public @Nullable Floor floor() {
+    return floor;
+  }
+
+  public boolean admitted() {
+    return admitted;
+  }
+
+  public void witness(Memory memory) {
+    if (!admitted && memory.cluster() != 0 && remembered.size() < MAX_CLUSTERS) {
+      remembered.merge(memory.cluster(), memory.position(), Position::max);
+    }
+  }
+
+  /** Goes on from the best log among those that answer, in a new era. It needs one such log. */
+  public void acceptLoss() {
+    Log own = log.get();
+    if (own == null || admitted || lossAccepted || bestEnd(own).equals(Position.START)) {
+      return;
+    }
+    lossAccepted = true;
+    long term = Math.max(Math.max(othersTerm, own.term()), rememberedEnd(own).term());
+    floor = new Floor(Position.nextEra(term), bestEnd(own));
+    reconsider();
+  }
+
+  /** Checks whether the log has caught up. */
+  public void reconsider() {
+    Log own = admitted ? null : log.get();
+    if (own == null) {
+      return;
+    }
+    Floor before = floor;
+    if (before != null || hasHeardEnough(own)) {
+      // Only terms from before the restart matter, so the first floor's term stands.
+      long term = before != null ? before.term() : Math.max(othersTerm, own.term());
+      Position end = lossAccepted ? bestEnd(own) : bestEnd(own).max(rememberedEnd(own));
+      floor = new Floor(term, end);
+      admitted = own.end().reaches(end);
+    }
+  }
+
+  public List<String> waits() {
+    Log own = log.get();
+    if (admitted) {
+      return List.of();
+    }
+    return List.of("controller " + self + (own == null ? " is opening its log" : whyWaiting(own)));
+  }
+
+  private String whyWaiting(Log own) {
+    var silent = new ArrayList<>(others);
+    silent.removeAll(heard.keySet());
+    Position best = bestEnd(own);
+    Position needed = rememberedEnd(own);
+    if (!lossAccepted && !best.reaches(needed)) {
+      String remedy =
+          best.equals(Position.START)
+              ? "restore the folder of one of them"
+              : "bring back one that has it, or run `override accept-loss`";
+      return " does not vote: nodes remember %s, which no controller that answers has: %s"
+          .formatted(needed, remedy);
+    }
+    if (floor != null || silent.isEmpty()) {
+      return " is catching up";
+    }
+    return isEmpty(own) && !best.equals(Position.START)
+        ? " has an empty disk, and does not vote until it hears from %s: start them, or run"
+                .formatted(silent)
+            + " `override accept-loss`"
+        : " waits to hear from " + silent;
+  }
+
+  private void ask() {
+    round++;
+    Log own = log.get();
+    if (own != null && !isEmpty(own)) {
+      // What a controller that has gone again never committed must not hold the others up.
+      heard.values().removeIf(answer -> round - answer.round > ROUNDS_OF_PATIENCE);
+    }
+    reconsider();
+    if (!admitted) {
+      others.forEach(other -> port.send(other, new Survey.Question(nonce)));
+      timer = loop.schedule(ROUND_NANOS, this::ask);
+    }
+  }
+
+  private void receive(NodeId from, Survey message) {
+    Log own = log.get();
+    if (own == null || !others.contains(from)) {
+      return;
+    }
+    switch (message) {
+      case Survey.Question(long asked) -> {
+        Floor known = floor;
+        long term = Math.max(own.term(), known == null ? 0 : known.term());
+        port.send(from, new Survey.Answer(asked, own.cluster(), term, own.end(), admitted));
+      }
+      case Survey.Answer answer -> {
+        if (answer.nonce() == nonce && Memory.areOfOneCluster(own.cluster(), answer.cluster())) {
+          note(from, answer);
+        }
+      }
+    }
+  }
+
+  private void note(NodeId from, Survey.Answer answer) {
+    // Any answer since the restart will do, and the lowest is the soonest reached.
+    Heard earlier = heard.get(from);
+    Position end =
+        earlier != null && answer.end().reaches(earlier.end) ? earlier.end : answer.end();
+    heard.put(from, new Heard(end, answer.admitted(), round));
+    othersTerm = Math.max(othersTerm, answer.term());
+    othersCluster = answer.cluster() != 0 ? answer.cluster() : othersCluster;
+    reconsider();
+  }
+
+  private boolean hasHeardEnough(Log own) {
+    // So many others include a second member of every majority that this controller was in.
+    int witnessesNeeded = others.size() / 2 + 1;
+    if (heard.values().stream().filter(Heard::admitted).count() >= witnessesNeeded) {
+      return true;
+    }
+    return heard.size() == others.size()
+        ? round > ROUNDS_FOR_NODES
+        : !isEmpty(own) && round - openedAtRound > ROUNDS_OF_PATIENCE;
+  }
+
+  private Position bestEnd(Log own) {
+    return heard.values().stream().map(Heard::end).reduce(own.end(), Position::max);
+  }
+
+  private Position rememberedEnd(Log own) {
+    long cluster = own.cluster() != 0 ? own.cluster() : othersCluster;
+    return cluster != 0
+        ? remembered.getOrDefault(cluster, Position.START)
+        : remembered.values().stream().reduce(Position.START, Position::max);
+  }
+
+  private static boolean isEmpty(Log own) {
+    return own.cluster() == 0 || own.end().equals(Position.START);
+  }
+}
