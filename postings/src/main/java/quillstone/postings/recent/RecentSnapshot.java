@@ -52,6 +52,16 @@ public final class RecentSnapshot {
     return byField[field].norm(document);
   }
 
+  /** How many documents have a term in the field. */
+  public int documents(int field) {
+    return byField[field].documents();
+  }
+
+  /** How many terms the field has in all documents. */
+  public long tokens(int field) {
+    return byField[field].tokens();
+  }
+
   /** The documents that hold a term of {@link #terms}. */
   public Holders holders(int term) {
     return new Holders(term);
@@ -94,7 +104,7 @@ public final class RecentSnapshot {
     }
 
     /** The first index, not before {@code from}, whose document is not below the target. */
-    int seek(int from, int target) {
+    public int seek(int from, int target) {
       return GrowingList.seek(list, from + 1, count, target) - 1;
     }
 

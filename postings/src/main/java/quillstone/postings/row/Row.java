@@ -78,6 +78,25 @@ public final class Row {
     return (long) integer(first) << 32 | Integer.toUnsignedLong(integer(first + 2));
   }
 
+  /** Whether the field has a number from min to max, both included. Moves to its part. */
+  public boolean hasNumberIn(int field, long min, long max) {
+    for (int i = seek(field) ? length() - 1 : -1; i >= 0; i--) {
+      if (number(i) <= max) {
+        return number(i) >= min;
+      }
+    }
+    return false;
+  }
+
+  /** Writes the part's remaining tokens from an index on, and returns the index after the last. */
+  public int readTokens(int[] tokens, int from) {
+    int next = from;
+    while (hasToken()) {
+      tokens[next++] = nextToken();
+    }
+    return next;
+  }
+
   public boolean hasToken() {
     return at < end;
   }

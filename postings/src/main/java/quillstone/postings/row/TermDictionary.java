@@ -69,23 +69,26 @@ public final class TermDictionary {
 
   /** The term's number, or {@link #ABSENT}. */
   public int find(int field, BytesRef text, int hash) {
-    int mask = slots.length - 1;
-    long slot;
-    for (int at = hash & mask; (slot = slots[at]) != 0; at = (at + 1) & mask) {
-      int term = (int) slot - 1;
-      if ((int) (slot >>> 32) == hash && term < size && holds(term, field, text)) {
-        return term;
-      }
-    }
-    return ABSENT;
+    return findAbove(ABSENT, field, text, hash);
   }
 
   /** The term's number, which is the old {@link #size} if the term is new. */
   public int add(int field, BytesRef text, int hash) {
     int found = find(field, text, hash);
-    if (found != ABSENT) {
-      return found;
+    return found != ABSENT ? found : append(field, text, hash);
+  }
+
+  /** The greatest number of a term that {@link #append} may have repeated, or {@link #ABSENT}. */
+  public int findLast(int field, BytesRef text, int hash) {
+    int last = ABSENT;
+    for (int term; (term = findAbove(last, field, text, hash)) != ABSENT; ) {
+      last = term;
     }
+    return last;
+  }
+
+  /** Gives the term the next number, even if it already has one. */
+  public int append(int field, BytesRef text, int hash) {
     int start = start(size);
     bytes = ArrayUtil.grow(bytes, Math.addExact(start, text.length));
     System.arraycopy(text.bytes, text.offset, bytes, start, text.length);
@@ -110,6 +113,18 @@ public final class TermDictionary {
 
   public long bytesUsed() {
     return 8L * slots.length + 4L * entries.length + bytes.length;
+  }
+
+  private int findAbove(int floor, int field, BytesRef text, int hash) {
+    int mask = slots.length - 1;
+    long slot;
+    for (int at = hash & mask; (slot = slots[at]) != 0; at = (at + 1) & mask) {
+      int term = (int) slot - 1;
+      if ((int) (slot >>> 32) == hash && term > floor && term < size && holds(term, field, text)) {
+        return term;
+      }
+    }
+    return ABSENT;
   }
 
   private int start(int term) {

@@ -1,0 +1,51 @@
+package quillstone.postings;
+
+import quillstone.postings.segment.Segment;
+import quillstone.postings.segment.TailSegment;
+
+/** A segment and which of its documents are dead. The lock of {@link NodePostings} guards it. */
+final class HeldSegment {
+  private final Segment segment;
+  private final long tokens;
+  private final DeadDocuments dead;
+  private boolean merging;
+
+  HeldSegment(Segment segment, DeadDocuments dead) {
+    this.segment = segment;
+    this.dead = dead;
+    tokens = segment.totals().allTokens();
+  }
+
+  Segment segment() {
+    return segment;
+  }
+
+  DeadDocuments dead() {
+    return dead;
+  }
+
+  int live() {
+    return segment.size() - dead.count();
+  }
+
+  /** Supposes that the dead documents were of average length. */
+  long liveTokens() {
+    return tokens * live() / Math.max(1, segment.size());
+  }
+
+  long liveBytes() {
+    return segment.bytesUsed() * live() / Math.max(1, segment.size());
+  }
+
+  boolean isTail() {
+    return segment instanceof TailSegment;
+  }
+
+  boolean isMerging() {
+    return merging;
+  }
+
+  void setMerging(boolean merging) {
+    this.merging = merging;
+  }
+}

@@ -1,0 +1,185 @@
+package quillstone.postings;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.apache.lucene.util.Bits;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.ShardSet;
+import quillstone.postings.analysis.AnalyzedDocument;
+import quillstone.postings.row.FieldNumbers;
+import quillstone.postings.segment.PackedSegment;
+import quillstone.postings.segment.Segment;
+import quillstone.postings.segment.Totals;
+import quillstone.postings.segment.Word;
+
+/**
+ * Which documents are where, and which are alive. The lock of {@link NodePostings} guards it.
+ *
+ * <p>Invariant: a key has at most one live document, and only if its shard is complete or loading.
+ * Segments are packed outside the lock, so each is told on arrival of the deaths that it missed.
+ */
+final class Holdings {
+  /** Shards on their way in, and those of their keys that have changed since they were read. */
+  static final class Load {
+    private final Set<Word> superseded = new HashSet<>();
+    private ShardSet shards;
+
+    private Load(ShardSet shards) {
+      this.shards = shards;
+    }
+  }
+
+  private final FieldNumbers fields;
+  private final PostingsSettings settings;
+  private final List<HeldSegment> segments = new ArrayList<>();
+  private final List<Load> loads = new ArrayList<>();
+  private ShardSet complete = ShardSet.EMPTY;
+  private Totals totals;
+  private Tail tail;
+
+  /** The last snapshot, for as long as it shows the current documents. */
+  private @Nullable PostingsSnapshot current;
+
+  Holdings(FieldNumbers fields, PostingsSettings settings) {
+    this.fields = fields;
+    this.settings = settings;
+    totals = Totals.none(fields.size());
+    tail = new Tail(fields.mapping(), settings);
+  }
+
+  /** All but the growing tail. */
+  List<HeldSegment> segments() {
+    return segments;
+  }
+
+  /** Of all segments but these, dead documents included. */
+  Totals totalsWithout(List<HeldSegment> leftOut) {
+    Totals sum = Totals.none(fields.size());
+    segments.stream()
+        .filter(held -> !leftOut.contains(held))
+        .forEach(held -> sum.add(held.segment().totals()));
+    return sum;
+  }
+
+  /** The shards that are complete or loading. */
+  ShardSet shards() {
+    return loads.stream().map(load -> load.shards).reduce(complete, ShardSet::union);
+  }
+
+  /** Adds a document whose key has no live one. Returns whether that filled the tail. */
+  boolean add(Word key, AnalyzedDocument document) {
+    if (!complete.contains(key.field()) && !shards().contains(key.field())) {
+      return false;
+    }
+    current = null;
+    tail.add(key, document);
+    if (!tail.isFull()) {
+      return false;
+    }
+    segments.add(tail.freeze(totals));
+    tail = new Tail(fields.mapping(), settings);
+    rearranged();
+    return true;
+  }
+
+  void kill(Word key) {
+    current = null;
+    for (Load load : loads) {
+      if (load.shards.contains(key.field())) {
+        load.superseded.add(key);
+      }
+    }
+    boolean found = tail.kill(key);
+    for (int i = segments.size() - 1; i >= 0 && !found; i--) {
+      found = segments.get(i).dead().kill(segments.get(i).segment().keys(), key);
+    }
+  }
+
+  /** A snapshot that has been taken no longer follows, and goes on showing the shards. */
+  void drop(ShardSet shards) {
+    current = null;
+    forget(shards);
+  }
+
+  /** The shards have not changed, so even the current snapshot gives them up. */
+  void evict(ShardSet shards) {
+    forget(shards);
+    rearranged();
+  }
+
+  Load beginLoad(ShardSet shards) {
+    drop(shards);
+    loads.add(new Load(shards));
+    return loads.getLast();
+  }
+
+  boolean isWanted(Load load) {
+    return !load.shards.isEmpty();
+  }
+
+  void addLoaded(Load load, PackedSegment segment) {
+    var dead = new DeadDocuments(segment.size());
+    for (Word key : load.superseded) {
+      dead.kill(segment.keys(), key);
+    }
+    dead.kill(segment.keys(), ShardSet.range(0, ShardSet.MAX_SHARDS).minus(load.shards));
+    segments.add(new HeldSegment(segment, dead));
+    rearranged();
+  }
+
+  void endLoad(Load load, boolean succeeded) {
+    if (succeeded) {
+      complete = complete.union(load.shards);
+    } else {
+      forget(load.shards);
+    }
+    loads.remove(load);
+    rearranged();
+  }
+
+  void replace(List<HeldSegment> sources, @Nullable HeldSegment merged) {
+    segments.removeAll(sources);
+    if (merged != null) {
+      segments.add(merged);
+    }
+    rearranged();
+  }
+
+  PostingsSnapshot snapshot() {
+    if (current == null) {
+      current = new PostingsSnapshot(fields, layout());
+    }
+    return current;
+  }
+
+  private void forget(ShardSet shards) {
+    ShardSet gone = shards.intersect(shards());
+    if (!gone.isEmpty()) {
+      complete = complete.minus(gone);
+      loads.forEach(load -> load.shards = load.shards.minus(gone));
+      tail.kill(gone);
+      segments.forEach(held -> held.dead().kill(held.segment().keys(), gone));
+    }
+  }
+
+  private void rearranged() {
+    totals = totalsWithout(List.of());
+    if (current != null) {
+      current.follow(layout());
+    }
+  }
+
+  private PostingsSnapshot.Layout layout() {
+    int count = segments.size() + (tail.isEmpty() ? 0 : 1);
+    var searched = new Segment[count];
+    var dead = new Bits[count];
+    for (int i = 0; i < count; i++) {
+      HeldSegment held = i < segments.size() ? segments.get(i) : tail.freeze(totals);
+      searched[i] = held.segment();
+      dead[i] = held.dead().share();
+    }
+    return new PostingsSnapshot.Layout(searched, dead, complete, loads.isEmpty());
+  }
+}

@@ -1,0 +1,240 @@
+package quillstone.postings;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Key;
+import quillstone.model.schema.Mapping;
+import quillstone.postings.analysis.AnalyzedDocument;
+import quillstone.postings.load.LuceneRows;
+import quillstone.postings.load.Portion;
+import quillstone.postings.load.StoredDocuments;
+import quillstone.postings.row.FieldNumbers;
+import quillstone.postings.segment.PackedSegment;
+import quillstone.postings.segment.Packing;
+import quillstone.postings.segment.Totals;
+import quillstone.postings.segment.Word;
+
+/**
+ * Keeps the derived index in step with a node's shards. Thread-safe. The caller decides which
+ * version of an id wins, and makes its changes and takes its snapshots under one lock of its own,
+ * so that a snapshot here shows the same versions as one there.
+ *
+ * <p>Nothing here is needed for a right answer. If memory runs short or packing fails, shards leave
+ * {@link PostingsSnapshot#shards}, and their own Lucene indexes answer for them.
+ */
+public final class NodePostings implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NodePostings.class);
+
+  /** With two, small merges go on while a large one runs. */
+  public static final int MERGE_THREADS = 2;
+
+  /** Writes wait beyond this. A tail takes about 8 MB of heap. */
+  private static final int MAX_UNPACKED_TAILS = 32;
+
+  private final FieldNumbers fields;
+  private final PostingsSettings settings;
+  private final Executor mergeThreads;
+  private final Holdings holdings;
+  private int merges;
+  private boolean closed;
+
+  public NodePostings(Mapping mapping, PostingsSettings settings, Executor mergeThreads) {
+    this.settings = settings;
+    this.mergeThreads = mergeThreads;
+    fields = new FieldNumbers(mapping);
+    holdings = new Holdings(fields, settings);
+  }
+
+  /** Starts to hold these shards, empty. */
+  public synchronized void create(ShardSet shards) {
+    holdings.endLoad(holdings.beginLoad(shards), true);
+  }
+
+  /**
+   * Starts to hold these shards, and returns at once. Their changes from now on must be passed in
+   * as usual, and they can be searched once the future has completed.
+   *
+   * @param stored all their documents, which must stay open and unchanged until then
+   * @param threads each of them uses up to 400 MB of heap
+   */
+  public synchronized CompletableFuture<Void> load(
+      ShardSet shards, List<StoredDocuments> stored, Executor threads) {
+    Holdings.Load load = holdings.beginLoad(shards);
+    return CompletableFuture.supplyAsync(() -> groups(stored), threads)
+        .thenCompose(
+            groups ->
+                CompletableFuture.allOf(
+                    groups.stream()
+                        .map(group -> CompletableFuture.runAsync(() -> load(load, group), threads))
+                        .toArray(CompletableFuture<?>[]::new)))
+        .whenComplete((_, failure) -> endLoad(load, failure == null));
+  }
+
+  public synchronized void drop(ShardSet shards) {
+    holdings.drop(shards);
+    startMerges();
+  }
+
+  /**
+   * Adds a document, unless its shard is not held.
+   *
+   * @param replaces whether the id has a live document. Looking for none would cost a cache miss in
+   *     every segment.
+   */
+  public synchronized void put(Key key, AnalyzedDocument document, boolean replaces) {
+    Word word = Word.of(key.shard(), key.id());
+    if (replaces) {
+      holdings.kill(word);
+    }
+    if (holdings.add(word, document)) {
+      startMerges();
+    }
+  }
+
+  public synchronized void remove(Key key) {
+    holdings.kill(Word.of(key.shard(), key.id()));
+  }
+
+  /** Waits while packing is far behind. Call it before a batch of puts, holding no other lock. */
+  public synchronized void awaitRoom() throws InterruptedException {
+    while (merges > 0 && unpackedTails() > MAX_UNPACKED_TAILS) {
+      wait();
+    }
+  }
+
+  /** Waits until there is nothing left to merge. */
+  public synchronized void awaitMerges() throws InterruptedException {
+    startMerges();
+    while (merges > 0) {
+      wait();
+    }
+  }
+
+  public synchronized PostingsSnapshot snapshot() {
+    return holdings.snapshot();
+  }
+
+  public synchronized int segmentCount() {
+    return holdings.segments().size();
+  }
+
+  /** Nearly all of it is off the heap. */
+  public synchronized long bytesUsed() {
+    return holdings.segments().stream().mapToLong(held -> held.segment().bytesUsed()).sum();
+  }
+
+  /** Frees the memory. Merges and loads that are running free theirs when they end. */
+  @Override
+  public synchronized void close() {
+    closed = true;
+    holdings.evict(holdings.shards());
+    startMerges();
+  }
+
+  private long unpackedTails() {
+    return holdings.segments().stream().filter(HeldSegment::isTail).count();
+  }
+
+  private void startMerges() {
+    retire(
+        holdings.segments().stream().filter(held -> held.live() == 0 && !held.isMerging()).toList(),
+        null);
+    while (!closed && merges < MERGE_THREADS) {
+      List<HeldSegment> sources =
+          new MergePolicy(settings).choose(holdings.segments(), holdings.totalsWithout(List.of()));
+      if (sources.isEmpty()) {
+        return;
+      }
+      var merge = new Merge(fields, sources, holdings.totalsWithout(sources));
+      merges++;
+      var _ =
+          CompletableFuture.supplyAsync(merge::pack, mergeThreads)
+              .whenComplete((packed, failure) -> endMerge(merge, packed, failure));
+    }
+  }
+
+  private synchronized void endMerge(
+      Merge merge, @Nullable PackedSegment packed, @Nullable Throwable failure) {
+    merges--;
+    notifyAll();
+    if (failure != null) {
+      LOG.error("Packing failed. Until a restart, searches take the slower path.", failure);
+      holdings.evict(holdings.shards());
+    }
+    retire(merge.sources(), packed == null ? null : merge.catchUp(packed));
+    keepToBudget();
+    startMerges();
+  }
+
+  private void retire(List<HeldSegment> old, @Nullable HeldSegment successor) {
+    if (old.isEmpty()) {
+      return;
+    }
+    holdings.replace(old, successor);
+    Executor later = CompletableFuture.delayedExecutor(settings.grace().toNanos(), NANOSECONDS);
+    for (HeldSegment held : old) {
+      if (held.segment() instanceof PackedSegment packed) {
+        later.execute(packed::close);
+      }
+    }
+  }
+
+  /** Gives up half of the shards, since a segment is packed anew only once it is half dead. */
+  private void keepToBudget() {
+    long live = holdings.segments().stream().mapToLong(HeldSegment::liveBytes).sum();
+    if (bytesUsed() > settings.maxBytes() && live > settings.maxBytes() / 2) {
+      ShardSet held = holdings.shards();
+      ShardSet evicted = ShardSet.of(held.stream().skip(held.size() / 2).toArray());
+      LOG.warn(
+          "Fast search has outgrown its {} MB of memory. Shards {} take the slower path.",
+          settings.maxBytes() >> 20,
+          evicted);
+      holdings.evict(evicted);
+    }
+  }
+
+  private List<List<Portion>> groups(List<StoredDocuments> stored) {
+    try {
+      int documents = settings.segmentDocuments();
+      return Portion.groups(stored, documents, settings.tokensFor(documents));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void load(Holdings.Load load, List<Portion> group) {
+    Totals others;
+    synchronized (this) {
+      if (!holdings.isWanted(load)) {
+        return;
+      }
+      others = holdings.totalsWithout(List.of());
+    }
+    var packing = new Packing(fields);
+    try {
+      packing.add(new LuceneRows(fields, group), _ -> true);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    PackedSegment packed = packing.pack(others);
+    synchronized (this) {
+      holdings.addLoaded(load, packed);
+      keepToBudget();
+      startMerges();
+    }
+  }
+
+  private synchronized void endLoad(Holdings.Load load, boolean succeeded) {
+    holdings.endLoad(load, succeeded);
+    startMerges();
+  }
+}

@@ -1,0 +1,42 @@
+package quillstone.postings;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import quillstone.postings.segment.Segment;
+
+/**
+ * The sizes of the derived index.
+ *
+ * @param tailDocuments how many documents a tail takes before it is packed
+ * @param segmentDocuments the most that are packed together
+ * @param maxBytes past this the index gives up shards, which Lucene then searches
+ * @param grace how long a segment stays readable after it has been replaced
+ */
+public record PostingsSettings(
+    int tailDocuments, int segmentDocuments, long maxBytes, Duration grace) {
+  public PostingsSettings {
+    if (tailDocuments < 1
+        || tailDocuments > segmentDocuments
+        || segmentDocuments > Segment.MAX_DOCUMENTS) {
+      throw new IllegalArgumentException(
+          "a tail of " + tailDocuments + " does not suit segments of " + segmentDocuments);
+    }
+  }
+
+  /** Takes up to half of the memory that the heap leaves. */
+  public static PostingsSettings standard() {
+    long memory =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return standard(Math.max(0, memory - Runtime.getRuntime().maxMemory()) / 2);
+  }
+
+  public static PostingsSettings standard(long maxBytes) {
+    return new PostingsSettings(2048, Segment.MAX_DOCUMENTS, maxBytes, Duration.ofSeconds(2));
+  }
+
+  /** Long documents fill a tail or segment by their tokens, to bound the heap that packing uses. */
+  long tokensFor(int documents) {
+    return 400L * documents;
+  }
+}

@@ -1,0 +1,183 @@
+package quillstone.postings.load;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.SortedNumericDocValues;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.SmallFloat;
+import org.jspecify.annotations.Nullable;
+import quillstone.postings.row.FieldNumbers;
+import quillstone.postings.row.Row;
+import quillstone.postings.row.RowWriter;
+import quillstone.postings.row.TermDictionary;
+import quillstone.postings.segment.Keys;
+import quillstone.postings.segment.Rows;
+import quillstone.postings.segment.Word;
+
+/** The live documents of some portions, recovered by putting every posting back in its place. */
+public final class LuceneRows implements Rows {
+  private final FieldNumbers fields;
+  private final TermDictionary terms = new TermDictionary(1024);
+  private final Keys keys = new Keys(1024);
+  private final List<short[]> rows = new ArrayList<>();
+  private final RowWriter writer = new RowWriter();
+
+  public LuceneRows(FieldNumbers fields, List<Portion> portions) throws IOException {
+    this.fields = fields;
+    for (Portion portion : portions) {
+      add(portion);
+    }
+  }
+
+  @Override
+  public Keys keys() {
+    return keys;
+  }
+
+  @Override
+  public Row read(int document, Row row) {
+    return row.wrap(rows.get(document));
+  }
+
+  @Override
+  public int termCount() {
+    return terms.size();
+  }
+
+  @Override
+  public int copyTerm(int term, TermDictionary into, BytesRef scratch) {
+    return into.add(terms, term, scratch);
+  }
+
+  private void add(Portion portion) throws IOException {
+    StoredDocuments stored = portion.stored();
+    var readers = new FieldReader[fields.size()];
+    for (int field = 0; field < readers.length; field++) {
+      readers[field] =
+          fields.isNumeric(field) ? numbers(stored.reader(), field) : new Tokens(portion, field);
+    }
+    for (int document = portion.from(); document < portion.to(); document++) {
+      if (stored.live().test(document)) {
+        for (FieldReader reader : readers) {
+          reader.write(document);
+        }
+        rows.add(writer.finish());
+        keys.add(Word.of(stored.shard(), stored.ids().of(document)));
+      }
+    }
+  }
+
+  /** Writes one field's part of each row, for documents in rising order. */
+  private interface FieldReader {
+    void write(int document) throws IOException;
+  }
+
+  private FieldReader numbers(LeafReader reader, int field) throws IOException {
+    SortedNumericDocValues values = DocValues.getSortedNumeric(reader, fields.name(field));
+    return document -> {
+      if (values.advanceExact(document)) {
+        writer.beginField(field, true);
+        for (int left = values.docValueCount(); left > 0; left--) {
+          writer.number(values.nextValue());
+        }
+        writer.endField();
+      }
+    };
+  }
+
+  private final class Tokens implements FieldReader {
+    private final Portion portion;
+    private final int field;
+
+    /** For each live document and each position, a term's number plus one, or 0 if it is empty. */
+    private final int[] @Nullable [] byDocument;
+
+    /** How many keywords each document has so far, since keywords have no positions. */
+    private final int[] keywords;
+
+    Tokens(Portion portion, int field) throws IOException {
+      this.portion = portion;
+      this.field = field;
+      byDocument = new int[portion.to() - portion.from()][];
+      keywords = new int[byDocument.length];
+      LeafReader reader = portion.stored().reader();
+      Terms indexed = reader.terms(fields.name(field));
+      if (indexed != null) {
+        allocate(reader.getNormValues(fields.name(field)));
+        uninvert(indexed.iterator());
+      }
+    }
+
+    @Override
+    public void write(int document) {
+      int[] tokens = byDocument[document - portion.from()];
+      if (tokens == null) {
+        return;
+      }
+      writer.beginField(field, false);
+      int gap = 0;
+      for (int token : tokens) {
+        if (token == 0) {
+          gap++;
+          continue;
+        }
+        if (gap > 0) {
+          writer.token(-gap);
+          gap = 0;
+        }
+        writer.token(token - 1);
+      }
+      writer.endField();
+    }
+
+    /** A norm is the length rounded down by less than an eighth, so most arrays never grow. */
+    private void allocate(@Nullable NumericDocValues norms) throws IOException {
+      for (int document = portion.from(); document < portion.to(); document++) {
+        if (portion.stored().live().test(document)) {
+          boolean known = norms != null && norms.advanceExact(document);
+          int length = norms != null && known ? SmallFloat.byte4ToInt((byte) norms.longValue()) : 0;
+          byDocument[document - portion.from()] = new int[length + length / 8 + 1];
+        }
+      }
+    }
+
+    private void uninvert(TermsEnum indexed) throws IOException {
+      int flags = fields.isText(field) ? PostingsEnum.POSITIONS : PostingsEnum.NONE;
+      PostingsEnum postings = null;
+      for (BytesRef text; (text = indexed.next()) != null; ) {
+        postings = indexed.postings(postings, flags);
+        int document = postings.advance(portion.from());
+        if (document < portion.to()) {
+          int term = terms.add(field, text, TermDictionary.hash(field, text));
+          for (; document < portion.to(); document = postings.nextDoc()) {
+            place(term, document - portion.from(), postings, flags == PostingsEnum.POSITIONS);
+          }
+        }
+      }
+    }
+
+    private void place(int term, int index, PostingsEnum postings, boolean hasPositions)
+        throws IOException {
+      int[] tokens = byDocument[index];
+      if (tokens == null) {
+        return;
+      }
+      for (int left = hasPositions ? postings.freq() : 1; left > 0; left--) {
+        int position = hasPositions ? postings.nextPosition() : keywords[index]++;
+        if (position >= tokens.length) {
+          tokens = ArrayUtil.grow(tokens, position + 1);
+          byDocument[index] = tokens;
+        }
+        tokens[position] = term + 1;
+      }
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package quillstone.postings.rank;
+
+import com.carrotsearch.hppc.IntHashSet;
+import org.apache.lucene.util.LongHeap;
+import quillstone.postings.segment.Batch;
+import quillstone.postings.segment.Segment;
+
+/**
+ * Scores nominated documents from their rows, and keeps the <em>bar</em>: the bound that a document
+ * needs in order to matter. Reading a row costs as much as dozens of postings, so nominees wait,
+ * and are then scored best bound first until the next one's bound is below the bar.
+ */
+final class Verifier {
+  /** The wait ends here, since a low bar lets too much through the passes. */
+  private static final int MAX_WAITING = 256;
+
+  /** Rows fetched together, so that their cache misses overlap. */
+  private static final int ROWS_AT_ONCE = 8;
+
+  /** About a tenth of a millisecond's work. */
+  private static final int SCORED_PER_POLL = 512;
+
+  private final Segment[] segments;
+  private final Scorer scorer;
+  private final BoundCompiler bounds;
+  private final Workspace workspace;
+  private final TopMatches top;
+
+  /** Minus a bound above an <em>address</em>, which is a segment above a document. */
+  private final LongHeap waiting;
+
+  private final int[] addresses = new int[ROWS_AT_ONCE];
+  private final IntHashSet scored = new IntHashSet(128);
+  private int bar;
+  private int work;
+
+  Verifier(
+      Segment[] segments,
+      Scorer scorer,
+      BoundCompiler bounds,
+      TopMatches top,
+      Workspace workspace) {
+    this.segments = segments;
+    this.scorer = scorer;
+    this.bounds = bounds;
+    this.top = top;
+    this.workspace = workspace;
+    waiting = workspace.nominees;
+    waiting.clear();
+    bar = bounds.units(top.least());
+  }
+
+  int bar() {
+    return bar;
+  }
+
+  /** Whether enough has been done since the last time to ask again if it is still wanted. */
+  boolean isDueToPoll() {
+    boolean due = work >= SCORED_PER_POLL;
+    work = due ? 0 : work;
+    return due;
+  }
+
+  void nominate(int segment, Batch batch) {
+    for (int i = 0; i < batch.size; i++) {
+      waiting.push((long) -batch.values[i] << 32 | (long) segment << 16 | batch.documents[i]);
+    }
+    work += ROWS_AT_ONCE;
+    if (waiting.size() >= MAX_WAITING) {
+      flush();
+    }
+  }
+
+  void flush() {
+    for (int count; (count = takeBest()) > 0; work += count) {
+      for (int step = 0; step < 2; step++) {
+        for (int i = 0; i < count; i++) {
+          workspace.touched += segments[addresses[i] >>> 16].touchRow(addresses[i] & 0xFFFF, step);
+        }
+      }
+      for (int i = 0; i < count; i++) {
+        score(addresses[i] >>> 16, addresses[i] & 0xFFFF);
+      }
+      bar = bounds.units(top.least());
+    }
+    waiting.clear();
+  }
+
+  private int takeBest() {
+    int count = 0;
+    while (count < ROWS_AT_ONCE && waiting.size() > 0 && -(waiting.top() >> 32) >= bar) {
+      int address = (int) waiting.pop();
+      if (scored.add(address)) {
+        addresses[count++] = address;
+      }
+    }
+    return count;
+  }
+
+  private void score(int segment, int document) {
+    float score = scorer.score(segments[segment].read(document, workspace.row), segment);
+    if (score >= top.least()) {
+      top.offer(score, segments[segment].keys(), document);
+    }
+  }
+}

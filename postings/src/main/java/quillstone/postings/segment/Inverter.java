@@ -1,0 +1,170 @@
+package quillstone.postings.segment;
+
+import static quillstone.postings.segment.Entries.NOT_DENSE;
+
+import java.lang.foreign.Arena;
+import java.util.Arrays;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.SmallFloat;
+import quillstone.postings.row.FieldNumbers;
+import quillstone.postings.row.Row;
+import quillstone.postings.row.TermDictionary;
+
+/**
+ * Makes postings from rows by a counting sort. It reads the rows three times: to count terms, to
+ * count pairs now that it knows which terms are dense, and to write the entries.
+ */
+final class Inverter {
+  // What is known of one key lies together, since each token visits its key at random.
+  private static final int STRIDE = 4;
+  private static final int FREQUENCY = 0;
+  private static final int SIGNATURE = 1;
+  private static final int MAX_IMPACT = 2;
+  private static final int NEXT_PLACE = 3;
+
+  private final FieldNumbers fields;
+  private final TermDictionary dictionary;
+  private final short[][] rows;
+  private final Pairs pairs;
+  private final int[] counts;
+  private final int[] lastHolders;
+  private final int[] state;
+
+  /** One byte a term, so that the test that every token takes stays in the cache. */
+  private final boolean[] dense;
+
+  private final Row row = new Row();
+  private int[] tokens = new int[0];
+  private int[] denseTokens = new int[0];
+  private int[] seen = new int[0];
+  private int seenCount;
+
+  Inverter(FieldNumbers fields, TermDictionary dictionary, short[][] rows, Pairs pairs) {
+    this.fields = fields;
+    this.dictionary = dictionary;
+    this.rows = rows;
+    this.pairs = pairs;
+    counts = new int[dictionary.size() + pairs.buckets()];
+    lastHolders = new int[counts.length];
+    Arrays.fill(lastHolders, -1);
+    state = new int[Math.multiplyExact(counts.length, STRIDE)];
+    dense = new boolean[dictionary.size()];
+  }
+
+  PackedTerms invert(Impacts[] impacts, Arena arena) {
+    forEachField(this::countTerms);
+    for (int term = 0; term < dense.length; term++) {
+      dense[term] = PackedTerms.isDense(counts[term], rows.length);
+    }
+    forEachField(this::countPairs);
+    var packed = new PackedTerms(dictionary, counts, rows.length, arena);
+    for (int key = 0; key < counts.length; key++) {
+      state[key * STRIDE + NEXT_PLACE] = packed.postingsOf(key);
+    }
+    forEachField(
+        (document, end) -> {
+          gather(end);
+          post(document, impacts[row.field()], packed);
+        });
+    for (int key = 0; key < counts.length; key++) {
+      packed.setMaxImpact(key, state[key * STRIDE + MAX_IMPACT]);
+    }
+    return packed;
+  }
+
+  /** Takes a field whose tokens are from index 1 up to the end. */
+  private interface FieldVisitor {
+    void visit(int document, int end);
+  }
+
+  private void forEachField(FieldVisitor visitor) {
+    for (int document = 0; document < rows.length; document++) {
+      row.wrap(rows[document]);
+      tokens = ArrayUtil.growNoCopy(tokens, rows[document].length + 1);
+      while (row.nextField()) {
+        if (!row.isNumeric()) {
+          visitor.visit(document, row.readTokens(tokens, 1));
+        }
+      }
+    }
+  }
+
+  private void countTerms(int document, int end) {
+    for (int i = 1; i < end; i++) {
+      if (tokens[i] >= 0) {
+        count(tokens[i], document);
+      }
+    }
+  }
+
+  private void countPairs(int document, int end) {
+    int starts = findPairs(end);
+    for (int i = 0; i < starts; i++) {
+      count(pairAt(seen[i]), document);
+    }
+  }
+
+  private void count(int key, int document) {
+    counts[key] += (lastHolders[key] - document) >>> 31;
+    lastHolders[key] = document;
+  }
+
+  /** Marks the dense tokens, lists in {@link #seen} where pairs start, and says how many do. */
+  private int findPairs(int end) {
+    denseTokens = ArrayUtil.growNoCopy(denseTokens, end + 2);
+    seen = ArrayUtil.growNoCopy(seen, 2 * end);
+    denseTokens[0] = NOT_DENSE;
+    denseTokens[end] = NOT_DENSE;
+    int starts = 0;
+    for (int i = 1; i < end; i++) {
+      denseTokens[i] = tokens[i] >= 0 && dense[tokens[i]] ? tokens[i] : NOT_DENSE;
+      seen[starts] = i - 1;
+      starts += ~(denseTokens[i - 1] | denseTokens[i]) >>> 31;
+    }
+    return starts;
+  }
+
+  private int pairAt(int start) {
+    return dense.length + pairs.bucket(row.field(), tokens[start], tokens[start + 1]);
+  }
+
+  /** Adds up the frequency and signature of each key of the field, and lists those keys. */
+  private void gather(int end) {
+    int starts = findPairs(end);
+    seenCount = 0;
+    for (int i = 0; i < starts; i++) {
+      int start = seen[i];
+      note(pairAt(start), start - 1, start + 2);
+    }
+    for (int i = 1; i < end; i++) {
+      if (tokens[i] >= 0) {
+        note(tokens[i], i - 1, i + 1);
+      }
+    }
+  }
+
+  private void note(int key, int before, int after) {
+    seen[seenCount] = key;
+    seenCount += (state[key * STRIDE + FREQUENCY]++ - 1) >>> 31;
+    state[key * STRIDE + SIGNATURE] |=
+        Entries.before(denseTokens[before]) | Entries.after(denseTokens[after]);
+  }
+
+  private void post(int document, Impacts impacts, PackedTerms packed) {
+    boolean text = fields.isText(row.field());
+    int length = SmallFloat.byte4ToInt(SmallFloat.intToByte4(row.length()));
+    for (int i = 0; i < seenCount; i++) {
+      int key = seen[i];
+      int at = key * STRIDE;
+      int impact = text ? impacts.of(state[at + FREQUENCY], length) : Impacts.MAX;
+      if (key < dense.length && dense[key]) {
+        packed.postDense(state[at + NEXT_PLACE], document, impact);
+      } else {
+        packed.post(state[at + NEXT_PLACE]++, Entries.of(document, impact, state[at + SIGNATURE]));
+      }
+      state[at + MAX_IMPACT] = Math.max(state[at + MAX_IMPACT], impact);
+      state[at + FREQUENCY] = 0;
+      state[at + SIGNATURE] = 0;
+    }
+  }
+}

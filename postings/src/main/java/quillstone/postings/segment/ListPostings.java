@@ -1,0 +1,147 @@
+package quillstone.postings.segment;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+import static jdk.incubator.vector.VectorOperators.GE;
+import static jdk.incubator.vector.VectorOperators.LSHR;
+
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteOrder;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorSpecies;
+
+/** A list of {@link Entries}, less those that lack some bits of signature. */
+final class ListPostings implements Postings.OfTerm {
+  private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
+  private static final int LANES = INTS.length();
+
+  private final MemorySegment memory;
+  private final long start;
+  private final int count;
+  private final int maxImpact;
+  private final int segmentSize;
+  private final int term;
+  private final int signature;
+  private int next;
+
+  ListPostings(
+      MemorySegment memory,
+      long start,
+      int count,
+      int maxImpact,
+      int segmentSize,
+      int term,
+      int signature) {
+    this.memory = memory;
+    this.start = start;
+    this.count = count;
+    this.maxImpact = maxImpact;
+    this.segmentSize = segmentSize;
+    this.term = term;
+    this.signature = signature;
+  }
+
+  ListPostings having(int bits) {
+    return new ListPostings(memory, start, count, maxImpact, segmentSize, term, bits);
+  }
+
+  @Override
+  public int term() {
+    return term;
+  }
+
+  @Override
+  public int cost() {
+    // A signature rejects about nine entries in ten, at the small cost of a vector compare.
+    return signature == 0 ? count : count / 8 + 1;
+  }
+
+  @Override
+  public int maxImpact() {
+    return maxImpact;
+  }
+
+  @Override
+  public void rewind(int from) {
+    next = from == 0 ? 0 : near(from, 0);
+    while (next < count && documentAt(next) < from) {
+      next++;
+    }
+  }
+
+  @Override
+  public boolean scan(int to, int minImpact, Batch batch) {
+    int least = Entries.impactBits(minImpact);
+    int at = next;
+    batch.size = 0;
+    for (; at < count && batch.hasRoom() && documentAt(at) < to; at += LANES) {
+      IntVector entries = vectorAt(at);
+      long hits =
+          entries.and(Entries.IMPACT_MASK).compare(GE, least).toLong()
+              & entries.and(signature).eq(signature).toLong()
+              & Batch.firstLanes(count - at);
+      for (; hits != 0; hits &= hits - 1) {
+        int entry = entryAt(at + Long.numberOfTrailingZeros(hits));
+        batch.add(Entries.document(entry), Entries.impact(entry));
+      }
+    }
+    while (batch.size > 0 && batch.documents[batch.size - 1] >= to) {
+      batch.size--;
+    }
+    next = at;
+    return at < count && documentAt(at) < to;
+  }
+
+  @Override
+  public void probe(Batch batch, int[] impacts) {
+    int last = Math.max(0, count - LANES);
+    long lanes = Batch.firstLanes(count);
+    int at = 0;
+    int greatest = -1;
+    for (int i = 0; i < batch.size; i++) {
+      int document = batch.documents[i];
+      if (document > greatest) {
+        at = Math.min(last, near(document, at));
+        greatest = at == last ? Integer.MAX_VALUE : documentAt(at + LANES - 1);
+      }
+      long hit = vectorAt(at).lanewise(LSHR, Entries.DOCUMENT_SHIFT).eq(document).toLong() & lanes;
+      int entry = entryAt(at + (Long.numberOfTrailingZeros(hit) & (LANES - 1)));
+      // All ones if there was a hit and it has the signature. Both are too random to branch on.
+      int found = (int) (-hit >> 63) & ((signature & ~entry) - 1) >> 31;
+      impacts[i] = Entries.impact(entry) & found;
+    }
+  }
+
+  /**
+   * An index, not before {@code from}, whose vector holds the first entry at or past the document,
+   * if there is one. Documents are spread about evenly, so a guess lands within a few cache lines,
+   * where a binary search would miss the cache at every step.
+   */
+  private int near(int document, int from) {
+    int at = from;
+    if (at + 2 * LANES < count) {
+      int ahead = (int) ((long) (document - documentAt(at)) * count / segmentSize);
+      if (ahead > 2 * LANES) {
+        at = Math.min(count - 1, at + ahead);
+        while (at > from && documentAt(at) > document) {
+          at = Math.max(from, at - LANES);
+        }
+      }
+    }
+    while (at + LANES < count && documentAt(at + LANES - 1) < document) {
+      at += LANES;
+    }
+    return at;
+  }
+
+  private int documentAt(int index) {
+    return Entries.document(entryAt(index));
+  }
+
+  private int entryAt(int index) {
+    return memory.get(JAVA_INT_UNALIGNED, start + 4L * index);
+  }
+
+  private IntVector vectorAt(int index) {
+    return IntVector.fromMemorySegment(INTS, memory, start + 4L * index, ByteOrder.nativeOrder());
+  }
+}

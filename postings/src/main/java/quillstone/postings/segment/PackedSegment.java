@@ -1,0 +1,146 @@
+package quillstone.postings.segment;
+
+import java.lang.foreign.Arena;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+import quillstone.postings.row.FieldNumbers;
+import quillstone.postings.row.Row;
+import quillstone.postings.row.TermDictionary;
+
+/**
+ * An immutable segment off the heap, with its documents in order of shard. Reading it after {@link
+ * #close} throws {@link IllegalStateException}, and never touches freed memory.
+ */
+public final class PackedSegment implements Segment, AutoCloseable {
+  private final Arena arena = Arena.ofShared();
+  private final Keys keys;
+  private final Totals totals;
+  private final Impacts[] impacts;
+  private final Pairs pairs;
+  private final @Nullable NumberColumn[] columns;
+  private final PackedRows rows;
+  private final PackedTerms terms;
+
+  PackedSegment(
+      FieldNumbers fields, Keys keys, TermDictionary dictionary, short[][] rows, Totals others) {
+    this.keys = keys;
+    totals = Totals.of(rows, fields.size());
+    impacts = Impacts.forFields(fields.mapping(), totals, others);
+    pairs = new Pairs(totals);
+    columns = new NumberColumn[fields.size()];
+    for (int field = 0; field < columns.length; field++) {
+      columns[field] = fields.isNumeric(field) ? new NumberColumn(field, rows) : null;
+    }
+    try {
+      this.rows = new PackedRows(rows, arena);
+      terms = new Inverter(fields, dictionary, rows, pairs).invert(impacts, arena);
+    } catch (RuntimeException | OutOfMemoryError e) {
+      arena.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public Keys keys() {
+    return keys;
+  }
+
+  @Override
+  public Row read(int document, Row row) {
+    return rows.read(document, row);
+  }
+
+  @Override
+  public int termCount() {
+    return terms.termCount();
+  }
+
+  @Override
+  public int copyTerm(int term, TermDictionary into, BytesRef scratch) {
+    return terms.copyTerm(term, into, scratch);
+  }
+
+  @Override
+  public Postings.@Nullable OfTerm find(Word word) {
+    return terms.find(word);
+  }
+
+  @Override
+  public @Nullable Postings phrasePart(int field, Postings.OfTerm[] words, int index) {
+    int before = Entries.before(denseTerm(words, index - 1));
+    int next = denseTerm(words, index + 1);
+    if (words[index] instanceof ListPostings list) {
+      return list.having(before | Entries.after(next));
+    }
+    if (next == Entries.NOT_DENSE) {
+      return words[index];
+    }
+    ListPostings pair = terms.pair(pairs.bucket(field, words[index].term(), next));
+    return pair == null ? null : pair.having(before | Entries.after(denseTerm(words, index + 2)));
+  }
+
+  @Override
+  public @Nullable Postings range(int field, long min, long max) {
+    NumberColumn column = columns[field];
+    return column == null ? null : column.between(min, max);
+  }
+
+  @Override
+  public Impacts impacts(int field) {
+    return impacts[field];
+  }
+
+  @Override
+  public Totals totals() {
+    return totals;
+  }
+
+  @Override
+  public int startOf(int shard) {
+    int low = 0;
+    for (int high = size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (keys.shard(middle) < shard) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  @Override
+  public int endOf(int shard) {
+    return startOf(shard + 1);
+  }
+
+  @Override
+  public long bytesUsed() {
+    return rows.bytesUsed() + terms.bytesUsed() + keys.bytesUsed();
+  }
+
+  @Override
+  public int touchWord(Word word, int step) {
+    return terms.touch(word, step);
+  }
+
+  @Override
+  public int touchRow(int document, int step) {
+    return rows.touch(document, step);
+  }
+
+  public boolean isOpen() {
+    return arena.scope().isAlive();
+  }
+
+  @Override
+  public void close() {
+    arena.close();
+  }
+
+  private static int denseTerm(Postings.OfTerm[] words, int index) {
+    return index >= 0 && index < words.length && words[index] instanceof DensePostings dense
+        ? dense.term()
+        : Entries.NOT_DENSE;
+  }
+}

@@ -1,0 +1,195 @@
+package quillstone.postings.segment;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_CHAR;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+import quillstone.postings.row.TermDictionary;
+
+/**
+ * A segment's dictionary and postings in one block off the heap. A <em>key</em> is a term's number,
+ * or the number of terms plus a pair's bucket. The block holds a hash table from word to record,
+ * the place of each key's record, and the records.
+ *
+ * <p>A record is a header, a term's text and the postings, so a look-up misses the cache twice and
+ * has then loaded a rare term's whole list. Places are counted in units of four bytes.
+ */
+final class PackedTerms {
+  private static final int COUNT_AND_IMPACT = 0;
+  private static final int PAIR_HEADER_BYTES = 4;
+  private static final int NUMBER = 4;
+  private static final int FIELD = 8;
+  private static final int TEXT_LENGTH = 10;
+  private static final int TEXT = 12;
+
+  /** A byte for each document is then at most four times the size of a list. */
+  private static final int DENSE_SHARE = 16;
+
+  private static final int MIN_DENSE_COUNT = 8;
+
+  private final MemorySegment memory;
+  private final int slots;
+  private final int terms;
+  private final int size;
+
+  /** Lays out records for keys with these numbers of documents. {@link #post} then fills them. */
+  PackedTerms(TermDictionary dictionary, int[] counts, int size, Arena arena) {
+    this.size = size;
+    terms = dictionary.size();
+    slots = terms + terms / 2 + 1;
+    var text = new BytesRef();
+    long[] records = new long[counts.length + 1];
+    records[0] = 8L * slots + 4L * counts.length;
+    for (int key = 0; key < counts.length; key++) {
+      boolean term = key < terms;
+      records[key + 1] =
+          records[key]
+              + (term ? TEXT + align(dictionary.textOf(key, text).length) : PAIR_HEADER_BYTES)
+              + (term && isDense(counts[key], size) ? align(size) : 4L * counts[key]);
+    }
+    memory = NativeMemory.allocate(records[counts.length], arena);
+    for (int key = 0; key < counts.length; key++) {
+      memory.set(JAVA_INT, 8L * slots + 4L * key, Math.toIntExact(records[key] / 4));
+      memory.set(JAVA_INT, records[key] + COUNT_AND_IMPACT, counts[key] << 8);
+      if (key < terms) {
+        describe(records[key], key, dictionary.fieldOf(key), dictionary.textOf(key, text));
+        place(records[key], dictionary.hashOf(key));
+      }
+    }
+  }
+
+  static boolean isDense(int count, int segmentSize) {
+    return count >= MIN_DENSE_COUNT && count >= segmentSize / DENSE_SHARE;
+  }
+
+  /** Where the key's postings go, for {@link #post} or {@link #postDense}. */
+  int postingsOf(int key) {
+    long record = recordOf(key);
+    return (int) ((key < terms ? afterText(record) : record + PAIR_HEADER_BYTES) / 4);
+  }
+
+  void post(int place, int entry) {
+    memory.setAtIndex(JAVA_INT, place, entry);
+  }
+
+  void postDense(int place, int document, int impact) {
+    memory.set(JAVA_BYTE, 4L * place + document, (byte) impact);
+  }
+
+  void setMaxImpact(int key, int impact) {
+    long at = recordOf(key) + COUNT_AND_IMPACT;
+    memory.set(JAVA_INT, at, memory.get(JAVA_INT, at) | impact);
+  }
+
+  int termCount() {
+    return terms;
+  }
+
+  Postings.@Nullable OfTerm find(Word word) {
+    long slot;
+    for (int at = home(word.hash()); (slot = slotAt(at)) != 0; at = after(at)) {
+      long record = 4L * (int) slot;
+      if ((int) (slot >>> 32) == word.hash() && spells(record, word)) {
+        int header = memory.get(JAVA_INT, record + COUNT_AND_IMPACT);
+        int term = memory.get(JAVA_INT, record + NUMBER);
+        return isDense(header >>> 8, size)
+            ? new DensePostings(memory, afterText(record), header >>> 8, header & 0xFF, term)
+            : list(afterText(record), header, term);
+      }
+    }
+    return null;
+  }
+
+  @Nullable ListPostings pair(int bucket) {
+    long record = recordOf(terms + bucket);
+    int header = memory.get(JAVA_INT, record + COUNT_AND_IMPACT);
+    return header == 0 ? null : list(record + PAIR_HEADER_BYTES, header, TermDictionary.ABSENT);
+  }
+
+  int touch(Word word, int step) {
+    int at = home(word.hash());
+    if (step == 0) {
+      return (int) slotAt(at);
+    }
+    long slot = slotAt(at);
+    while (slot != 0 && (int) (slot >>> 32) != word.hash()) {
+      at = after(at);
+      slot = slotAt(at);
+    }
+    return memory.get(JAVA_INT, 4L * (int) slot);
+  }
+
+  int copyTerm(int term, TermDictionary into, BytesRef scratch) {
+    long record = recordOf(term);
+    int field = memory.get(JAVA_CHAR, record + FIELD);
+    scratch.length = memory.get(JAVA_CHAR, record + TEXT_LENGTH);
+    scratch.bytes = ArrayUtil.grow(scratch.bytes, scratch.length);
+    MemorySegment.copy(memory, JAVA_BYTE, record + TEXT, scratch.bytes, 0, scratch.length);
+    return into.add(field, scratch, TermDictionary.hash(field, scratch));
+  }
+
+  long bytesUsed() {
+    return memory.byteSize();
+  }
+
+  private ListPostings list(long start, int header, int term) {
+    int maxImpact = Entries.impact(Entries.impactBits(header & 0xFF));
+    return new ListPostings(memory, start, header >>> 8, maxImpact, size, term, 0);
+  }
+
+  private void describe(long record, int term, int field, BytesRef text) {
+    memory.set(JAVA_INT, record + NUMBER, term);
+    memory.set(JAVA_CHAR, record + FIELD, (char) field);
+    memory.set(JAVA_CHAR, record + TEXT_LENGTH, (char) text.length);
+    MemorySegment.copy(text.bytes, text.offset, memory, JAVA_BYTE, record + TEXT, text.length);
+  }
+
+  private void place(long record, int hash) {
+    int at = home(hash);
+    while (slotAt(at) != 0) {
+      at = after(at);
+    }
+    memory.setAtIndex(JAVA_LONG, at, (long) hash << 32 | record / 4);
+  }
+
+  private boolean spells(long record, Word word) {
+    BytesRef text = word.text();
+    boolean same =
+        memory.get(JAVA_CHAR, record + FIELD) == word.field()
+            && memory.get(JAVA_CHAR, record + TEXT_LENGTH) == text.length;
+    for (int i = 0; same && i < text.length; i++) {
+      same = memory.get(JAVA_BYTE, record + TEXT + i) == text.bytes[text.offset + i];
+    }
+    return same;
+  }
+
+  private int home(int hash) {
+    return (int) ((Integer.toUnsignedLong(hash) * slots) >>> 32);
+  }
+
+  private int after(int index) {
+    return index + 1 == slots ? 0 : index + 1;
+  }
+
+  private long slotAt(int index) {
+    return memory.getAtIndex(JAVA_LONG, index);
+  }
+
+  private long recordOf(int key) {
+    return 4L * memory.get(JAVA_INT, 8L * slots + 4L * key);
+  }
+
+  private long afterText(long record) {
+    return record + TEXT + align(memory.get(JAVA_CHAR, record + TEXT_LENGTH));
+  }
+
+  private static long align(int bytes) {
+    return (bytes + 3L) & ~3L;
+  }
+}

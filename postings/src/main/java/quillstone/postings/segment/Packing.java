@@ -1,0 +1,104 @@
+package quillstone.postings.segment;
+
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import org.apache.lucene.util.BytesRef;
+import quillstone.postings.row.FieldNumbers;
+import quillstone.postings.row.Row;
+import quillstone.postings.row.RowWriter;
+import quillstone.postings.row.TermDictionary;
+
+/** Packs chosen documents of several sources into one segment. Owned by one thread at a time. */
+public final class Packing {
+  private final FieldNumbers fields;
+  private final List<Rows> sources = new ArrayList<>();
+
+  /** Shard, source and document, so that sorting them puts the documents in order of shard. */
+  private final LongArrayList chosen = new LongArrayList();
+
+  public Packing(FieldNumbers fields) {
+    this.fields = fields;
+  }
+
+  /** Chooses some of the source's documents. In all there may be {@link Segment#MAX_DOCUMENTS}. */
+  public void add(Rows source, IntPredicate wanted) {
+    for (int document = 0; document < source.size(); document++) {
+      if (wanted.test(document)) {
+        chosen.add(
+            (long) source.keys().shard(document) << 48 | (long) sources.size() << 32 | document);
+      }
+    }
+    sources.add(source);
+  }
+
+  public boolean isEmpty() {
+    return chosen.isEmpty();
+  }
+
+  /**
+   * Builds the segment.
+   *
+   * @param others the totals of the node's other documents
+   */
+  public PackedSegment pack(Totals others) {
+    if (chosen.size() > Segment.MAX_DOCUMENTS) {
+      throw new IllegalStateException("a segment cannot hold " + chosen.size() + " documents");
+    }
+    Arrays.sort(chosen.buffer, 0, chosen.size());
+    var terms = new TermDictionary(sources.stream().mapToInt(Rows::termCount).max().orElse(0));
+    List<Renumbering> renumberings =
+        sources.stream().map(source -> new Renumbering(source, terms)).toList();
+    var keys = new Keys(chosen.size());
+    short[][] rows = new short[chosen.size()][];
+    var row = new Row();
+    var writer = new RowWriter();
+    for (int document = 0; document < rows.length; document++) {
+      Rows source = sources.get(sourceOf(document));
+      keys.add(source.keys().key(oldNumberOf(document)));
+      writer.renumber(
+          source.read(oldNumberOf(document), row), renumberings.get(sourceOf(document)));
+      rows[document] = writer.finish();
+    }
+    return new PackedSegment(fields, keys, terms, rows, others);
+  }
+
+  /** Which source, in the order of {@link #add}, a document of the packed segment came from. */
+  public int sourceOf(int document) {
+    return (int) (chosen.get(document) >>> 32) & 0xFFFF;
+  }
+
+  /** The number that a document of the packed segment had in its source. */
+  public int oldNumberOf(int document) {
+    return (int) chosen.get(document);
+  }
+
+  /**
+   * Copies a source's terms as they are met. So terms that only dead documents had are left behind,
+   * and common terms get the low numbers that take one unit.
+   */
+  private static final class Renumbering implements IntUnaryOperator {
+    private final Rows source;
+    private final TermDictionary into;
+    private final int[] numbers;
+    private final BytesRef scratch = new BytesRef();
+
+    Renumbering(Rows source, TermDictionary into) {
+      this.source = source;
+      this.into = into;
+      numbers = new int[source.termCount()];
+      Arrays.fill(numbers, TermDictionary.ABSENT);
+    }
+
+    @Override
+    public int applyAsInt(int term) {
+      if (numbers[term] == TermDictionary.ABSENT) {
+        numbers[term] = source.copyTerm(term, into, scratch);
+      }
+      return numbers[term];
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package quillstone.postings.segment;
+
+/**
+ * The documents of one segment that may meet one condition, each with an impact from 1 to {@link
+ * Impacts#MAX}. Dead documents are among them. One search owns it.
+ */
+public interface Postings {
+  /** About how many documents a whole scan yields, with the scan's own work counted alike. */
+  int cost();
+
+  int maxImpact();
+
+  /** Starts a scan at this document. */
+  void rewind(int from);
+
+  /**
+   * Refills the batch with the scan's next documents that are below {@code to} and have at least
+   * this impact, which is 1 or more. Returns whether any may remain.
+   */
+  boolean scan(int to, int minImpact, Batch batch);
+
+  /** Writes the impact of each document of the batch, or 0 for one that is not here. */
+  void probe(Batch batch, int[] impacts);
+
+  /** The postings of one term. For these, a document that is here does hold the term. */
+  interface OfTerm extends Postings {
+    /** The term's number in the segment's rows. */
+    int term();
+  }
+}

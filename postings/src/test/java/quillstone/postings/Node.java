@@ -1,0 +1,105 @@
+package quillstone.postings;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.random.RandomGenerator;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Action;
+import quillstone.model.document.Change;
+import quillstone.model.document.Key;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.Fetch;
+import quillstone.model.search.Query;
+import quillstone.model.search.Search;
+import quillstone.model.search.Statistics;
+import quillstone.model.search.Task;
+import quillstone.postings.analysis.DocumentAnalyzer;
+import quillstone.postings.rank.Match;
+import quillstone.testkit.search.BruteForce;
+
+/** A derived index beside a map of the same documents. Background work runs only when told to. */
+final class Node implements AutoCloseable {
+  static final int SHARDS = 7;
+  static final ShardSet ALL = ShardSet.range(0, SHARDS);
+
+  final Queue<Runnable> background = new ArrayDeque<>();
+  final NodePostings postings;
+  final BruteForce bruteForce;
+  private final DocumentAnalyzer analyzer;
+  private final Map<Key, Change> greatest = new HashMap<>();
+
+  Node(Mapping mapping, PostingsSettings settings) {
+    postings = new NodePostings(mapping, settings, background::add);
+    postings.create(ALL);
+    bruteForce = new BruteForce(mapping);
+    analyzer = new DocumentAnalyzer(mapping);
+  }
+
+  static PostingsSettings smallSettings(RandomGenerator random) {
+    int tail = 1 << random.nextInt(2, 8);
+    return new PostingsSettings(
+        tail, tail << random.nextInt(1, 7), Long.MAX_VALUE, Duration.ofSeconds(30));
+  }
+
+  static Task.Rank task(Query query, int limit, Statistics statistics) {
+    return new Task.Rank(Search.top(query, limit, Fetch.NOTHING), statistics, 0);
+  }
+
+  void apply(List<Change> changes) {
+    for (Change change : changes) {
+      Change old = greatest.getOrDefault(change.key(), Change.absent(change.key()));
+      if (change.version().isAbove(old.version())) {
+        greatest.put(change.key(), change);
+        if (change.action() == Action.PUT) {
+          postings.put(change.key(), analyzer.analyze(change.body()), old.action() == Action.PUT);
+        } else {
+          postings.remove(change.key());
+        }
+      }
+    }
+  }
+
+  void runBackground(int tasks) {
+    for (int i = 0; i < tasks && !background.isEmpty(); i++) {
+      background.remove().run();
+    }
+  }
+
+  List<Change> documents(ShardSet shards) {
+    return greatest.values().stream()
+        .filter(change -> change.action() == Action.PUT && shards.contains(change.key().shard()))
+        .toList();
+  }
+
+  Task.Rank task(Query query, int limit) {
+    return task(query, limit, bruteForce.statistics(query, documents(ALL)));
+  }
+
+  List<Match> expected(Task.Rank task, Collection<Change> documents) {
+    return bruteForce.rank(task, documents).hits().stream()
+        .map(hit -> new Match(hit.shard(), hit.id(), hit.score()))
+        .toList();
+  }
+
+  /** Checks the task against brute force. Returns the matches, or null if it was declined. */
+  List<Match> check(Task.Rank task, ShardSet shards) {
+    List<Match> matches = postings.snapshot().rank(task, shards, () -> false);
+    if (matches != null) {
+      assertThat(matches).as("%s on %s", task, shards).isEqualTo(expected(task, documents(shards)));
+    }
+    return matches;
+  }
+
+  @Override
+  public void close() {
+    postings.close();
+    runBackground(Integer.MAX_VALUE);
+  }
+}
