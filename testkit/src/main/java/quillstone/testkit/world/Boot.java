@@ -84,6 +84,11 @@ public final class Boot {
     return stopped;
   }
 
+  /** Whether no pause, starvation or death has held up any of its loops since the world's time. */
+  public boolean ranFreelySince(long worldNanos) {
+    return loops.stream().allMatch(each -> each.ranFreelySince(worldNanos));
+  }
+
   boolean isPaused() {
     return paused;
   }

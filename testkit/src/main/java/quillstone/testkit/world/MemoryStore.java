@@ -19,6 +19,7 @@ public final class MemoryStore implements ShardStore {
   private final SimLoop background;
   private Delay latency = Delay.between(10 * Delay.MICROS, 200 * Delay.MICROS);
   private Delay checkpointLatency = Delay.between(Delay.MILLIS, 20 * Delay.MILLIS);
+  private Consumer<Change> watcher = _ -> {};
 
   MemoryStore(Drive drive, SimLoop background) {
     this.drive = drive;
@@ -33,6 +34,11 @@ public final class MemoryStore implements ShardStore {
   /** It is 1 to 20 ms at first. */
   public void setCheckpointLatency(Delay latency) {
     checkpointLatency = latency;
+  }
+
+  /** Shows the watcher each change as it is applied, whether or not it is the greatest. */
+  public void watch(Consumer<Change> watcher) {
+    this.watcher = watcher;
   }
 
   public boolean holds(int shard) {
@@ -85,6 +91,7 @@ public final class MemoryStore implements ShardStore {
     return later(
             () -> {
               changes.forEach(change -> held(change.key().shard()).apply(change));
+              changes.forEach(watcher);
               return changes;
             })
         .thenAccept(_ -> {});

@@ -15,6 +15,7 @@ public final class SimLoop implements Loop {
   private final long identity;
   private final ArrayDeque<Event> parked = new ArrayDeque<>();
   private int holds;
+  private long releasedNanos = -1;
   private boolean stopped;
 
   SimLoop(World world, Machine machine, RandomGenerator random) {
@@ -81,8 +82,13 @@ public final class SimLoop implements Loop {
 
   void release() {
     if (--holds == 0) {
+      releasedNanos = world.nanos();
       world.requeue(parked);
     }
+  }
+
+  boolean ranFreelySince(long worldNanos) {
+    return !stopped && holds == 0 && releasedNanos < worldNanos;
   }
 
   void stop() {

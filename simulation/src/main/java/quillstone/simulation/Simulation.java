@@ -1,0 +1,88 @@
+package quillstone.simulation;
+
+import static quillstone.simulation.oracle.Promise.PROGRESS_AFTER_HEALING;
+import static quillstone.testkit.world.Delay.MICROS;
+import static quillstone.testkit.world.Delay.MILLIS;
+import static quillstone.testkit.world.Delay.SECONDS;
+
+import java.util.function.Consumer;
+import quillstone.simulation.client.Client;
+import quillstone.simulation.client.Workload;
+import quillstone.simulation.cluster.Shape;
+import quillstone.simulation.cluster.SimCluster;
+import quillstone.simulation.fault.Nemesis;
+import quillstone.simulation.fault.Weather;
+import quillstone.testkit.world.Delay;
+import quillstone.testkit.world.World;
+
+/** One seed's run: a cluster forms, works under faults, is healed, and must recover. */
+public final class Simulation {
+  private static final long DISASTER_PATIENCE_NANOS = SECONDS;
+  private static final int FINAL_ATTEMPTS = 10;
+
+  private final World world;
+  private final Dice dice;
+
+  public Simulation(long seed) {
+    world = new World(seed);
+    dice = new Dice(world.random());
+  }
+
+  public World world() {
+    return world;
+  }
+
+  public Simulation tracedTo(Consumer<String> lines) {
+    world.traceTo(lines);
+    return this;
+  }
+
+  /** Throws if a promise is broken, or if a core throws. */
+  public void run() {
+    Shape shape = Shape.random(dice);
+    Weather weather = drawWeather();
+    world.trace(shape::toString);
+    world.fabric().setThroughCodecs(dice.oneIn(10));
+    var cluster = new SimCluster(world, shape);
+    cluster.setStoreLatency(Delay.anyScale(10 * MICROS, dice.oneOf(100, 3_000) * MICROS));
+    var convalescence = new Convalescence(cluster);
+    var nemesis = new Nemesis(cluster, dice, weather);
+    var workload = new Workload(cluster, dice, nemesis::spares);
+    if (weather == Weather.ONE_BAD_NODE || !dice.oneIn(20)) {
+      convalescence.awaitRest();
+    }
+
+    nemesis.begin();
+    long meanGapNanos = dice.oneOf(3, 10, 30) * MILLIS;
+    for (int left = dice.oneOf(15, 30, 60); left > 0; left--) {
+      workload.sendOne();
+      world.runFor(dice.oneIn(4) ? 0 : (long) (meanGapNanos * dice.random().nextExponential()));
+    }
+    nemesis.heal();
+
+    if (weather != Weather.DISASTER) {
+      convalescence.awaitRest();
+      demandService(cluster, workload);
+    } else if (convalescence.awaitRest(DISASTER_PATIENCE_NANOS) != null) {
+      Client.all(cluster).forEach(client -> world.await(workload.useEverything(client)));
+    }
+  }
+
+  private Weather drawWeather() {
+    return switch (dice.below(10)) {
+      case 0 -> Weather.ONE_BAD_NODE;
+      case 1 -> Weather.DISASTER;
+      default -> Weather.STORM;
+    };
+  }
+
+  private void demandService(SimCluster cluster, Workload workload) {
+    Client client = dice.among(Client.all(cluster));
+    for (int attempt = 1; !world.await(workload.useEverything(client)); attempt++) {
+      if (attempt == FINAL_ATTEMPTS) {
+        throw PROGRESS_AFTER_HEALING.broken(client.node().id() + " does not serve every request");
+      }
+      world.runFor(200 * MILLIS);
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package quillstone.simulation.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static quillstone.testkit.world.Delay.MICROS;
+import static quillstone.testkit.world.Delay.MILLIS;
+import static quillstone.testkit.world.Delay.SECONDS;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.document.Action;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Write;
+import quillstone.model.search.Answer;
+import quillstone.model.search.Fetch;
+import quillstone.model.search.Query;
+import quillstone.model.search.Search;
+import quillstone.simulation.Dice;
+import quillstone.simulation.cluster.SimCluster;
+import quillstone.simulation.oracle.Filing;
+import quillstone.simulation.oracle.Promise;
+import quillstone.testkit.world.Delay;
+
+/** Random requests about a few ids, so that they collide. Each seed has its own mix. */
+public final class Workload {
+  private static final long FULL_TIMEOUT_NANOS = 2 * SECONDS;
+  private static final Delay CHALLENGE_DELAY = Delay.anyScale(10 * MICROS, 100 * MILLIS);
+
+  private final SimCluster cluster;
+  private final Dice dice;
+  private final List<String> ids;
+  private final int externalPercent;
+  private final int takedownPercent;
+  private final Delay timeout;
+  private final Predicate<NodeId> mustServe;
+  private int serial;
+
+  public Workload(SimCluster cluster, Dice dice, Predicate<NodeId> mustServe) {
+    this.mustServe = mustServe;
+    this.cluster = cluster;
+    this.dice = dice;
+    ids = IntStream.range(0, dice.oneOf(1, 2, 4, 8, 12)).mapToObj(i -> "doc" + i).toList();
+    externalPercent = dice.oneOf(0, 0, 20, 60);
+    takedownPercent = dice.oneOf(0, 1, 2) * ids.size();
+    timeout = dice.oneOf(Delay.fixed(FULL_TIMEOUT_NANOS), Delay.anyScale(2 * MILLIS, 500 * MILLIS));
+  }
+
+  /** Reads every id, writes one and searches. Gives whether all three were served. */
+  public CompletableFuture<Boolean> useEverything(Client client) {
+    var got = client.get(ids, FULL_TIMEOUT_NANOS).thenApply(Workload::served);
+    var put = client.write(List.of(put(dice.among(ids), 0)), FULL_TIMEOUT_NANOS);
+    return got.thenCombine(put.thenApply(Workload::served), Boolean::logicalAnd)
+        .thenCombine(
+            client.search(search(), false).thenApply(Workload::complete), Boolean::logicalAnd);
+  }
+
+  /** Sends one request to any coordinator. Half of the answered writes are checked at once. */
+  public void sendOne() {
+    List<Client> clients = Client.all(cluster);
+    if (clients.isEmpty()) {
+      return;
+    }
+    Client client = dice.among(clients);
+    if (dice.oneIn(3)) {
+      read(client);
+      return;
+    }
+    var writes = Stream.generate(this::write).limit(dice.oneOf(1, 1, 1, 1, 2, 4)).toList();
+    var answered = client.write(writes, timeoutNanos(client));
+    demand(client, answered, Workload::served);
+    if (dice.oneIn(2)) {
+      var _ = answered.thenRun(() -> cluster.world().after(0, this::readAnywhere));
+    }
+  }
+
+  /** A put that no other write can be mistaken for. */
+  private Write put(String id, long external) {
+    return new Write(
+        Action.PUT, id, external, Filing.source(++serial, dice.below(Filing.WORDS + 1)));
+  }
+
+  private Search search() {
+    return new Search(
+        dice.oneOf(Filing.WORD, new Query.MatchAll()),
+        dice.oneOf(1, 2, 20, 20),
+        List.of(),
+        null,
+        dice.oneOf(0L, Long.MAX_VALUE),
+        List.of(),
+        Fetch.SOURCE);
+  }
+
+  private void readAnywhere() {
+    List<Client> clients = Client.all(cluster);
+    if (!clients.isEmpty()) {
+      read(dice.among(clients));
+    }
+  }
+
+  private void read(Client client) {
+    switch (dice.below(5)) {
+      case 0 ->
+          demand(
+              client, client.get(List.of(dice.among(ids)), timeoutNanos(client)), Workload::served);
+      case 1 -> demand(client, client.search(search(), dice.oneIn(4)), Workload::complete);
+      default -> client.challenge(dice.oneIn(2), dice.nanos(CHALLENGE_DELAY));
+    }
+  }
+
+  private long timeoutNanos(Client client) {
+    return mustServe.test(client.node().id()) ? FULL_TIMEOUT_NANOS : dice.nanos(timeout);
+  }
+
+  private <T> void demand(Client client, CompletableFuture<T> answer, Predicate<T> served) {
+    NodeId node = client.node().id();
+    if (mustServe.test(node)) {
+      client
+          .node()
+          .boot()
+          .loop()
+          .when(
+              answer,
+              value -> {
+                if (!served.test(value)) {
+                  throw Promise.SERVICE_WITH_ONE_NODE_DOWN.broken(node + " answered " + value);
+                }
+              },
+              _ -> {});
+    }
+  }
+
+  /** Overload counts as service, since some seeds have queues too small for a burst. */
+  private static boolean served(List<Outcome> outcomes) {
+    return outcomes.stream()
+        .noneMatch(
+            outcome ->
+                outcome instanceof Outcome.Unknown
+                    || (outcome instanceof Outcome.Refused(Outcome.Reason reason, _)
+                        && (reason == Outcome.Reason.NO_MAJORITY
+                            || reason == Outcome.Reason.DISK_FULL)));
+  }
+
+  private static boolean complete(Answer answer) {
+    return answer instanceof Answer.Found found && !found.coverage().partial();
+  }
+
+  private Write write() {
+    String id = dice.among(ids);
+    if (dice.below(100) < takedownPercent) {
+      return new Write(Action.TAKEDOWN, id, 0, ("{\"n\":" + ++serial + "}").getBytes(UTF_8));
+    }
+    // External versions drift upwards, so that some conflict and some do not.
+    long external = dice.below(100) < externalPercent ? 1 + serial / 3 + dice.below(4) : 0;
+    return dice.oneIn(4) ? new Write(Action.DELETE, id, external, new byte[0]) : put(id, external);
+  }
+}

@@ -1,0 +1,200 @@
+package quillstone.simulation.cluster;
+
+import static quillstone.testkit.world.Delay.MICROS;
+import static quillstone.testkit.world.Delay.MILLIS;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import quillstone.control.log.Consensus;
+import quillstone.control.log.Position;
+import quillstone.control.log.Standing;
+import quillstone.control.server.LedgerMachine;
+import quillstone.control.state.Ledger;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.runtime.Loop;
+import quillstone.testkit.world.Delay;
+import quillstone.testkit.world.World;
+
+/**
+ * The controllers' log as one correct register, which never loses an entry. It shows what Raft
+ * shows: commits need a majority and take time, followers lag, proposals vanish, and a deposed
+ * leader goes on believing that it leads.
+ */
+public final class Register {
+  private static final long ELECTION_CHECK_NANOS = 100 * MILLIS;
+
+  private record Entry(Position position, byte[] bytes) {}
+
+  private final World world;
+  private final int majority;
+  private final Predicate<NodeId> takesPart;
+  private final List<Entry> log = new ArrayList<>();
+  private final Map<NodeId, Voter> voters = new LinkedHashMap<>();
+  private final LedgerMachine truth = new LedgerMachine(step -> this.ledger = step.ledger());
+  private @Nullable Ledger ledger;
+  private @Nullable Voter leader;
+  private long term;
+  private int outages;
+  private Delay latency = Delay.between(200 * MICROS, 2 * MILLIS);
+
+  Register(World world, int controllers, Predicate<NodeId> takesPart) {
+    this.world = world;
+    this.majority = controllers / 2 + 1;
+    this.takesPart = takesPart;
+    world.after(0, this::keepALeader);
+  }
+
+  /** The effect of every committed entry, or null before the cluster exists. */
+  public @Nullable Ledger ledger() {
+    return ledger;
+  }
+
+  /** Of a commit, and of each controller's hearing of it. */
+  public void setLatency(Delay latency) {
+    this.latency = latency;
+  }
+
+  /** Commits nothing until the returned action runs. */
+  public Runnable suspend() {
+    world.trace(() -> "the controllers' log stops");
+    outages++;
+    return () -> {
+      world.trace(() -> "the controllers' log goes on");
+      outages--;
+    };
+  }
+
+  /** Starts a new term, if a majority is there for it. */
+  public void elect() {
+    List<Voter> quorum = drawQuorum();
+    if (!quorum.isEmpty()) {
+      Voter elected = quorum.getFirst();
+      leader = elected;
+      term++;
+      world.trace(() -> elected.node + " leads the controllers in term " + term);
+      commit(new byte[0], quorum);
+    }
+  }
+
+  /** The part of a controller that has just started. */
+  Consensus join(NodeId node, Loop loop) {
+    var voter = new Voter(node, loop);
+    voters.put(node, voter);
+    return voter;
+  }
+
+  private void keepALeader() {
+    if (leader == null || !leader.isPresent()) {
+      elect();
+    }
+    world.after(term == 0 ? MILLIS : ELECTION_CHECK_NANOS, this::keepALeader);
+  }
+
+  private List<Voter> drawQuorum() {
+    var present = new ArrayList<>(voters.values());
+    present.removeIf(voter -> !voter.isPresent());
+    Collections.shuffle(present, world.random());
+    return outages > 0 || present.size() < majority ? List.of() : present.subList(0, majority);
+  }
+
+  private void offer(Voter proposer, long inTerm, byte[] bytes) {
+    if (inTerm != term || !proposer.isPresent()) {
+      return;
+    }
+    var quorum = new ArrayList<>(drawQuorum());
+    if (quorum.isEmpty()) {
+      world.after(10 * MILLIS, () -> offer(proposer, inTerm, bytes));
+      return;
+    }
+    if (!quorum.contains(proposer)) {
+      quorum.set(0, proposer);
+    }
+    commit(bytes, quorum);
+  }
+
+  private void commit(byte[] bytes, List<Voter> quorum) {
+    var entry = new Entry(new Position(term, log.size()), bytes);
+    log.add(entry);
+    Ledger before = ledger;
+    truth.apply(entry.position(), bytes);
+    Ledger after = ledger;
+    if (after != null && (before == null || !before.groups().equals(after.groups()))) {
+      world.trace(() -> "committed " + after.groups());
+    }
+    quorum.forEach(Voter::hear);
+    voters.values().forEach(Voter::catchUpLater);
+  }
+
+  private final class Voter implements Consensus {
+    private final NodeId node;
+    private final Loop loop;
+    private @Nullable Machine machine;
+    private Standing standing = Standing.UNSURE;
+    private @Nullable NodeId knownLeader;
+    private int applied;
+
+    Voter(NodeId node, Loop loop) {
+      this.node = node;
+      this.loop = loop;
+    }
+
+    @Override
+    public void start(Machine fed) {
+      machine = fed;
+      if (!log.isEmpty() && world.random().nextBoolean()) {
+        fed.restore(truth.snapshot());
+        applied = log.size();
+      }
+      catchUpLater();
+    }
+
+    @Override
+    public void propose(byte[] entry) {
+      if (standing.rank() == Standing.Rank.LEADER) {
+        long inTerm = standing.term();
+        world.after(latency.nanos(world.random()), () -> offer(this, inTerm, entry));
+      }
+    }
+
+    @Override
+    public Standing standing() {
+      return standing;
+    }
+
+    @Override
+    public @Nullable NodeId leader() {
+      return knownLeader;
+    }
+
+    boolean isPresent() {
+      return machine != null && equals(voters.get(node)) && takesPart.test(node);
+    }
+
+    void hear() {
+      var rank = equals(leader) ? Standing.Rank.LEADER : Standing.Rank.FOLLOWER;
+      standing = new Standing(rank, term, log.size() - 1);
+      knownLeader = leader == null ? null : leader.node;
+    }
+
+    void catchUpLater() {
+      int committed = log.size();
+      loop.schedule(latency.nanos(world.random()), () -> catchUp(committed));
+    }
+
+    private void catchUp(int committed) {
+      if (machine == null || !isPresent()) {
+        loop.schedule(ELECTION_CHECK_NANOS, () -> catchUp(committed));
+        return;
+      }
+      hear();
+      for (; applied < committed; applied++) {
+        machine.apply(log.get(applied).position(), log.get(applied).bytes());
+      }
+    }
+  }
+}

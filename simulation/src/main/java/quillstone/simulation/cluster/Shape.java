@@ -1,0 +1,95 @@
+package quillstone.simulation.cluster;
+
+import static quillstone.testkit.world.Delay.MILLIS;
+import static quillstone.testkit.world.Delay.SECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import quillstone.control.ControlSettings;
+import quillstone.model.cluster.Member;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.Role;
+import quillstone.replication.ReplicationSettings;
+import quillstone.scatter.Tuning;
+import quillstone.simulation.Dice;
+
+/**
+ * A cluster's nodes and settings.
+ *
+ * @param founders how many data nodes the shards are first placed on. The rest join later
+ */
+public record Shape(
+    List<Member> members,
+    int founders,
+    int shards,
+    ReplicationSettings replication,
+    ControlSettings control,
+    Tuning tuning) {
+
+  /** Data nodes a, b, c and so on, coordinators x and y, and controller k. Three hold one shard. */
+  public static Shape oneShard(int dataNodes) {
+    return new Shape(
+        members(dataNodes, /* mixedRoles= */ false),
+        3,
+        1,
+        ReplicationSettings.DEFAULT,
+        ControlSettings.DEFAULT,
+        Tuning.DEFAULT);
+  }
+
+  /** Small, with limits so low that a few dozen writes trim logs, page scans and fill queues. */
+  public static Shape random(Dice dice) {
+    int dataNodes = dice.oneOf(3, 3, 3, 4, 4, 4, 5, 6);
+    return new Shape(
+        members(dataNodes, dice.oneIn(4)),
+        dice.oneOf(3, dataNodes),
+        dice.oneOf(1, 1, 1, 2, 2, 3, 6),
+        new ReplicationSettings(
+            /* batchBytes= */ dice.oneOf(50, 1 << 20),
+            /* pageSize= */ dice.oneOf(1, 2, 2048),
+            /* lingerNanos= */ dice.oneOf(0L, 4 * MILLIS),
+            /* graceNanos= */ dice.oneOf(0L, 2 * MILLIS, 12 * MILLIS),
+            /* coordinatorBytes= */ dice.oneIn(20) ? 2_000 : 1L << 28,
+            /* evidenceNanos= */ dice.oneOf(2 * MILLIS, 25 * MILLIS),
+            /* clockSlots= */ dice.oneOf(1, 16),
+            /* intakeBytes= */ dice.oneIn(20) ? 500 : 1L << 25,
+            /* recentChanges= */ dice.oneOf(1, 4, 64),
+            /* historyBytes= */ dice.oneOf(200L, 2_000L, 1L << 26),
+            /* checkpointBytes= */ dice.oneOf(200L, 1_000L, 1L << 28),
+            /* checkpointNanos= */ dice.oneOf(100 * MILLIS, 60 * SECONDS),
+            /* followNanos= */ dice.oneOf(20 * MILLIS, 100 * MILLIS, 500 * MILLIS),
+            /* reportNanos= */ dice.oneOf(100 * MILLIS, 2 * SECONDS),
+            /* moveBytesPerSecond= */ dice.oneOf(5_000L, 1L << 25),
+            /* reserveShare= */ 0.05),
+        new ControlSettings(
+            /* heartbeatNanos= */ dice.oneOf(100 * MILLIS, 250 * MILLIS),
+            /* retryNanos= */ dice.oneOf(30 * MILLIS, 100 * MILLIS),
+            /* silenceNanos= */ 600 * MILLIS,
+            /* repairAfterNanos= */ dice.oneOf(600 * MILLIS, 600 * SECONDS),
+            /* shardsPerMove= */ dice.oneOf(1, 32)),
+        Tuning.DEFAULT.withRelayAbove(dice.oneIn(4) ? 1 : Tuning.DEFAULT.relayAbove()));
+  }
+
+  public List<NodeId> withRole(Role role) {
+    return members.stream().filter(member -> member.has(role)).map(Member::id).toList();
+  }
+
+  /** With mixed roles, the first three data nodes are the coordinators and the controllers too. */
+  private static List<Member> members(int dataNodes, boolean mixedRoles) {
+    var members = new ArrayList<Member>();
+    if (!mixedRoles) {
+      members.add(member("k", Role.CONTROLLER));
+      members.add(member("x", Role.COORDINATOR));
+      members.add(member("y", Role.COORDINATOR));
+    }
+    for (int i = 0; i < dataNodes; i++) {
+      String name = Character.toString('a' + i);
+      members.add(mixedRoles && i < 3 ? member(name, Role.values()) : member(name, Role.DATA));
+    }
+    return members;
+  }
+
+  private static Member member(String name, Role... roles) {
+    return new Member(new NodeId(name), "rack-" + name, List.of(roles), name, name);
+  }
+}

@@ -1,0 +1,121 @@
+package quillstone.simulation.cluster;
+
+import static quillstone.testkit.world.Delay.MICROS;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import quillstone.control.shards.Group;
+import quillstone.control.state.Ledger;
+import quillstone.model.cluster.Member;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.Role;
+import quillstone.model.schema.Mapping;
+import quillstone.simulation.oracle.Oracle;
+import quillstone.testkit.search.BruteForce;
+import quillstone.testkit.search.MemorySearcher;
+import quillstone.testkit.world.Delay;
+import quillstone.testkit.world.Fabric;
+import quillstone.testkit.world.Machine;
+import quillstone.testkit.world.MemoryStore;
+import quillstone.testkit.world.World;
+
+/** The nodes of one cluster, and the oracle that watches their stores. */
+public final class SimCluster {
+  private final World world;
+  private final Shape shape;
+  private final Register register;
+  private final Oracle oracle;
+  private final BruteForce bruteForce = new BruteForce(Mapping.DEFAULT);
+  private final Map<NodeId, SimNode> nodes = new LinkedHashMap<>();
+  private final List<NodeId> isolated = new ArrayList<>();
+  private Delay storeLatency = Delay.between(10 * MICROS, 200 * MICROS);
+
+  /** Starts the controllers, the coordinators and the founding data nodes. */
+  public SimCluster(World world, Shape shape) {
+    this.world = world;
+    this.shape = shape;
+    this.oracle = new Oracle(shape.shards());
+    this.register = new Register(world, shape.withRole(Role.CONTROLLER).size(), this::canVote);
+    List<NodeId> dataNodes = shape.withRole(Role.DATA);
+    for (Member member : shape.members()) {
+      if (dataNodes.indexOf(member.id()) < shape.founders()) {
+        start(member.id());
+      }
+    }
+  }
+
+  public World world() {
+    return world;
+  }
+
+  public Shape shape() {
+    return shape;
+  }
+
+  public Register register() {
+    return register;
+  }
+
+  public Oracle oracle() {
+    return oracle;
+  }
+
+  /** For stores and searchers that start from now on. */
+  public void setStoreLatency(Delay latency) {
+    storeLatency = latency;
+  }
+
+  /** Starts the node on whatever its drive holds, unless it is up. */
+  public void start(NodeId id) {
+    for (Member member : shape.members()) {
+      if (member.id().equals(id) && !world.machine(id).isUp()) {
+        nodes.put(id, new SimNode(this, member));
+      }
+    }
+  }
+
+  /** The node's process, unless it is down. */
+  public @Nullable SimNode node(NodeId id) {
+    return world.machine(id).isUp() ? nodes.get(id) : null;
+  }
+
+  public List<SimNode> running() {
+    var running = new ArrayList<>(nodes.values());
+    running.removeIf(node -> node.boot().isStopped());
+    return running;
+  }
+
+  /** What the controllers have committed, whoever has heard of it. Empty before the founding. */
+  public List<Group> groups() {
+    Ledger ledger = register.ledger();
+    return ledger == null ? List.of() : ledger.groups().list();
+  }
+
+  /** Cuts the node off, from the other controllers' log too, until the returned action runs. */
+  public Runnable isolate(NodeId id) {
+    Fabric.Rule rule = world.fabric().isolate(id);
+    isolated.add(id);
+    return () -> {
+      rule.lift();
+      isolated.remove(id);
+    };
+  }
+
+  BruteForce bruteForce() {
+    return bruteForce;
+  }
+
+  void prepare(MemoryStore store, MemorySearcher searcher) {
+    store.watch(oracle::stored);
+    store.setLatency(storeLatency);
+    searcher.setLatency(storeLatency);
+  }
+
+  private boolean canVote(NodeId id) {
+    Machine machine = world.machine(id);
+    return machine.isUp() && !machine.isPaused() && !isolated.contains(id);
+  }
+}

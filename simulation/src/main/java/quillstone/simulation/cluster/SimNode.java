@@ -1,0 +1,150 @@
+package quillstone.simulation.cluster;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.config.MeterFilter;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import quillstone.control.ControlClient;
+import quillstone.control.Controller;
+import quillstone.control.Founding;
+import quillstone.model.cluster.Member;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.Role;
+import quillstone.model.cluster.ShardMap;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Documents;
+import quillstone.model.freshness.EvidenceSource;
+import quillstone.model.runtime.Loop;
+import quillstone.model.schema.Archive;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.Searches;
+import quillstone.replication.coordinator.Coordinator;
+import quillstone.replication.coordinator.MarkReader;
+import quillstone.replication.replica.Replica;
+import quillstone.scatter.SearchCoordinator;
+import quillstone.scatter.SearchLeaf;
+import quillstone.scatter.SearchRelay;
+import quillstone.testkit.search.MemorySearcher;
+import quillstone.testkit.world.Boot;
+import quillstone.testkit.world.Machine;
+import quillstone.testkit.world.MemoryStore;
+
+/** One process of one node. Its data and coordinator roles start once it has joined. */
+public final class SimNode {
+  /** What a data node runs. */
+  public record Data(Replica replica, Loop loop, MemoryStore store) {}
+
+  /** What a coordinator offers its clients. */
+  public record Front(Documents documents, Searches searches, EvidenceSource evidence) {}
+
+  /** Records nothing. Each thread has its own, since even that takes a lock. */
+  private static final ThreadLocal<MeterRegistry> NO_METERS =
+      ThreadLocal.withInitial(
+          () -> {
+            var registry = new SimpleMeterRegistry();
+            registry.config().meterFilter(MeterFilter.deny());
+            return registry;
+          });
+
+  private final SimCluster cluster;
+  private final Shape shape;
+  private final Member member;
+  private final Machine machine;
+  private final Boot boot;
+  private final MeterRegistry meters = NO_METERS.get();
+  private final ControlClient control;
+  private @Nullable Data data;
+  private @Nullable Front front;
+
+  SimNode(SimCluster cluster, Member member) {
+    this.cluster = cluster;
+    this.shape = cluster.shape();
+    this.member = member;
+    this.machine = cluster.world().machine(member.id());
+    this.boot = machine.start();
+    Loop loop = boot.loop();
+    if (member.has(Role.CONTROLLER)) {
+      var archive = new Archive("archive", shape.shards(), Mapping.DEFAULT);
+      Controller.start(
+          loop,
+          boot.network(),
+          cluster.register().join(member.id(), loop),
+          new Founding(archive, shape.founders()),
+          shape.control(),
+          meters);
+    }
+    control =
+        ControlClient.start(
+            loop,
+            boot.network(),
+            boot.disk("control"),
+            member,
+            shape.withRole(Role.CONTROLLER),
+            shape.control(),
+            meters);
+    loop.when(
+        control.joined(),
+        _ -> serve(),
+        refusal -> {
+          throw new IllegalStateException(member.id() + " could not join", refusal);
+        });
+  }
+
+  public NodeId id() {
+    return member.id();
+  }
+
+  public Machine machine() {
+    return machine;
+  }
+
+  public Boot boot() {
+    return boot;
+  }
+
+  public ControlClient control() {
+    return control;
+  }
+
+  public @Nullable Data data() {
+    return data;
+  }
+
+  public @Nullable Front front() {
+    return front;
+  }
+
+  /** Whether this process holds the shards and counts in their quorums. */
+  public boolean serves(ShardSet shards) {
+    return data != null
+        && data.store().shards().containsAll(shards)
+        && data.replica().status().serving().containsAll(shards);
+  }
+
+  private void serve() {
+    Supplier<ShardMap> maps = () -> control.state().shardMap();
+    if (member.has(Role.DATA)) {
+      Loop loop = boot.newLoop();
+      MemoryStore store = boot.store();
+      var searcher = new MemorySearcher(boot, cluster.bruteForce());
+      cluster.prepare(store, searcher);
+      Replica replica =
+          Replica.start(
+              loop, boot.network(), boot.disk(), store, control, shape.replication(), meters);
+      SearchLeaf.start(loop, boot.network(), replica, searcher, meters);
+      SearchRelay.start(boot.newLoop(), boot.network(), maps, shape.tuning(), meters);
+      data = new Data(replica, loop, store);
+    }
+    if (member.has(Role.COORDINATOR)) {
+      var evidence = new MarkReader(control, shape.replication(), meters);
+      front =
+          new Front(
+              Coordinator.start(
+                  boot.newLoop(), boot.network(), control, shape.replication(), meters),
+              SearchCoordinator.start(
+                  boot.newLoop(), boot.network(), maps, evidence, shape.tuning(), meters),
+              evidence);
+    }
+  }
+}

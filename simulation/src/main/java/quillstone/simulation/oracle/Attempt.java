@@ -1,0 +1,75 @@
+package quillstone.simulation.oracle;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.document.Action;
+import quillstone.model.document.Change;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Version;
+import quillstone.model.document.Write;
+
+/** One write that a client sent, and what has become of it. Moments are the oracle's own count. */
+final class Attempt {
+  final Write write;
+  final Version floorAtStart;
+  private final long started;
+  private final int placeInRequest;
+  private long ended = Long.MAX_VALUE;
+  @Nullable Outcome outcome;
+
+  /** Known once it is acknowledged or, for a put, once any replica holds it. */
+  @Nullable Version version;
+
+  Attempt(Write write, long started, int placeInRequest, Version floorAtStart) {
+    this.write = write;
+    this.started = started;
+    this.placeInRequest = placeInRequest;
+    this.floorAtStart = floorAtStart;
+  }
+
+  void end(long moment, Outcome answer) {
+    ended = moment;
+    outcome = answer;
+  }
+
+  boolean refused() {
+    return outcome instanceof Outcome.Refused;
+  }
+
+  boolean acknowledged() {
+    return outcome instanceof Outcome.Written;
+  }
+
+  boolean precedesInRequest(Attempt other) {
+    return started == other.started && placeInRequest < other.placeInRequest;
+  }
+
+  /** Whether the same request went on to overwrite this write before it became a version. */
+  boolean isMergedInto(Attempt other) {
+    return precedesInRequest(other)
+        && outcome instanceof Outcome.Written own
+        && other.outcome instanceof Outcome.Written others
+        && own.head().version().equals(others.head().version());
+  }
+
+  /** Deletes have no body to tell them by, so one may be the author of several changes. */
+  boolean mayHaveMade(Change change) {
+    long external = write.externalVersion();
+    return write.action() == change.action()
+        && Arrays.equals(write.body(), change.body())
+        && (external == 0 || external == change.version().external());
+  }
+
+  /** Whether this write must stay below the other, which got the given version. */
+  boolean mustStayBelow(Attempt other, Version otherVersion) {
+    boolean earlier = precedesInRequest(other) || ended < other.started;
+    boolean outranks =
+        write.action() == Action.TAKEDOWN || write.externalVersion() > otherVersion.external();
+    return earlier && (acknowledged() || !outranks);
+  }
+
+  @Override
+  public String toString() {
+    return Describe.write(write) + (outcome == null ? " (unanswered)" : " (" + outcome + ")");
+  }
+}

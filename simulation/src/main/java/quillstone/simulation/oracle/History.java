@@ -1,0 +1,199 @@
+package quillstone.simulation.oracle;
+
+import static java.util.Objects.requireNonNull;
+import static quillstone.simulation.oracle.Promise.A_WRITE_TAKES_EFFECT_ONCE;
+import static quillstone.simulation.oracle.Promise.LINEARIZABLE_GET;
+import static quillstone.simulation.oracle.Promise.REFUSALS_ARE_TRUE;
+import static quillstone.simulation.oracle.Promise.REFUSED_WRITES_NEVER_TAKE_EFFECT;
+import static quillstone.simulation.oracle.Promise.WRITES_KEEP_THEIR_ORDER;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import quillstone.model.document.Action;
+import quillstone.model.document.Change;
+import quillstone.model.document.Key;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Stamp;
+import quillstone.model.document.Version;
+import quillstone.model.document.Write;
+
+/** Every write of one id, and every version of it that has existed anywhere. */
+final class History {
+  /** The least takedown. No promise orders one takedown against another. */
+  private static final Version TAKEN_DOWN = new Version(true, 0, new Stamp(0, 0, 0));
+
+  private final Key key;
+  private final List<Attempt> attempts = new ArrayList<>();
+  private final NavigableMap<Version, Change> versions = new TreeMap<>();
+  private Version floor = Version.NONE;
+
+  History(Key key) {
+    this.key = key;
+    versions.put(Version.NONE, Change.absent(key));
+  }
+
+  Key key() {
+    return key;
+  }
+
+  Version floor() {
+    return floor;
+  }
+
+  /** What a reader may see now, if it began when the floor was as given. */
+  Collection<Change> visibleFrom(Version floorAtStart) {
+    return versions.tailMap(floorAtStart, true).values();
+  }
+
+  Attempt begin(Write write, long moment, int placeInRequest) {
+    attempts.add(new Attempt(write, moment, placeInRequest, floor));
+    return attempts.getLast();
+  }
+
+  /** Checks a write that has just been answered. */
+  void judge(Attempt attempt) {
+    switch (requireNonNull(attempt.outcome)) {
+      case Outcome.Written written -> acknowledged(attempt, written);
+      case Outcome.Refused refused -> refused(attempt, refused.reason());
+      case Outcome.Unknown _ -> {}
+      case Outcome.Found _ -> throw new AssertionError("a write was answered as a GET: " + attempt);
+    }
+  }
+
+  void found(Change change, Version floorAtStart) {
+    saw(change);
+    if (floorAtStart.isAbove(change.version())) {
+      throw LINEARIZABLE_GET.broken(
+          "GET gave " + Describe.change(change) + ", which is below " + floorAtStart);
+    }
+    raiseFloor(change.version());
+  }
+
+  void saw(Change change) {
+    if (note(change)) {
+      checkAuthors();
+    }
+  }
+
+  /** Returns whether the change is news. */
+  private boolean note(Change change) {
+    Change known = versions.putIfAbsent(change.version(), change);
+    if (known == null) {
+      for (Attempt attempt : attempts) {
+        if (change.action() == Action.PUT && attempt.mayHaveMade(change)) {
+          settleVersion(attempt, change.version());
+        }
+      }
+    } else if (!Arrays.equals(known.body(), change.body())) {
+      throw A_WRITE_TAKES_EFFECT_ONCE.broken(
+          Describe.change(change) + " has the version of " + Describe.change(known));
+    }
+    return known == null;
+  }
+
+  private void acknowledged(Attempt attempt, Outcome.Written written) {
+    Write write = attempt.write;
+    Version version = written.head().version();
+    Version before = attempt.floorAtStart;
+    boolean conflicts =
+        write.externalVersion() != 0 && write.externalVersion() <= before.external();
+    if (write.action() != Action.TAKEDOWN && (conflicts || !version.isAbove(before))) {
+      throw WRITES_KEEP_THEIR_ORDER.broken(attempt + " began after " + before + " was safe");
+    }
+    if (attempts.stream().noneMatch(attempt::isMergedInto)) {
+      settleVersion(attempt, version);
+      note(new Change(key, version, write.body()));
+    }
+    if (attempts.stream().noneMatch(earlier -> earlier.isMergedInto(attempt))
+        && visibleFrom(before).stream()
+            .noneMatch(seen -> seen.head().live() == written.wasLive())) {
+      throw LINEARIZABLE_GET.broken(attempt + " is wrong about what it replaced: " + before);
+    }
+    raiseFloor(version);
+  }
+
+  private void refused(Attempt attempt, Outcome.Reason reason) {
+    long external = attempt.write.externalVersion();
+    switch (reason) {
+      case TAKEN_DOWN -> vouchFor(attempt, Version::takenDown);
+      case VERSION_CONFLICT -> vouchFor(attempt, v -> external != 0 && v.external() >= external);
+      case NO_MAJORITY, OVERLOADED, DISK_FULL -> {}
+    }
+  }
+
+  /** A 409 or a 410 tells the client that some such version exists, and so it must stay. */
+  private void vouchFor(Attempt attempt, Predicate<Version> cause) {
+    raiseFloor(
+        versions.keySet().stream()
+            .filter(cause)
+            .findFirst()
+            .orElseThrow(() -> REFUSALS_ARE_TRUE.broken("nothing explains " + attempt)));
+  }
+
+  private void raiseFloor(Version version) {
+    if (version.isAbove(floor)) {
+      floor = version.takenDown() ? TAKEN_DOWN : version;
+    }
+  }
+
+  private static void settleVersion(Attempt attempt, Version version) {
+    if (attempt.version != null && !attempt.version.equals(version)) {
+      throw A_WRITE_TAKES_EFFECT_ONCE.broken(
+          attempt + " is at both " + attempt.version + " and " + version);
+    }
+    attempt.version = version;
+  }
+
+  /** Each version must come from a write that was not refused, and that may rank so high. */
+  void checkAuthors() {
+    int unclaimedDeletes = 0;
+    for (Change change : versions.tailMap(Version.NONE, false).values()) {
+      var claimants = new ArrayList<Attempt>();
+      var suspects = new ArrayList<Attempt>();
+      for (Attempt attempt : attempts) {
+        if (!attempt.refused() && attempt.mayHaveMade(change)) {
+          if (attempt.version == null) {
+            suspects.add(attempt);
+          } else if (attempt.version.equals(change.version())) {
+            claimants.add(attempt);
+          }
+        }
+      }
+      checkOrder(change, claimants.isEmpty() ? suspects : claimants);
+      if (claimants.isEmpty() && change.action() == Action.DELETE) {
+        unclaimedDeletes++;
+      }
+    }
+    if (unclaimedDeletes > 1 && unclaimedDeletes > undecidedDeletes()) {
+      throw REFUSED_WRITES_NEVER_TAKE_EFFECT.broken(key + " has more deletes than " + attempts);
+    }
+  }
+
+  private long undecidedDeletes() {
+    return attempts.stream()
+        .filter(a -> a.write.action() == Action.DELETE && !a.refused() && !a.acknowledged())
+        .count();
+  }
+
+  private void checkOrder(Change change, List<Attempt> authors) {
+    if (authors.isEmpty()) {
+      throw REFUSED_WRITES_NEVER_TAKE_EFFECT.broken(
+          Describe.change(change) + " exists, and its id's writes are " + attempts);
+    }
+    for (Attempt other : attempts) {
+      Version below = other.version;
+      if (below != null && !below.takenDown() && change.version().isAbove(below)) {
+        authors.removeIf(author -> author.mustStayBelow(other, below));
+        if (authors.isEmpty()) {
+          throw WRITES_KEEP_THEIR_ORDER.broken(
+              Describe.change(change) + " overrides the later " + other + " at " + below);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package quillstone.simulation.oracle;
+
+/** What a run can break. */
+public enum Promise {
+  ACKNOWLEDGED_WRITES_SURVIVE,
+  NO_STALE_HIT,
+  NO_MISSING_HIT,
+  EXACT_RANKING,
+  ONLY_FRESH_REPLICAS_ANSWER,
+  LINEARIZABLE_GET,
+  REFUSED_WRITES_NEVER_TAKE_EFFECT,
+  REFUSALS_ARE_TRUE,
+  WRITES_KEEP_THEIR_ORDER,
+  A_WRITE_TAKES_EFFECT_ONCE,
+  DEADLINE,
+  SERVICE_WITH_ONE_NODE_DOWN,
+  PROGRESS_AFTER_HEALING;
+
+  /** A promise that was not kept. */
+  public static final class Broken extends AssertionError {
+    private final Promise promise;
+
+    private Broken(Promise promise, String how) {
+      super(promise + ": " + how);
+      this.promise = promise;
+    }
+
+    public Promise promise() {
+      return promise;
+    }
+  }
+
+  public Broken broken(String how) {
+    return new Broken(this, how);
+  }
+}
