@@ -1,0 +1,139 @@
+package quillstone.cli.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import quillstone.client.Client;
+import quillstone.client.Request;
+import quillstone.client.Response;
+
+/**
+ * Sends actions in bulks, several at once, and repeats those that the cluster could not take.
+ *
+ * <p>Actions on one id keep their order: an id always uses the same lane, a lane has one bulk out
+ * at a time, and no bulk names an id twice.
+ */
+final class BulkSender implements AutoCloseable {
+  private static final int LANES = 12;
+  private static final int BULK_ACTIONS = 1_000;
+  private static final int BULK_CHARS = 2 << 20;
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final Set<Integer> PASSING_STATUSES = Set.of(429, 503, 504);
+  private static final int TAKEN_DOWN = 410;
+  private static final Executor OWN_THREAD = Thread::startVirtualThread;
+
+  private record Item(String lines, String place) {}
+
+  private static final class Lane {
+    final Map<String, Item> waiting = new LinkedHashMap<>();
+    long chars;
+    CompletableFuture<Void> sending = CompletableFuture.completedFuture(null);
+  }
+
+  private final Client client;
+  private final Tally tally;
+  private final List<Lane> lanes = new ArrayList<>();
+
+  BulkSender(Client client, Tally tally) {
+    this.client = client;
+    this.tally = tally;
+    for (int i = 0; i < LANES; i++) {
+      lanes.add(new Lane());
+    }
+  }
+
+  /** Queues an action's lines. The place names it in a message. */
+  void add(String id, String lines, String place) {
+    Lane lane = lanes.get(Math.floorMod(id.hashCode(), LANES));
+    if (lane.waiting.containsKey(id)
+        || lane.waiting.size() == BULK_ACTIONS
+        || lane.chars + lines.length() > BULK_CHARS) {
+      flush(lane);
+    }
+    lane.waiting.put(id, new Item(lines, place));
+    lane.chars += lines.length();
+  }
+
+  /** Sends the rest, and waits for every answer. */
+  @Override
+  public void close() {
+    if (lanes.stream().noneMatch(lane -> lane.sending.isCompletedExceptionally())) {
+      lanes.forEach(this::flush);
+    }
+    lanes.forEach(lane -> lane.sending.join());
+  }
+
+  private void flush(Lane lane) {
+    lane.sending.join();
+    List<Item> items = List.copyOf(lane.waiting.values());
+    lane.waiting.clear();
+    lane.chars = 0;
+    lane.sending = CompletableFuture.runAsync(() -> deliver(items), OWN_THREAD);
+  }
+
+  private void deliver(List<Item> all) {
+    long progressNanos = System.nanoTime();
+    List<Item> items = all;
+    try {
+      for (long pauseMillis = 0;
+          !items.isEmpty();
+          pauseMillis = Math.clamp(2 * pauseMillis, 25, 1_000)) {
+        if (System.nanoTime() - progressNanos > PATIENCE.toNanos()) {
+          throw new IOException(
+              "the cluster has not taken "
+                  + items.getFirst().place
+                  + " for "
+                  + PATIENCE.toSeconds()
+                  + " s: see `quillstone status`, then run this again");
+        }
+        Thread.sleep(pauseMillis);
+        List<Item> left = attempt(items);
+        if (left.size() < items.size()) {
+          progressNanos = System.nanoTime();
+        }
+        items = left;
+      }
+    } catch (IOException | InterruptedException e) {
+      throw new CompletionException(e);
+    }
+  }
+
+  /** Returns the items to send again. */
+  private List<Item> attempt(List<Item> items) throws IOException {
+    byte[] body = items.stream().map(Item::lines).collect(joining()).getBytes(UTF_8);
+    Response response =
+        client
+            .send(Request.write("POST", client.collectionPath() + "/_bulk?timeout=20s", body))
+            .join();
+    if (PASSING_STATUSES.contains(response.status())) {
+      return items;
+    }
+    JsonNode results = Connection.expectOk(response).path("items");
+    var again = new ArrayList<Item>();
+    for (int i = 0; i < items.size(); i++) {
+      JsonNode result = results.path(i).elements().next();
+      int status = result.path("status").asInt();
+      if (PASSING_STATUSES.contains(status)) {
+        again.add(items.get(i));
+      } else if (status == TAKEN_DOWN) {
+        tally.skippedTakenDown();
+      } else if (result.has("error")) {
+        tally.failed(items.get(i).place, Connection.reason(status, result));
+      } else {
+        tally.done();
+      }
+    }
+    return again;
+  }
+}

@@ -1,0 +1,67 @@
+package quillstone.cli.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import quillstone.cli.cluster.ClusterFile;
+import quillstone.cli.text.Terminal;
+import quillstone.client.Client;
+import quillstone.client.ClientOptions;
+import quillstone.client.Response;
+
+/** The options that say which cluster a command talks to. */
+public final class Connection {
+  private static final List<URI> DEFAULT_URLS = List.of(URI.create("http://127.0.0.1:9400"));
+
+  @Option(
+      names = "--url",
+      split = ",",
+      paramLabel = "URL",
+      description = "Coordinators. Without this or --dir: http://127.0.0.1:9400.")
+  @Nullable List<URI> urls;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "D",
+      description = "The folder of a cluster on this machine.")
+  @Nullable Path dir;
+
+  @Option(
+      names = "--collection",
+      paramLabel = "NAME",
+      description = "The collection's name, with --url.")
+  String collection = "archive";
+
+  public Client open() throws IOException {
+    if (dir == null) {
+      return new Client(
+          ClientOptions.of(urls == null ? DEFAULT_URLS : urls).withCollection(collection));
+    }
+    if (urls != null) {
+      throw new IllegalArgumentException("give --url or --dir, not both");
+    }
+    ClusterFile cluster = ClusterFile.read(dir);
+    return new Client(
+        ClientOptions.of(cluster.coordinators()).withCollection(cluster.collection()));
+  }
+
+  /** The body of a good response. Any other becomes a failure with the server's reason. */
+  public static JsonNode expectOk(Response response) throws IOException {
+    if (!response.ok()) {
+      throw new IOException(reason(response.status(), response.json()));
+    }
+    return response.json();
+  }
+
+  /** Explains a response, or an item of a bulk, that failed. */
+  static String reason(int status, JsonNode body) {
+    return Terminal.safe(body.path("error").path("reason").asText(body.toString()))
+        + " (status "
+        + status
+        + ")";
+  }
+}

@@ -1,0 +1,52 @@
+package quillstone.cli.client;
+
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+import quillstone.cli.text.Terminal;
+
+/** Counts what became of a long list of writes, and shows progress and failures. Thread-safe. */
+final class Tally {
+  private static final long PROGRESS_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final String verb;
+  private final long startNanos = System.nanoTime();
+  private long shownNanos = startNanos;
+  private long done;
+  private long takenDown;
+  private long failed;
+
+  /** The verb says what happens to a document, such as "loaded". */
+  Tally(String verb) {
+    this.verb = verb;
+  }
+
+  synchronized void done() {
+    done++;
+    long now = System.nanoTime();
+    if (now - shownNanos > PROGRESS_NANOS) {
+      shownNanos = now;
+      System.err.printf("%,d %s, %,.0f a second%n", done, verb, done * 1e9 / (now - startNanos));
+    }
+  }
+
+  synchronized void skippedTakenDown() {
+    takenDown++;
+  }
+
+  synchronized void failed(String place, String reason) {
+    failed++;
+    System.err.println(place + ": " + Terminal.safe(reason));
+  }
+
+  synchronized boolean anyFailed() {
+    return failed > 0;
+  }
+
+  synchronized String summary() {
+    return String.format(Locale.ROOT, "%,d %s", done, verb)
+        + (takenDown > 0
+            ? String.format(Locale.ROOT, ", %,d skipped as taken down", takenDown)
+            : "")
+        + (failed > 0 ? String.format(Locale.ROOT, ", %,d failed", failed) : "");
+  }
+}

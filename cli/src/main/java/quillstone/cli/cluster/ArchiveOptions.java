@@ -1,0 +1,36 @@
+package quillstone.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import quillstone.http.mapping.MappingJson;
+import quillstone.model.schema.Archive;
+import quillstone.model.schema.Mapping;
+
+/** The options that define the collection. They count only when a cluster is created. */
+final class ArchiveOptions {
+  @Option(names = "--collection", paramLabel = "NAME", description = "The collection's name.")
+  String collection = "archive";
+
+  @Option(names = "--shards", paramLabel = "S", description = "How many shards the collection has.")
+  int shards = 12;
+
+  @Option(
+      names = "--mapping",
+      paramLabel = "FILE",
+      description = "The fields, as OpenSearch mapping JSON.")
+  @Nullable Path mapping;
+
+  Archive archive() throws IOException {
+    if (!collection.matches("[a-z0-9][a-z0-9_.-]{0,254}")) {
+      throw new IllegalArgumentException(
+          "a collection's name is lower-case letters, digits, '_', '.' and '-', and starts with a letter or digit");
+    }
+    return new Archive(
+        collection,
+        shards,
+        mapping == null ? Mapping.DEFAULT : MappingJson.parse(Files.readAllBytes(mapping)));
+  }
+}

@@ -1,0 +1,76 @@
+package quillstone.cli.cluster;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import quillstone.transport.disk.DurableFiles;
+
+/** The content of a local cluster's {@code cluster.json}. */
+public record ClusterFile(
+    int format, String collection, int shards, String heap, List<Entry> nodes) {
+  static final int FORMAT = 1;
+
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  /**
+   * One node.
+   *
+   * @param pid the JVM that last ran it, or 0 if none has
+   */
+  public record Entry(
+      String name, String rack, long pid, List<String> roles, String http, String data) {
+    Entry withPid(long started) {
+      return new Entry(name, rack, started, roles, http, data);
+    }
+  }
+
+  static Path in(Path folder) {
+    return folder.resolve("cluster.json");
+  }
+
+  public static ClusterFile read(Path folder) throws IOException {
+    Path file = in(folder);
+    if (!Files.exists(file)) {
+      throw new IOException("there is no cluster in " + folder);
+    }
+    try {
+      var tree = JSON.readTree(file.toFile());
+      if (tree.path("format").asInt() != FORMAT) {
+        throw new IOException(file + " is not in format " + FORMAT + ", which this release reads");
+      }
+      return JSON.treeToValue(tree, ClusterFile.class);
+    } catch (JacksonException e) {
+      throw new IOException(file + " is damaged: " + e.getOriginalMessage(), e);
+    }
+  }
+
+  void write(Path folder) throws IOException {
+    DurableFiles.replace(in(folder), JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(this));
+  }
+
+  public List<URI> coordinators() {
+    return nodes.stream()
+        .filter(node -> node.roles.contains("coordinator"))
+        .map(node -> URI.create(node.http))
+        .toList();
+  }
+
+  Entry node(String name) {
+    return nodes.stream()
+        .filter(node -> node.name.equals(name))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("the cluster has no node called " + name));
+  }
+
+  ClusterFile withNodes(List<Entry> all) {
+    return new ClusterFile(format, collection, shards, heap, all);
+  }
+
+  ClusterFile withHeap(String size) {
+    return new ClusterFile(format, collection, shards, size, nodes);
+  }
+}

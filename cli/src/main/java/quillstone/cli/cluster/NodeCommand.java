@@ -1,0 +1,59 @@
+package quillstone.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+import quillstone.node.Node;
+
+/** Runs one node until it is told to stop. */
+@Command(name = "node", description = "Runs one node in the foreground.", sortOptions = false)
+public final class NodeCommand implements Callable<Integer> {
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "A file of name=value lines, one for each option. Flags override it.")
+  @Nullable Path file;
+
+  @Mixin final NodeOptions options = new NodeOptions();
+
+  @SuppressWarnings("NullAway.Init") // Set by picocli.
+  @Spec
+  CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (file != null) {
+      readOptions(file);
+    }
+    Node.run(options.config());
+    return 0;
+  }
+
+  private void readOptions(Path from) throws IOException {
+    var given = spec.commandLine().getParseResult();
+    var arguments = new ArrayList<String>();
+    NodeFile.read(from)
+        .forEach(
+            (key, value) -> {
+              if (!given.hasMatchedOption("--" + key)) {
+                arguments.add("--" + key + "=" + value);
+              }
+            });
+    try {
+      new CommandLine(options)
+          .setCaseInsensitiveEnumValuesAllowed(true)
+          .parseArgs(arguments.toArray(String[]::new));
+    } catch (ParameterException e) {
+      throw new IOException(from + ": " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package quillstone.cli.cluster;
+
+import java.io.IOException;
+import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Properties;
+import java.util.TreeMap;
+import quillstone.cli.text.TextLines;
+
+/**
+ * A node's configuration file: Java properties, in UTF-8, named as the flags of {@code node} are.
+ */
+final class NodeFile {
+  private NodeFile() {}
+
+  static Map<String, String> read(Path file) throws IOException {
+    var properties = new Properties();
+    properties.load(new StringReader(String.join("\n", TextLines.readAll(file))));
+    var settings = new TreeMap<String, String>();
+    properties.forEach((key, value) -> settings.put(key.toString(), value.toString().strip()));
+    return settings;
+  }
+
+  static void write(Path file, Map<String, String> settings) throws IOException {
+    Files.write(
+        file,
+        settings.entrySet().stream()
+            .map(e -> e.getKey() + "=" + e.getValue().replace("\\", "\\\\"))
+            .toList());
+  }
+}

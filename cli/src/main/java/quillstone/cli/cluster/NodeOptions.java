@@ -1,0 +1,131 @@
+package quillstone.cli.cluster;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import quillstone.model.cluster.Member;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.Role;
+import quillstone.node.NodeConfig;
+import quillstone.transport.net.Address;
+
+/** A node's settings. Each is a flag, and a key of the same name in a configuration file. */
+final class NodeOptions {
+  static final String NAME_PATTERN = "[A-Za-z0-9][A-Za-z0-9_.-]{0,63}";
+
+  @Option(
+      names = "--name",
+      paramLabel = "NAME",
+      description = "The node's name, unique in its cluster. Required.")
+  @Nullable String name;
+
+  @Option(
+      names = "--rack",
+      paramLabel = "RACK",
+      description = "The machines that fail together with this one. Required.")
+  @Nullable String rack;
+
+  @Option(
+      names = "--roles",
+      split = ",",
+      paramLabel = "ROLE",
+      description = "Any of data, coordinator and controller.")
+  List<Role> roles = List.of(Role.DATA, Role.COORDINATOR);
+
+  @Option(
+      names = "--data",
+      paramLabel = "FOLDER",
+      description = "Where all stored state goes. Required.")
+  @Nullable Path data;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description = "Where to accept other nodes.")
+  String listen = "127.0.0.1:9500";
+
+  @Option(names = "--http", paramLabel = "HOST:PORT", description = "Where to accept clients.")
+  String http = "127.0.0.1:9400";
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST",
+      description = "The host that others call, if not the one listened on.")
+  @Nullable String advertise;
+
+  @Option(
+      names = "--controllers",
+      split = ",",
+      paramLabel = "NAME=HOST:PORT",
+      description = "The three or five controllers. Required.")
+  @Nullable Map<String, String> controllers;
+
+  @Option(
+      names = "--founding-nodes",
+      paramLabel = "N",
+      description = "How many data nodes a new cluster waits for.")
+  int foundingNodes = 3;
+
+  @Option(
+      names = "--repair-after-seconds",
+      paramLabel = "N",
+      description = "How long a node may stay away before its replicas are rebuilt.")
+  int repairAfterSeconds = 600;
+
+  @Option(names = "--faults", arity = "0..1", description = "Serve /_faults, which injects faults.")
+  boolean faults;
+
+  @Mixin final ArchiveOptions archive = new ArchiveOptions();
+
+  NodeConfig config() throws IOException {
+    var addresses = new LinkedHashMap<NodeId, Address>();
+    required(controllers, "--controllers")
+        .forEach((id, address) -> addresses.put(new NodeId(id), Address.parse(address)));
+    String id = required(name, "--name");
+    if (!id.matches(NAME_PATTERN)) {
+      throw new IllegalArgumentException(
+          "a node's name is up to 64 letters, digits, '_', '.' and '-'");
+    }
+    Address forNodes = Address.parse(listen);
+    Address forClients = Address.parse(http);
+    var self =
+        new Member(
+            new NodeId(id),
+            required(rack, "--rack"),
+            roles,
+            advertised(forNodes).toString(),
+            "http://" + advertised(forClients));
+    return new NodeConfig(
+        self,
+        forNodes,
+        forClients,
+        required(data, "--data").toAbsolutePath(),
+        addresses,
+        archive.archive(),
+        foundingNodes,
+        Duration.ofSeconds(repairAfterSeconds),
+        faults);
+  }
+
+  private Address advertised(Address bound) {
+    if (advertise == null && List.of("0.0.0.0", "[::]").contains(bound.host())) {
+      throw new IllegalArgumentException("a node that listens on " + bound + " needs --advertise");
+    }
+    return new Address(requireNonNullElse(advertise, bound.host()), bound.port());
+  }
+
+  private static <T> T required(@Nullable T value, String option) {
+    if (value == null) {
+      throw new IllegalArgumentException("a node needs " + option);
+    }
+    return value;
+  }
+}

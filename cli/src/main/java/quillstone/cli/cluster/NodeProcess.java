@@ -1,0 +1,66 @@
+package quillstone.cli.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.File;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The process of one node of a local cluster. Its settings and output lie beside its data folder.
+ */
+record NodeProcess(Path folder, ClusterFile.Entry entry) {
+  /** Gives the node a session of its own, so that it outlives the terminal. */
+  private static final Path SETSID = Path.of("/usr/bin/setsid");
+
+  Path settings() {
+    return folder.resolve(entry.name() + ".properties");
+  }
+
+  Path log() {
+    return folder.resolve(entry.name() + ".log");
+  }
+
+  /** The process, unless it has ended or its pid has passed to another program. */
+  Optional<ProcessHandle> running() {
+    return ProcessHandle.of(entry.pid())
+        .filter(
+            process ->
+                process.info().arguments().stream()
+                    .flatMap(a -> List.of(a).stream())
+                    .anyMatch(settings().toString()::equals));
+  }
+
+  Process launch(String heap, int processors) throws IOException {
+    var command = new ArrayList<String>();
+    if (Files.isExecutable(SETSID)) {
+      command.add(SETSID.toString());
+    }
+    command.addAll(
+        List.of(launcherProperty("launcher"), "node", "--config", settings().toString()));
+    var builder =
+        new ProcessBuilder(command)
+            .directory(folder.toFile())
+            .redirectInput(new File("/dev/null"))
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(log().toFile()));
+    var environment = builder.environment();
+    environment.put("QUILLSTONE_LIB", launcherProperty("lib"));
+    environment.put("QUILLSTONE_HEAP", heap);
+    environment.merge(
+        "QUILLSTONE_JAVA_OPTS",
+        "-XX:ActiveProcessorCount=" + processors,
+        (theirs, ours) -> ours + " " + theirs);
+    return builder.start();
+  }
+
+  private static String launcherProperty(String name) {
+    return requireNonNull(
+        System.getProperty("quillstone." + name), "start this program with bin/quillstone");
+  }
+}

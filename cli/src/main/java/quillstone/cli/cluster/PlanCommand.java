@@ -1,0 +1,113 @@
+package quillstone.cli.cluster;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import quillstone.cli.text.TextLines;
+
+/** Writes the configuration files of a cluster on any list of hosts. */
+@Command(
+    name = "plan",
+    sortOptions = false,
+    description =
+        "Writes a file for `node --config` for each line of a host list, and coordinators.txt with the URLs for clients.")
+@SuppressWarnings("NullAway.Init") // Required options are set by picocli.
+final class PlanCommand implements Callable<Integer> {
+  @Option(
+      names = "--hosts",
+      required = true,
+      paramLabel = "FILE",
+      description =
+          "A host and its rack on each line. A host that is listed again runs another node.")
+  Path hosts;
+
+  @Option(
+      names = "--out",
+      required = true,
+      paramLabel = "FOLDER",
+      description = "Where to write the files.")
+  Path out;
+
+  @Option(
+      names = "--data",
+      required = true,
+      paramLabel = "FOLDER",
+      description = "The folder on each host that holds its nodes' data.")
+  Path data;
+
+  @Option(
+      names = "--coordinators",
+      paramLabel = "N",
+      description = "The most nodes that serve clients.")
+  int coordinators = Layout.DEFAULT_COORDINATORS;
+
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      description = "The first port on each host. A node takes two.")
+  int port = 9400;
+
+  @Option(
+      names = "--set",
+      paramLabel = "NAME=VALUE",
+      description = "Another setting for every node.")
+  Map<String, String> extra = new LinkedHashMap<>();
+
+  @Mixin final ArchiveOptions archive = new ArchiveOptions();
+
+  @Override
+  public Integer call() throws IOException {
+    var _ = archive.archive(); // Refuses a bad definition before anything is written.
+    List<Layout.Place> places = readPlaces();
+    var layout = new Layout(places, coordinators);
+    Files.createDirectories(out);
+    var urls = new ArrayList<String>();
+    for (Layout.Place place : places) {
+      Map<String, String> settings = layout.settings(place, archive);
+      settings.put("data", data.resolve(place.name()).toString());
+      if (archive.mapping != null) {
+        settings.put("mapping", archive.mapping.toString());
+      }
+      settings.putAll(extra);
+      NodeFile.write(out.resolve(place.name() + ".properties"), settings);
+      if (settings.getOrDefault("roles", "").contains("coordinator")) {
+        urls.add("http://" + settings.get("http"));
+      }
+    }
+    Files.write(out.resolve("coordinators.txt"), urls);
+    System.out.printf("Wrote the files of %d nodes to %s.%n", places.size(), out);
+    return 0;
+  }
+
+  private List<Layout.Place> readPlaces() throws IOException {
+    var places = new ArrayList<Layout.Place>();
+    var nodesOnHost = new HashMap<String, Integer>();
+    List<String> lines = TextLines.readAll(hosts);
+    for (int i = 0; i < lines.size(); i++) {
+      String line = lines.get(i).strip();
+      if (line.isEmpty() || line.startsWith("#")) {
+        continue;
+      }
+      String[] words = line.split("\\s+", -1);
+      if (words.length != 2 || !words[0].matches(NodeOptions.NAME_PATTERN)) {
+        throw new IOException(
+            hosts + ", line " + (i + 1) + ": expected a host and a rack, with a space between");
+      }
+      int nth = nodesOnHost.merge(words[0], 1, Integer::sum);
+      int first = port + 2 * (nth - 1);
+      places.add(
+          new Layout.Place(
+              nth == 1 ? words[0] : words[0] + "_" + nth, words[1], words[0], first, first + 1));
+    }
+    return places;
+  }
+}

@@ -1,0 +1,76 @@
+package quillstone.cli.cluster;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import quillstone.client.Client;
+import quillstone.client.ClientOptions;
+import quillstone.client.Request;
+
+/** Waits for a local cluster that has just been started. */
+final class Readiness {
+  private static final Duration PATIENCE = Duration.ofMinutes(10);
+  private static final int LOG_LINES_SHOWN = 5;
+
+  private final Map<NodeProcess, Process> started;
+  private final long startNanos = System.nanoTime();
+
+  Readiness(Map<NodeProcess, Process> started) {
+    this.started = started;
+  }
+
+  /** Returns once every node is warm and every replica serves. Fails if a node exits first. */
+  void await(ClusterFile cluster) throws IOException, InterruptedException {
+    for (ClusterFile.Entry node : cluster.nodes()) {
+      await(URI.create(node.http()), "/");
+    }
+    await(cluster.coordinators().getFirst(), "/_cluster/health?wait_for_status=green&timeout=1s");
+  }
+
+  private void await(URI node, String target) throws IOException, InterruptedException {
+    try (var client = new Client(ClientOptions.of(List.of(node)))) {
+      while (true) {
+        String last;
+        try {
+          var response =
+              client.send(Request.read(target).withTimeout(Duration.ofSeconds(2))).join();
+          if (response.ok()) {
+            return;
+          }
+          last = response.text();
+        } catch (CompletionException e) {
+          last = String.valueOf(e.getCause());
+        }
+        failIfAnyExited();
+        if (System.nanoTime() - startNanos > PATIENCE.toNanos()) {
+          throw new IOException(
+              node + " is not ready after " + PATIENCE.toMinutes() + " minutes: " + last);
+        }
+        Thread.sleep(100);
+      }
+    }
+  }
+
+  private void failIfAnyExited() throws IOException {
+    for (var node : started.entrySet()) {
+      if (!node.getValue().isAlive()) {
+        var log = node.getKey().log();
+        List<String> lines =
+            new String(Files.readAllBytes(log), StandardCharsets.UTF_8).lines().toList();
+        throw new IOException(
+            node.getKey().entry().name()
+                + " stopped. "
+                + log
+                + " ends:\n"
+                + String.join(
+                    "\n",
+                    lines.subList(Math.max(0, lines.size() - LOG_LINES_SHOWN), lines.size())));
+      }
+    }
+  }
+}

@@ -1,0 +1,176 @@
+package quillstone.cli.cluster;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Creates or restarts a cluster on this machine. */
+@Command(
+    name = "up",
+    sortOptions = false,
+    description =
+        "Starts node processes on loopback, and returns once every shard can be searched and written. On an existing folder it restarts that cluster.")
+final class UpCommand implements Callable<Integer> {
+  static final String LOOPBACK = "127.0.0.1";
+
+  @Mixin final FolderOption dir = new FolderOption();
+
+  @Option(names = "--nodes", paramLabel = "N", description = "How many nodes.")
+  int nodes = 3;
+
+  @Option(names = "--racks", paramLabel = "R", description = "How many racks to spread them over.")
+  int racks = 3;
+
+  @Option(
+      names = "--coordinators",
+      paramLabel = "N",
+      description = "The most nodes that serve clients.")
+  int coordinators = Layout.DEFAULT_COORDINATORS;
+
+  @Option(names = "--port", paramLabel = "P", description = "The first of 2N ports.")
+  int port = 9400;
+
+  @Option(names = "--heap", paramLabel = "SIZE", description = "Each node's Java heap.")
+  String heap = "2g";
+
+  @Option(names = "--faults", description = "Serve /_faults, which injects faults.")
+  boolean faults;
+
+  @Option(
+      names = "--repair-after-seconds",
+      paramLabel = "N",
+      description = "As for the command node.")
+  @Nullable Integer repairAfterSeconds;
+
+  @Mixin final ArchiveOptions archive = new ArchiveOptions();
+
+  @SuppressWarnings("NullAway.Init") // Set by picocli.
+  @Spec
+  CommandSpec spec;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (!heap.matches("[1-9][0-9]*[mMgG]")) {
+      throw new IllegalArgumentException("--heap takes a size such as 512m or 4g, not " + heap);
+    }
+    if (!Files.exists(ClusterFile.in(dir.path))) {
+      create();
+    }
+    var started = new LinkedHashMap<NodeProcess, Process>();
+    ClusterFile file;
+    try (var cluster = LocalCluster.open(dir.path)) {
+      configure(cluster);
+      for (NodeProcess node : cluster.nodes()) {
+        if (node.running().isEmpty()) {
+          started.put(node, cluster.start(node.entry().name()));
+        }
+      }
+      file = cluster.file();
+    }
+    try {
+      new Readiness(started).await(file);
+    } catch (IOException e) {
+      started.values().forEach(Process::destroy);
+      throw e;
+    }
+    System.out.printf(
+        "%d nodes serve %d shards of 3 replicas at %s. They are listed in %s.%n",
+        file.nodes().size(),
+        file.shards(),
+        file.coordinators().getFirst(),
+        ClusterFile.in(dir.path));
+    return 0;
+  }
+
+  private void create() throws IOException {
+    var _ = archive.archive(); // Refuses a bad definition before anything is written.
+    if (racks < 1 || port < 1 || port + 2L * nodes > 65_536) {
+      throw new IllegalArgumentException(
+          "--racks must be 1 or more, and the ports must lie from 1 to 65535");
+    }
+    var places = new ArrayList<Layout.Place>();
+    for (int i = 0; i < nodes; i++) {
+      places.add(
+          new Layout.Place(
+              "n" + (i + 1), "r" + (i % racks + 1), LOOPBACK, port + i, port + nodes + i));
+    }
+    var layout = new Layout(places, coordinators);
+    Ports.requireFree(port, 2 * nodes);
+    Files.createDirectories(dir.path);
+    for (var place : places) {
+      if (Files.exists(dir.path.resolve(place.name()))) {
+        throw new IOException(
+            dir.path + " holds " + place.name() + " but no cluster.json: choose another folder");
+      }
+    }
+    new ClusterFile(ClusterFile.FORMAT, archive.collection, archive.shards, heap, List.of())
+        .write(dir.path);
+    try (var cluster = LocalCluster.open(dir.path)) {
+      for (var place : places) {
+        cluster.add(place, layout.settings(place, archive));
+      }
+      if (archive.mapping != null) {
+        Files.write(dir.path.resolve("mapping.json"), Files.readAllBytes(archive.mapping));
+        cluster.set("mapping", "mapping.json");
+      }
+    }
+  }
+
+  /** Applies the options that may change at a restart, and refuses a change of the others. */
+  private void configure(LocalCluster cluster) throws IOException {
+    ClusterFile file = cluster.file();
+    requireSame("--nodes", nodes, file.nodes().size());
+    requireSame("--shards", archive.shards, file.shards());
+    requireSame("--collection", archive.collection, file.collection());
+    requireSame("--port", port, URI.create(file.nodes().getFirst().http()).getPort());
+    requireSame(
+        "--racks",
+        Math.min(racks, file.nodes().size()),
+        (int) file.nodes().stream().map(ClusterFile.Entry::rack).distinct().count());
+    requireSame(
+        "--coordinators", Math.min(coordinators, file.nodes().size()), file.coordinators().size());
+    Path kept = dir.path.resolve("mapping.json");
+    if (archive.mapping != null
+        && (!Files.exists(kept) || Files.mismatch(kept, archive.mapping) >= 0)) {
+      throw new IllegalArgumentException(
+          "the cluster in " + dir.path + " was created with another mapping");
+    }
+    if (given("--heap")) {
+      cluster.setHeap(heap);
+    }
+    if (faults) {
+      cluster.set("faults", "true");
+    }
+    if (repairAfterSeconds != null) {
+      cluster.set("repair-after-seconds", repairAfterSeconds.toString());
+    }
+  }
+
+  private void requireSame(String option, Object asked, Object actual) {
+    if (given(option) && !asked.equals(actual)) {
+      throw new IllegalArgumentException(
+          "the cluster in "
+              + dir.path
+              + " has "
+              + option
+              + " "
+              + actual
+              + ", which a restart cannot change");
+    }
+  }
+
+  private boolean given(String option) {
+    return spec.commandLine().getParseResult().hasMatchedOption(option);
+  }
+}

@@ -1,0 +1,2 @@
+/** A first look at the product, on sample documents that were made up for it. */
+package quillstone.cli.demo;

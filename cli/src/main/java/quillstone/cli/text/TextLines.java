@@ -1,0 +1,126 @@
+package quillstone.cli.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The lines of a UTF-8 file, plain or gzipped. A bad line can be named, and the next one still
+ * read.
+ */
+public final class TextLines implements AutoCloseable {
+  private static final int MAX_LINE_BYTES = 32 << 20;
+  private static final int BUFFER_BYTES = 1 << 16;
+
+  /** A line that cannot be used, and why. */
+  public static final class BadLineException extends IOException {
+    public BadLineException(String reason) {
+      super(reason);
+    }
+  }
+
+  private final Path file;
+  private final InputStream in;
+  private final byte[] buffer = new byte[BUFFER_BYTES];
+  private int position;
+  private int limit;
+  private long number;
+
+  /** The name {@code -} stands for standard input. */
+  public TextLines(Path file) throws IOException {
+    this.file = file;
+    if (Files.isDirectory(file)) {
+      throw new IOException(file + " is a folder, not a file");
+    }
+    var raw =
+        new BufferedInputStream(
+            file.toString().equals("-") ? System.in : Files.newInputStream(file));
+    raw.mark(2);
+    boolean gzipped = (raw.read() | raw.read() << 8) == GZIPInputStream.GZIP_MAGIC;
+    raw.reset();
+    in = gzipped ? new GZIPInputStream(raw, BUFFER_BYTES) : raw;
+  }
+
+  /** Every line of a small file, or a failure that names the first bad one. */
+  public static List<String> readAll(Path file) throws IOException {
+    try (var lines = new TextLines(file)) {
+      var all = new ArrayList<String>();
+      try {
+        for (String line = lines.next(); line != null; line = lines.next()) {
+          all.add(line);
+        }
+      } catch (BadLineException e) {
+        throw new IOException(lines.place() + ": " + e.getMessage(), e);
+      }
+      return all;
+    }
+  }
+
+  /** The file and number of the line last read. */
+  public String place() {
+    return file + ", line " + number;
+  }
+
+  /** The next line, without its line end or a byte order mark, or null at the end of the file. */
+  public @Nullable String next() throws IOException {
+    if (!fill()) {
+      return null;
+    }
+    number++;
+    var bytes = new ByteArrayOutputStream();
+    boolean ended = false;
+    while (!ended && fill()) {
+      int start = position;
+      while (position < limit && buffer[position] != '\n') {
+        position++;
+      }
+      if (bytes.size() <= MAX_LINE_BYTES) {
+        bytes.write(buffer, start, position - start);
+      }
+      ended = position < limit;
+      position += ended ? 1 : 0;
+    }
+    return decode(bytes);
+  }
+
+  @Override
+  public void close() throws IOException {
+    in.close();
+  }
+
+  private boolean fill() throws IOException {
+    if (position == limit) {
+      try {
+        limit = Math.max(0, in.read(buffer));
+      } catch (IOException e) {
+        throw new IOException("cannot read past " + place() + ": " + e.getMessage(), e);
+      }
+      position = 0;
+    }
+    return position < limit;
+  }
+
+  private static String decode(ByteArrayOutputStream bytes) throws BadLineException {
+    if (bytes.size() > MAX_LINE_BYTES) {
+      throw new BadLineException("the line is longer than " + (MAX_LINE_BYTES >> 20) + " MB");
+    }
+    try {
+      String line = UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes.toByteArray())).toString();
+      return line.substring(
+          line.startsWith("\uFEFF") ? 1 : 0, line.length() - (line.endsWith("\r") ? 1 : 0));
+    } catch (CharacterCodingException _) {
+      throw new BadLineException("the text is not UTF-8: save the file as UTF-8");
+    }
+  }
+}

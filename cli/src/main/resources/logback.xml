@@ -1,0 +1,21 @@
+<configuration>
+  <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
+    <target>System.err</target>
+    <encoder>
+      <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSSXXX} %-5level %logger{0} %msg%n</pattern>
+    </encoder>
+  </appender>
+
+  <!-- The owner of a deadline never waits on a disk: when the queue is full, lines are dropped. -->
+  <appender name="queue" class="ch.qos.logback.classic.AsyncAppender">
+    <neverBlock>true</neverBlock>
+    <queueSize>4096</queueSize>
+    <appender-ref ref="stderr"/>
+  </appender>
+  <shutdownHook/>
+
+  <logger name="org.apache.ratis" level="error"/>
+  <root level="info">
+    <appender-ref ref="queue"/>
+  </root>
+</configuration>

@@ -1,0 +1,40 @@
+package quillstone.node;
+
+import java.io.IOException;
+import quillstone.control.Controllers;
+import quillstone.index.IndexSettings;
+import quillstone.index.NodeIndex;
+import quillstone.model.runtime.Loop;
+import quillstone.model.schema.Archive;
+import quillstone.replication.ReplicationSettings;
+import quillstone.replication.replica.Replica;
+import quillstone.scatter.SearchLeaf;
+import quillstone.scatter.SearchRelay;
+import quillstone.scatter.Tuning;
+
+/** Holds shard replicas: stores their changes, proves them fresh and searches them. */
+final class DataRole {
+  private DataRole() {}
+
+  static void start(Machine machine, Controllers controllers, Archive archive) throws IOException {
+    var network = machine.network();
+    var metrics = machine.metrics();
+    var settings = IndexSettings.forMachine(machine.cores(), Runtime.getRuntime().maxMemory());
+    var index =
+        NodeIndex.open(machine.folder().index(), archive, machine.diskGate(), settings, metrics);
+
+    // The leaf shares the replica's loop, so that nothing can come between a proof and its search.
+    Loop loop = machine.newLoop("replica");
+    var log = machine.disk(machine.folder().log());
+    var replica =
+        Replica.start(
+            loop, network, log, index.store(), controllers, ReplicationSettings.DEFAULT, metrics);
+    SearchLeaf.start(loop, network, replica, machine.withFaults(index.searcher()), metrics);
+    SearchRelay.start(
+        machine.newLoop("relay"),
+        network,
+        () -> controllers.state().shardMap(),
+        Tuning.DEFAULT,
+        metrics);
+  }
+}

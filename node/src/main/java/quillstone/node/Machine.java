@@ -1,0 +1,117 @@
+package quillstone.node;
+
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Executors;
+import quillstone.model.cluster.Member;
+import quillstone.model.runtime.Disk;
+import quillstone.model.runtime.DiskGate;
+import quillstone.model.runtime.Loop;
+import quillstone.model.runtime.Network;
+import quillstone.model.store.ShardSearcher;
+import quillstone.transport.disk.FileDisk;
+import quillstone.transport.fault.Faults;
+import quillstone.transport.fault.FaultyNetwork;
+import quillstone.transport.fault.FaultySearcher;
+import quillstone.transport.net.Address;
+import quillstone.transport.net.TcpNetwork;
+import quillstone.transport.thread.SocketThreads;
+import quillstone.transport.thread.ThreadLoop;
+
+/**
+ * What the roles take from outside: threads, the network and the disk, with any faults beneath
+ * them.
+ */
+final class Machine {
+  private final PrometheusMeterRegistry metrics =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final Faults faults = new Faults();
+  private final int cores = Runtime.getRuntime().availableProcessors();
+  private final SocketThreads sockets = new SocketThreads("sockets", Math.clamp(cores / 4, 1, 4));
+  private final DataFolder folder;
+  private final TcpNetwork tcp;
+  private final Network network;
+
+  Machine(NodeConfig config) throws IOException {
+    folder = new DataFolder(config.data(), config.self().id());
+    tcp =
+        new TcpNetwork(
+            config.self().id(), Address.parse(config.self().address()), sockets, metrics);
+    config.controllers().forEach(tcp::learn);
+    tcp.bind(config.listen());
+    network = new FaultyNetwork(tcp, faults);
+    new JvmMemoryMetrics().bindTo(metrics);
+    new JvmThreadMetrics().bindTo(metrics);
+    new ProcessorMetrics().bindTo(metrics);
+    new FileDescriptorMetrics().bindTo(metrics);
+  }
+
+  /** Stops at once. After a broken invariant, any further answer might be wrong. */
+  static void crash(Throwable failure) {
+    try {
+      System.err.println(
+          "The node is stopping after a failure in thread " + Thread.currentThread().getName());
+      failure.printStackTrace(System.err);
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
+  }
+
+  int cores() {
+    return cores;
+  }
+
+  PrometheusMeterRegistry metrics() {
+    return metrics;
+  }
+
+  Faults faults() {
+    return faults;
+  }
+
+  SocketThreads sockets() {
+    return sockets;
+  }
+
+  DataFolder folder() {
+    return folder;
+  }
+
+  Network network() {
+    return network;
+  }
+
+  Loop newLoop(String name) {
+    return new ThreadLoop(name, Machine::crash);
+  }
+
+  DiskGate diskGate() {
+    return faults.diskGate();
+  }
+
+  Disk disk(Path path) throws IOException {
+    return new FileDisk(path, diskGate());
+  }
+
+  ShardSearcher withFaults(ShardSearcher searcher) {
+    return new FaultySearcher(
+        searcher,
+        faults,
+        Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("late-shards").daemon().factory()));
+  }
+
+  void learn(Member member) {
+    tcp.learn(member.id(), Address.parse(member.address()));
+  }
+
+  void disconnect() {
+    tcp.close();
+  }
+}

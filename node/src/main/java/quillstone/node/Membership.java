@@ -1,0 +1,71 @@
+package quillstone.node;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import quillstone.consensus.RatisConsensus;
+import quillstone.control.ControlClient;
+import quillstone.control.ControlSettings;
+import quillstone.control.Controller;
+import quillstone.control.Founding;
+import quillstone.control.state.ClusterState;
+import quillstone.model.cluster.Member;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.Role;
+import quillstone.model.runtime.Loop;
+
+/** Joins the node to its cluster, and runs its controller if it has one. */
+final class Membership {
+  private Membership() {}
+
+  static ControlClient start(NodeConfig config, Machine machine) throws IOException {
+    Loop loop = machine.newLoop("control");
+    List<NodeId> controllers = config.controllers().keySet().stream().sorted().toList();
+    var settings = ControlSettings.DEFAULT.withRepairAfter(config.repairAfter());
+    if (config.self().has(Role.CONTROLLER)) {
+      var raft =
+          RatisConsensus.open(
+              machine.folder().raft(), machine.network(), loop, controllers, machine.diskGate());
+      var founding = new Founding(config.archive(), config.foundingNodes());
+      Controller.start(loop, machine.network(), raft, founding, settings, machine.metrics());
+    }
+    var disk = machine.disk(machine.folder().membership());
+    var client =
+        ControlClient.start(
+            loop, machine.network(), disk, config.self(), controllers, settings, machine.metrics());
+    client.watch(loop, new AddressBook(machine));
+    return client;
+  }
+
+  static ClusterState awaitJoined(ControlClient client) throws IOException, InterruptedException {
+    try {
+      return client.joined().get();
+    } catch (ExecutionException e) {
+      throw new IOException(
+          "cannot join the cluster: " + requireNonNullElse(e.getCause(), e).getMessage(), e);
+    }
+  }
+
+  /**
+   * Tells the network where the members listen. Most states change only marks, and cost it nothing.
+   */
+  private static final class AddressBook implements Consumer<ClusterState> {
+    private final Machine machine;
+    private List<Member> known = List.of();
+
+    AddressBook(Machine machine) {
+      this.machine = machine;
+    }
+
+    @Override
+    public void accept(ClusterState state) {
+      if (!state.members().equals(known)) {
+        known = state.members();
+        known.forEach(machine::learn);
+      }
+    }
+  }
+}

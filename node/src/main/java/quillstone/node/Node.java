@@ -1,0 +1,55 @@
+package quillstone.node;
+
+import java.io.IOException;
+import java.util.concurrent.CountDownLatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quillstone.control.ControlClient;
+import quillstone.http.server.HttpServer;
+import quillstone.http.status.FaultsApi;
+import quillstone.http.status.StatusApi;
+import quillstone.model.cluster.Role;
+import quillstone.model.schema.Archive;
+
+/** Starts a node's roles, in the order in which they need each other. */
+public final class Node {
+  private static final Logger log = LoggerFactory.getLogger(Node.class);
+
+  private Node() {}
+
+  /** Runs the node until the process is told to stop. */
+  public static void run(NodeConfig config) throws IOException, InterruptedException {
+    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> Machine.crash(failure));
+    var machine = new Machine(config);
+    var http =
+        new HttpServer(
+            HttpServer.Settings.open(config.http()), machine.sockets(), machine.metrics());
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(http, machine), "shutdown"));
+    http.serve(StatusApi.metrics(machine.metrics()::scrape));
+    http.serve(FaultsApi.routes(config.faults() ? machine.faults() : null));
+
+    ControlClient control = Membership.start(config, machine);
+    log.info("{} is waiting to join through {}", config.self().id(), config.controllers());
+    Archive archive = Membership.awaitJoined(control).archive();
+    http.serve(StatusApi.routes(archive, config.self().id(), new StatusView(control)));
+
+    if (config.self().has(Role.DATA)) {
+      DataRole.start(machine, control, archive);
+    }
+    if (config.self().has(Role.COORDINATOR)) {
+      http.serve(CoordinatorRole.start(machine, control, archive));
+    }
+    http.ready();
+    log.info("{} is ready at {}", config.self().id(), config.self().http());
+    new CountDownLatch(1).await();
+  }
+
+  /**
+   * Nothing needs saving: every acknowledged write is in the log, and peers treat a stop as a
+   * crash.
+   */
+  private static void stop(HttpServer http, Machine machine) {
+    http.close();
+    machine.disconnect();
+  }
+}

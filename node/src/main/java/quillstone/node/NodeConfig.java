@@ -1,0 +1,46 @@
+package quillstone.node;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import quillstone.model.cluster.Member;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.Role;
+import quillstone.model.schema.Archive;
+import quillstone.transport.net.Address;
+
+/**
+ * Everything that a node is told when it starts.
+ *
+ * @param self what the other nodes are told of this one
+ * @param listen where to accept other nodes
+ * @param http where to accept clients
+ * @param archive the collection to create, if this is a controller of a cluster that is new
+ * @param foundingNodes how many data nodes a new cluster waits for before it places its shards
+ * @param repairAfter how long a node may stay away before its replicas are rebuilt elsewhere
+ */
+public record NodeConfig(
+    Member self,
+    Address listen,
+    Address http,
+    Path data,
+    Map<NodeId, Address> controllers,
+    Archive archive,
+    int foundingNodes,
+    Duration repairAfter,
+    boolean faults) {
+  public NodeConfig {
+    if (controllers.size() % 2 == 0) {
+      throw new IllegalArgumentException("name an odd number of controllers: three or five");
+    }
+    if (self.has(Role.CONTROLLER) != controllers.containsKey(self.id())) {
+      throw new IllegalArgumentException(
+          self.id()
+              + " must have the role controller if, and only if, it is among the controllers");
+    }
+    if (foundingNodes < 3) {
+      throw new IllegalArgumentException(
+          "a cluster needs at least 3 data nodes, one for each replica");
+    }
+  }
+}
