@@ -14,7 +14,7 @@ final class Ports {
   static void requireFree(int first, int count) throws IOException {
     for (int port = first; port < first + count; port++) {
       try {
-        new ServerSocket(port, 1, InetAddress.getByName(UpCommand.LOOPBACK)).close();
+        new ServerSocket(port, 1, InetAddress.ofLiteral(UpCommand.LOOPBACK)).close();
       } catch (BindException e) {
         throw new IOException("port " + port + " is in use: choose others with --port", e);
       }
