@@ -32,5 +32,10 @@
       <artifactId>quillstone-testkit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>quillstone</groupId>
+      <artifactId>quillstone-bench</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

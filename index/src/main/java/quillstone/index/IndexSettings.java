@@ -1,7 +1,7 @@
 package quillstone.index;
 
 /**
- * What an index may use. Besides these threads it has six that are mostly idle.
+ * What an index may use. Besides these threads it has eight that are mostly idle.
  *
  * @param applyThreads analyze and compress the documents written
  * @param foldThreads all but one are used only when writes come faster than one can fold
@@ -18,7 +18,7 @@ public record IndexSettings(
   /** At most 30 threads, and a sixth of the heap. */
   public static IndexSettings forMachine(int cores, long heapBytes) {
     return new IndexSettings(
-        Math.clamp(cores, 1, 14),
+        Math.clamp(cores, 1, 12),
         Math.clamp(cores / 2, 1, 4),
         Math.clamp(cores / 2, 1, 4),
         Math.clamp(cores / 8, 1, 2),

@@ -45,7 +45,7 @@ public final class NodeIndex implements Closeable {
     segments = new Segments(folder, janitor);
     ledger = new Ledger(archive, settings.recentBytes());
     try {
-      var _ = ledger.add(new Recovery(archive, segments).openAll(settings.searchThreads()));
+      ledger.add(new Recovery(archive, segments).openAll(settings.searchThreads()));
     } catch (IOException | RuntimeException e) {
       IOUtils.closeWhileHandlingException(janitor::close, folder, segments);
       throw e;
@@ -53,7 +53,7 @@ public final class NodeIndex implements Closeable {
     upkeep =
         Upkeep.start(
             archive, ledger, segments, settings.foldThreads(), settings.mergeThreads(), meters);
-    store = new SegmentStore(archive.mapping(), ledger, upkeep, settings.applyThreads());
+    store = new SegmentStore(archive, segments, ledger, upkeep, settings.applyThreads());
     searcher =
         new Searcher(archive, ledger, upkeep.scrubber()::suspect, settings.searchThreads(), meters);
     Gauge.builder("quillstone.index.recent.bytes", ledger::recentBytes).register(meters);

@@ -7,8 +7,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import quillstone.index.copy.Export;
+import quillstone.index.copy.Import;
 import quillstone.index.disk.Held;
 import quillstone.index.disk.Row;
+import quillstone.index.disk.Segments;
 import quillstone.index.state.Ledger;
 import quillstone.index.state.NotHeldException;
 import quillstone.index.state.Place;
@@ -21,7 +24,9 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Head;
 import quillstone.model.document.Key;
-import quillstone.model.schema.Mapping;
+import quillstone.model.schema.Archive;
+import quillstone.model.store.ShardExport;
+import quillstone.model.store.ShardImport;
 import quillstone.model.store.ShardStore;
 import quillstone.postings.analysis.DocumentAnalyzer;
 
@@ -40,16 +45,20 @@ final class SegmentStore implements ShardStore, AutoCloseable {
     T of(Key key, Held held) throws IOException;
   }
 
-  private final Mapping mapping;
+  private final Archive archive;
+  private final Segments segments;
   private final DocumentAnalyzer analyzer;
   private final Ledger ledger;
   private final Upkeep upkeep;
   private final Workers writers;
   private final Workers readers = new Workers("index-read", READ_THREADS);
 
-  SegmentStore(Mapping mapping, Ledger ledger, Upkeep upkeep, int applyThreads) {
-    this.mapping = mapping;
-    this.analyzer = new DocumentAnalyzer(mapping);
+  private final Workers copier = new Workers("index-copy", 1);
+
+  SegmentStore(Archive archive, Segments segments, Ledger ledger, Upkeep upkeep, int applyThreads) {
+    this.archive = archive;
+    this.segments = segments;
+    this.analyzer = new DocumentAnalyzer(archive.mapping());
     this.ledger = ledger;
     this.upkeep = upkeep;
     this.writers = new Workers("index-apply", applyThreads);
@@ -73,9 +82,9 @@ final class SegmentStore implements ShardStore, AutoCloseable {
             () -> {
               var empty = new ArrayList<Shard>();
               for (int shard : shards) {
-                empty.add(Shard.of(shard, List.of(), mapping));
+                empty.add(Shard.of(shard, List.of(), archive.mapping()));
               }
-              var _ = ledger.add(empty);
+              ledger.add(empty);
             });
   }
 
@@ -129,7 +138,28 @@ final class SegmentStore implements ShardStore, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<ShardExport> export(int shard) {
+    return copier.call(
+        () -> {
+          try (Snapshot snapshot = ledger.pin()) {
+            return new Export(archive, snapshot, shard, segments, copier);
+          }
+        });
+  }
+
+  @Override
+  public ShardImport receive(int shard) {
+    return new Import(archive, shard, segments, upkeep.commits(), copier);
+  }
+
+  @Override
+  public CompletableFuture<Void> erase(ShardSet shards) {
+    return upkeep.eraser().erase(shards);
+  }
+
+  @Override
   public void close() {
+    copier.close();
     writers.close();
     readers.close();
   }
@@ -137,7 +167,7 @@ final class SegmentStore implements ShardStore, AutoCloseable {
   private List<Prepared> prepare(List<Change> changes) throws IOException {
     var prepared = new ArrayList<Prepared>(changes.size());
     for (Change change : changes) {
-      prepared.add(Prepared.of(change, mapping, analyzer));
+      prepared.add(Prepared.of(change, archive.mapping(), analyzer));
     }
     return prepared;
   }

@@ -5,9 +5,11 @@ import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
 import org.apache.lucene.codecs.CodecUtil;
+import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.schema.Archive;
 import quillstone.model.wire.Codec;
@@ -22,7 +24,7 @@ public record Manifest(Archive archive, Map<Integer, List<Entry>> shards) {
   public record Entry(String file, long checksum, Mask superseded) {}
 
   /** The folder's manifest, or null if it has none. */
-  public static @Nullable Manifest read(IndexFolder folder) throws IOException {
+  public static @Nullable Manifest read(Directory folder) throws IOException {
     try (IndexInput in = folder.openInput(NAME, IOContext.DEFAULT)) {
       CodecUtil.checksumEntireFile(in);
       Format.MANIFEST.readHeader(in);
@@ -33,8 +35,8 @@ public record Manifest(Archive archive, Map<Integer, List<Entry>> shards) {
   }
 
   /** Durably replaces the manifest. The segments that it names must have been synced. */
-  public void write(IndexFolder folder) throws IOException {
-    folder.deleteFile(PENDING);
+  public void write(Directory folder) throws IOException {
+    IOUtils.deleteFilesIgnoringExceptions(folder, PENDING);
     try (IndexOutput out = folder.createOutput(PENDING, IOContext.DEFAULT)) {
       Format.MANIFEST.writeHeader(out);
       byte[] bytes = CODEC.encode(this);

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * its file is removed when the last is released.
  */
 public final class Segment implements Closeable {
+  private final int shard;
   private final String name;
   private final IndexInput file;
   private final long checksum;
@@ -27,7 +28,10 @@ public final class Segment implements Closeable {
   private final AtomicInteger references = new AtomicInteger(1);
   private final CompletableFuture<Void> removed = new CompletableFuture<>();
 
-  Segment(String name, IndexInput file, Consumer<Segment> onUnused) throws IOException {
+  private volatile boolean retired;
+
+  Segment(int shard, String name, IndexInput file, Consumer<Segment> onUnused) throws IOException {
+    this.shard = shard;
     this.name = name;
     this.file = file;
     this.onUnused = onUnused;
@@ -46,8 +50,17 @@ public final class Segment implements Closeable {
     return name;
   }
 
-  public long checksum() {
-    return checksum;
+  public int shard() {
+    return shard;
+  }
+
+  public Manifest.Entry entry(Mask superseded) {
+    return new Manifest.Entry(name, checksum, superseded);
+  }
+
+  /** The whole file, for one thread. */
+  public IndexInput input() {
+    return file.clone();
   }
 
   public long bytes() {
@@ -94,8 +107,18 @@ public final class Segment implements Closeable {
   /** Never blocks. */
   public void release() {
     if (references.decrementAndGet() == 0) {
+      retire();
       onUnused.accept(this);
     }
+  }
+
+  /** Notes that no later snapshot will have it, so that it goes once its readers are done. */
+  public void retire() {
+    retired = true;
+  }
+
+  public boolean isRetired() {
+    return retired;
   }
 
   /** Completes once the file has left the folder. */

@@ -22,6 +22,8 @@ import quillstone.index.disk.Contents.Extent;
 
 /** Writes a segment's file. Lucene builds its part in a scratch directory, which is then packed. */
 final class SegmentWriter {
+  static final String SCRATCH_SUFFIX = ".scratch";
+
   /** With bodies smaller than this, the scratch directory is in the heap. */
   private static final long MAX_BYTES_IN_HEAP = 16 << 20;
 
@@ -41,11 +43,11 @@ final class SegmentWriter {
       } else if (rowTable <= MAX_BYTES_IN_HEAP) {
         luceneFiles = pack(readers, new ByteBuffersDirectory(), out);
       } else {
-        IndexFolder scratch = folder.subfolder(name + ".scratch");
+        IndexFolder scratch = folder.subfolder(name + SCRATCH_SUFFIX);
         try {
           luceneFiles = pack(readers, withoutSync(scratch), out);
         } finally {
-          IOUtils.rm(folder.getDirectory().resolve(name + ".scratch"));
+          IOUtils.rm(folder.getDirectory().resolve(name + SCRATCH_SUFFIX));
         }
       }
       new Contents(rows.size(), rowTable, luceneFiles).write(out);

@@ -31,6 +31,10 @@ public final class Segments implements Closeable {
     this.janitor = janitor;
   }
 
+  static boolean isSegment(String name) {
+    return name.endsWith(SUFFIX);
+  }
+
   public IndexFolder folder() {
     return folder;
   }
@@ -41,7 +45,7 @@ public final class Segments implements Closeable {
   }
 
   /** Opens a segment, after verifying every byte of it. */
-  public Segment open(String name, long checksum) throws IOException {
+  public Segment open(int shard, String name, long checksum) throws IOException {
     IndexInput file = folder.openInput(name, IOContext.DEFAULT);
     try {
       Segment.verify(name, file, checksum);
@@ -49,7 +53,7 @@ public final class Segments implements Closeable {
       file.close();
       throw e;
     }
-    return open(name, file);
+    return open(shard, name, file);
   }
 
   /**
@@ -61,7 +65,7 @@ public final class Segments implements Closeable {
     String name = newName(shard);
     try {
       SegmentWriter.write(folder, name, rows, readers);
-      return open(name, folder.openInput(name, IOContext.DEFAULT));
+      return open(shard, name, folder.openInput(name, IOContext.DEFAULT));
     } catch (IOException | RuntimeException e) {
       IOUtils.deleteFilesIgnoringExceptions(folder, name);
       throw e;
@@ -75,13 +79,17 @@ public final class Segments implements Closeable {
 
   /** Removes whatever the manifest does not name, which is what a crash left behind. */
   public void keepOnly(Set<String> names) throws IOException {
+    // The last process may have died between renaming a manifest and making that durable.
+    folder.syncMetaData();
     for (String name : folder.listAll()) {
-      if (name.endsWith(SUFFIX)) {
+      if (isSegment(name)) {
         String number = name.substring(name.lastIndexOf('-') + 1, name.length() - SUFFIX.length());
         lastNumber.accumulateAndGet(Long.parseLong(number), Math::max);
       }
-      if (name.contains(SUFFIX) && !names.contains(name)) {
+      if (name.endsWith(SegmentWriter.SCRATCH_SUFFIX)) {
         IOUtils.rm(folder.getDirectory().resolve(name));
+      } else if (isSegment(name) && !names.contains(name)) {
+        folder.deleteFile(name);
       }
     }
   }
@@ -91,9 +99,9 @@ public final class Segments implements Closeable {
     IOUtils.close(open);
   }
 
-  private Segment open(String name, IndexInput file) throws IOException {
+  private Segment open(int shard, String name, IndexInput file) throws IOException {
     try {
-      var segment = new Segment(name, file, unused -> janitor.execute(() -> remove(unused)));
+      var segment = new Segment(shard, name, file, unused -> janitor.execute(() -> remove(unused)));
       open.add(segment);
       return segment;
     } catch (IOException | RuntimeException e) {

@@ -145,21 +145,15 @@ public final class Ledger {
     }
   }
 
-  /** Starts to hold each shard that is not held yet, and says which those were. */
-  public synchronized ShardSet add(List<Shard> added) {
-    ShardSet before = held;
-    for (Shard shard : added) {
-      if (shards[shard.number()] == null) {
-        shards[shard.number()] = shard;
-        held = held.union(ShardSet.of(shard.number()));
-      }
-    }
+  /** Starts to hold each shard that is not held yet. */
+  public synchronized void add(List<Shard> added) {
+    added.stream().filter(shard -> !held.contains(shard.number())).forEach(this::hold);
     publish();
-    return held.minus(before);
   }
 
-  /** Stops holding the shard, unless the segment has left it, and says whether it did. */
-  public synchronized boolean removeIfItHas(int number, Segment segment) {
+  /** Stops holding the segment's shard, unless the segment has left it, and says whether it did. */
+  public synchronized boolean removeShardOf(Segment segment) {
+    int number = segment.shard();
     boolean has = held.contains(number) && shard(number).files().contains(segment);
     if (has) {
       remove(ShardSet.of(number));
@@ -168,15 +162,13 @@ public final class Ledger {
   }
 
   public synchronized void remove(ShardSet numbers) {
-    var departed = new ArrayList<Segment>();
-    for (int number : numbers.intersect(held)) {
-      Shard shard = shard(number);
-      shard.recent().values().forEach(recent::hide);
-      shard.frozen().values().forEach(entry -> requireNonNull(frozen).hide(entry));
-      departed.addAll(shard.files());
-      shards[number] = null;
-    }
-    held = held.minus(numbers);
+    publishWithout(forget(numbers));
+  }
+
+  /** Holds the shard in place of whatever was held of it. */
+  public synchronized void replace(Shard shard) {
+    List<Segment> departed = forget(ShardSet.of(shard.number()));
+    hold(shard);
     publishWithout(departed);
   }
 
@@ -230,11 +222,30 @@ public final class Ledger {
     }
   }
 
+  private List<Segment> forget(ShardSet numbers) {
+    var departed = new ArrayList<Segment>();
+    for (int number : numbers.intersect(held)) {
+      Shard shard = shard(number);
+      shard.recent().values().forEach(recent::hide);
+      shard.frozen().values().forEach(entry -> requireNonNull(frozen).hide(entry));
+      departed.addAll(shard.files());
+      shards[number] = null;
+    }
+    held = held.minus(numbers);
+    return departed;
+  }
+
+  private void hold(Shard shard) {
+    shards[shard.number()] = shard;
+    held = held.union(ShardSet.of(shard.number()));
+  }
+
   private Shard shard(int number) {
     return requireNonNull(shards[number]);
   }
 
   private void publishWithout(List<Segment> departed) {
+    departed.forEach(Segment::retire);
     Epoch ended = epoch;
     epoch = ended.without(departed);
     publish();

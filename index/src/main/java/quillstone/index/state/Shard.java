@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.disk.Held;
@@ -57,14 +58,22 @@ public record Shard(
     return null;
   }
 
+  List<Entry> unfolded(boolean amongFrozen, long sequence) {
+    return amongFrozen
+        ? frozen.values().stream()
+            .filter(entry -> Entry.asOf(recent.get(entry.key().id()), sequence) == null)
+            .toList()
+        : recent.values().stream()
+            .flatMap(newest -> Stream.ofNullable(Entry.asOf(newest, sequence)))
+            .toList();
+  }
+
   /** The versions of the first ids above {@code after}. */
   List<Held> scan(BytesRef after, int limit, long sequence) throws IOException {
     var first = new TreeMap<BytesRef, Held>();
-    // The recent entries come last, so that they overwrite the frozen ones that they supersede.
-    for (Map<String, Entry> entries : List.of(frozen, recent)) {
-      for (Entry newest : entries.values()) {
-        Entry entry = Entry.asOf(newest, sequence);
-        if (entry != null && entry.id().compareTo(after) > 0) {
+    for (List<Entry> entries : List.of(unfolded(true, sequence), unfolded(false, sequence))) {
+      for (Entry entry : entries) {
+        if (entry.id().compareTo(after) > 0) {
           var _ = keepIfAmongFirst(first, entry, limit);
         }
       }

@@ -77,6 +77,11 @@ public final class Snapshot implements AutoCloseable {
     return shard(shard).scan(new BytesRef(afterId), limit, sequence);
   }
 
+  /** The shard's current versions among the frozen changes, or among the later ones. */
+  public List<Entry> unfolded(int shard, boolean amongFrozen) {
+    return shard(shard).unfolded(amongFrozen, sequence);
+  }
+
   /** For a caller that has it pinned: it must then be closed once more. */
   public Snapshot pinAgain() {
     if (!tryPin()) {

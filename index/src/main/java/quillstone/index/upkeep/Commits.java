@@ -14,7 +14,6 @@ import quillstone.index.disk.IndexFolder;
 import quillstone.index.disk.Manifest;
 import quillstone.index.disk.Segment;
 import quillstone.index.state.Ledger;
-import quillstone.index.state.MaskedSegment;
 import quillstone.index.state.Shard;
 import quillstone.index.state.Snapshot;
 import quillstone.model.cluster.ShardSet;
@@ -58,6 +57,23 @@ public final class Commits implements AutoCloseable {
         });
   }
 
+  /** Durably holds the shard in place of whatever was held of it. */
+  public CompletableFuture<Void> replace(Shard shard) {
+    return thread.run(
+        () -> {
+          try {
+            for (Segment segment : shard.files()) {
+              sync(segment);
+            }
+          } catch (IOException e) {
+            shard.files().forEach(Segment::release);
+            throw e;
+          }
+          ledger.replace(shard);
+          write();
+        });
+  }
+
   public CompletableFuture<Void> commit() {
     return commitAfter(() -> {});
   }
@@ -65,8 +81,9 @@ public final class Commits implements AutoCloseable {
   /**
    * Stops holding the shard that has this damaged segment, and reports it. Any thread may call it.
    */
-  void lose(int shard, Segment damaged, IOException cause) {
-    if (ledger.removeIfItHas(shard, damaged)) {
+  void lose(Segment damaged, IOException cause) {
+    int shard = damaged.shard();
+    if (ledger.removeShardOf(damaged)) {
       LOG.error("Shard {} is damaged, and this node no longer holds it", shard, cause);
       thread.start(this::write);
       onLoss.accept(ShardSet.of(shard));
@@ -83,10 +100,13 @@ public final class Commits implements AutoCloseable {
     Map<Integer, List<Manifest.Entry>> shards = new LinkedHashMap<>();
     try (Snapshot snapshot = ledger.pin()) {
       for (Shard shard : snapshot.shards()) {
-        if (sync(shard)) {
-          named.addAll(shard.files());
-          shards.put(shard.number(), shard.segments().stream().map(Commits::entry).toList());
-        }
+        syncOrLose(shard);
+        named.addAll(shard.files());
+        shards.put(
+            shard.number(),
+            shard.segments().stream()
+                .map(masked -> masked.segment().entry(masked.settled()))
+                .toList());
       }
     }
     new Manifest(archive, shards).write(folder);
@@ -94,25 +114,23 @@ public final class Commits implements AutoCloseable {
     durable.retainAll(named);
   }
 
-  private boolean sync(Shard shard) {
+  private void syncOrLose(Shard shard) throws IOException {
     for (Segment segment : shard.files()) {
-      if (!durable.contains(segment)) {
-        try {
-          folder.sync(List.of(segment.name()));
-        } catch (IOException e) {
-          // The kernel may have dropped the pages, and a second fsync would not say so.
-          lose(shard.number(), segment, e);
-          return false;
-        }
-        segment.retain();
-        durable.add(segment);
+      try {
+        sync(segment);
+      } catch (IOException e) {
+        // The kernel may have dropped the pages, and a second fsync would not say so.
+        lose(segment, e);
+        throw e;
       }
     }
-    return true;
   }
 
-  static Manifest.Entry entry(MaskedSegment masked) {
-    Segment segment = masked.segment();
-    return new Manifest.Entry(segment.name(), segment.checksum(), masked.settled());
+  private void sync(Segment segment) throws IOException {
+    if (!durable.contains(segment)) {
+      folder.sync(List.of(segment.name()));
+      segment.retain();
+      durable.add(segment);
+    }
   }
 }

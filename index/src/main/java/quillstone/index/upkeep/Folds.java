@@ -4,8 +4,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -13,12 +11,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import org.apache.lucene.index.CodecReader;
-import org.apache.lucene.index.SlowCodecReaderWrapper;
-import quillstone.index.disk.Held;
 import quillstone.index.disk.Segment;
 import quillstone.index.disk.Segments;
-import quillstone.index.state.Entry;
 import quillstone.index.state.Ledger;
 import quillstone.index.state.Shard;
 import quillstone.index.state.Snapshot;
@@ -31,9 +25,6 @@ import quillstone.postings.recent.RecentReader;
 public final class Folds implements AutoCloseable {
   private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
   private static final Duration HELPER_PAUSE = Duration.ofMillis(20);
-
-  private static final Comparator<Entry> DOCUMENTS_FIRST =
-      Comparator.comparing((Entry entry) -> !entry.row().live()).thenComparingInt(Entry::document);
 
   private final Ledger ledger;
   private final Segments segments;
@@ -102,23 +93,14 @@ public final class Folds implements AutoCloseable {
       if (shard != null) {
         try {
           merges.relieve(shard.number());
-          written.put(shard.number(), fold(shard, reader));
+          written.put(
+              shard.number(),
+              Fold.write(segments, shard.number(), shard.frozen().values(), reader));
         } catch (IOException | RuntimeException | Error e) {
           waiting.clear();
           throw e;
         }
       }
     }
-  }
-
-  private Segment fold(Shard shard, RecentReader reader) throws IOException {
-    List<Entry> entries = shard.frozen().values().stream().sorted(DOCUMENTS_FIRST).toList();
-    int[] documents =
-        entries.stream().filter(entry -> entry.row().live()).mapToInt(Entry::document).toArray();
-    List<CodecReader> readers =
-        documents.length == 0
-            ? List.of()
-            : List.of(SlowCodecReaderWrapper.wrap(reader.slice(documents)));
-    return segments.write(shard.number(), List.<Held>copyOf(entries), readers);
   }
 }

@@ -1,14 +1,19 @@
 package quillstone.index.upkeep;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.lucene.index.CorruptIndexException;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.disk.Segment;
@@ -16,7 +21,6 @@ import quillstone.index.disk.Segments;
 import quillstone.index.state.Ledger;
 import quillstone.index.state.MaskedSegment;
 import quillstone.index.state.Snapshot;
-import quillstone.model.cluster.ShardSet;
 
 /** Finds segments that are worth merging, and merges them. Thread-safe. */
 public final class Merges implements AutoCloseable {
@@ -62,9 +66,44 @@ public final class Merges implements AutoCloseable {
         free -> free.size() < MAX_SEGMENTS_PER_SHARD ? List.of() : MergeRule.THRIFTY.choose(free));
   }
 
+  /** Rewrites, on the caller's thread, every segment that has rows now settled as superseded. */
+  void purge(int shard) throws IOException, InterruptedException {
+    // A merge that is under way may have chosen its rows before those were settled.
+    awaitMergesOf(shard);
+    Set<Segment> impure = segmentsOf(shard, masked -> masked.settled().count() > 0);
+    while (!segmentsOf(shard, masked -> impure.contains(masked.segment())).isEmpty()) {
+      mergeWhileAny(
+          shard,
+          free ->
+              MergeRule.firstThatFit(
+                  free.stream().filter(masked -> impure.contains(masked.segment())).toList()));
+      awaitMergesOf(shard);
+    }
+  }
+
   @Override
   public void close() {
     workers.close();
+  }
+
+  private Set<Segment> segmentsOf(int shard, Predicate<MaskedSegment> wanted) {
+    return segmentsOf(ledger.peek(), shard)
+        .filter(wanted)
+        .map(MaskedSegment::segment)
+        .collect(toSet());
+  }
+
+  private static Stream<MaskedSegment> segmentsOf(Snapshot snapshot, int shard) {
+    return snapshot.held().contains(shard)
+        ? snapshot.shard(shard).segments().stream()
+        : Stream.empty();
+  }
+
+  private synchronized void awaitMergesOf(int shard) throws InterruptedException {
+    List<Segment> merging = claimed.stream().filter(segment -> segment.shard() == shard).toList();
+    while (!Collections.disjoint(claimed, merging)) {
+      wait();
+    }
   }
 
   private void mergeEachShard(UnaryOperator<List<MaskedSegment>> choice) throws IOException {
@@ -80,8 +119,10 @@ public final class Merges implements AutoCloseable {
         ledger.finishMerge(merge.write(segments));
         rowsWritten.increment(merge.sources().stream().mapToInt(MaskedSegment::keptRows).sum());
       } catch (CorruptIndexException e) {
-        scrubber.suspect(ShardSet.of(shard));
-        return;
+        scrubber.verify(shard);
+        if (ledger.peek().held().contains(shard)) {
+          throw e;
+        }
       } finally {
         release(merge);
       }
@@ -91,11 +132,8 @@ public final class Merges implements AutoCloseable {
   /** Chooses among the segments that no other merge has. */
   private synchronized @Nullable Merge claim(int shard, UnaryOperator<List<MaskedSegment>> choice) {
     try (Snapshot snapshot = ledger.pin()) {
-      if (!snapshot.held().contains(shard)) {
-        return null;
-      }
       List<MaskedSegment> free =
-          snapshot.shard(shard).segments().stream()
+          segmentsOf(snapshot, shard)
               .filter(masked -> !claimed.contains(masked.segment()))
               .toList();
       var merge = new Merge(shard, choice.apply(free));
@@ -108,6 +146,7 @@ public final class Merges implements AutoCloseable {
   private synchronized void release(Merge merge) {
     merge.files().forEach(claimed::remove);
     merge.files().forEach(Segment::release);
+    notifyAll();
   }
 
   private synchronized MergeRule rule() {

@@ -48,7 +48,7 @@ public record Recovery(Archive archive, Segments segments) {
     var opened = new ArrayList<MaskedSegment>();
     try {
       for (Manifest.Entry entry : entries) {
-        Segment segment = segments.open(entry.file(), entry.checksum());
+        Segment segment = segments.open(number, entry.file(), entry.checksum());
         opened.add(MaskedSegment.of(segment, entry.superseded()));
       }
     } catch (CorruptIndexException | EOFException | NoSuchFileException e) {

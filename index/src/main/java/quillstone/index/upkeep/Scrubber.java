@@ -59,11 +59,12 @@ public final class Scrubber implements AutoCloseable {
       if (shard < 0) {
         return;
       }
-      verify(shard);
+      allowanceBytes -= verify(shard);
     }
   }
 
-  private void verify(int shard) {
+  /** Returns how many bytes it read. Any thread may call it. */
+  long verify(int shard) {
     List<Segment> files = List.of();
     try (Snapshot snapshot = ledger.pin()) {
       if (snapshot.held().contains(shard)) {
@@ -75,13 +76,13 @@ public final class Scrubber implements AutoCloseable {
       try {
         if (!thread.isClosed()) {
           segment.verify();
-          allowanceBytes -= segment.bytes();
         }
       } catch (IOException e) {
-        commits.lose(shard, segment, e);
+        commits.lose(segment, e);
       } finally {
         segment.release();
       }
     }
+    return files.stream().mapToLong(Segment::bytes).sum();
   }
 }

@@ -7,7 +7,7 @@ import quillstone.index.state.Ledger;
 import quillstone.model.schema.Archive;
 
 /** All of an index's background work. */
-public record Upkeep(Folds folds, Merges merges, Commits commits, Scrubber scrubber)
+public record Upkeep(Folds folds, Merges merges, Commits commits, Scrubber scrubber, Eraser eraser)
     implements AutoCloseable {
   public static Upkeep start(
       Archive archive,
@@ -19,8 +19,9 @@ public record Upkeep(Folds folds, Merges merges, Commits commits, Scrubber scrub
     var commits = new Commits(archive, ledger, segments.folder());
     var scrubber = new Scrubber(ledger, commits);
     var merges = new Merges(ledger, segments, scrubber, mergeThreads, meters);
+    var folds = new Folds(ledger, segments, merges, foldThreads, meters);
     return new Upkeep(
-        new Folds(ledger, segments, merges, foldThreads, meters), merges, commits, scrubber);
+        folds, merges, commits, scrubber, new Eraser(segments, folds, merges, commits));
   }
 
   public CompletableFuture<Void> checkpoint() {
@@ -29,6 +30,7 @@ public record Upkeep(Folds folds, Merges merges, Commits commits, Scrubber scrub
 
   @Override
   public void close() {
+    eraser.close();
     folds.close();
     merges.close();
     scrubber.close();

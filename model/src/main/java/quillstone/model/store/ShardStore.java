@@ -47,4 +47,17 @@ public interface ShardStore {
 
   /** Makes durable everything whose {@link #apply} had completed. It may take many seconds. */
   CompletableFuture<Void> checkpoint();
+
+  /** The shard, with everything whose {@link #apply} had completed. */
+  CompletableFuture<ShardExport> export(int shard);
+
+  /** Starts to take a copy of the shard, whether or not it is held. */
+  ShardImport receive(int shard);
+
+  /**
+   * Completes once no file has the text or terms of any version of these shards that was superseded
+   * before this call. It takes a checkpoint and a rewrite of the segments that have such versions.
+   * Shards that are not held count too. A later import may bring old versions with it.
+   */
+  CompletableFuture<Void> erase(ShardSet shards);
 }

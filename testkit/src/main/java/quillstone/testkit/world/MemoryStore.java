@@ -8,6 +8,8 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Head;
 import quillstone.model.document.Key;
+import quillstone.model.store.ShardExport;
+import quillstone.model.store.ShardImport;
 import quillstone.model.store.ShardStore;
 
 /**
@@ -125,6 +127,29 @@ public final class MemoryStore implements ShardStore {
         checkpointLatency.nanos(background.random()), () -> saves.forEach(Runnable::run));
   }
 
+  @Override
+  public CompletableFuture<ShardExport> export(int shard) {
+    return later(() -> MemoryCopy.export(this, shard, contents(shard)));
+  }
+
+  @Override
+  public ShardImport receive(int shard) {
+    return MemoryCopy.receive(this, shard, operation -> durably(drawLatency(), operation));
+  }
+
+  @Override
+  public CompletableFuture<Void> erase(ShardSet shards) {
+    return checkpoint();
+  }
+
+  /** Durably holds exactly these changes of the shard. */
+  void replace(int number, List<Change> changes) {
+    var shard = new MemoryShard();
+    changes.forEach(shard::apply);
+    shard.prepareCheckpoint().run();
+    drive.shards.put(number, shard);
+  }
+
   private MemoryShard held(int number) {
     MemoryShard shard = drive.shards.get(number);
     if (shard == null) {
@@ -139,7 +164,7 @@ public final class MemoryStore implements ShardStore {
         .thenCompose(due -> drive.submit(background, due));
   }
 
-  private <T> CompletableFuture<T> later(Callable<T> work) {
+  <T> CompletableFuture<T> later(Callable<T> work) {
     return background.later(this::drawLatency, work);
   }
 

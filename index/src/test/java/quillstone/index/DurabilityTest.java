@@ -1,0 +1,171 @@
+package quillstone.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static quillstone.index.TestIndex.ROOMY;
+import static quillstone.index.TestIndex.await;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.zip.CRC32;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Change;
+import quillstone.model.document.Head;
+import quillstone.model.search.Query;
+
+class DurabilityTest {
+  private static final Query SEALED = new Query.Term("body", "sealed");
+
+  @TempDir Path folder;
+  private final Changes changes = new Changes(2);
+  private TestIndex index;
+
+  @BeforeEach
+  void open() throws IOException {
+    index = new TestIndex(folder, changes.archive, ROOMY);
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    index.close();
+  }
+
+  @Test
+  void aCrashNeverLeavesAnIdWithNeitherItsOldVersionNorItsNewOne() throws IOException {
+    index.apply(changes.puts(50, "sealed"));
+    index.checkpoint();
+    index.apply(List.of(changes.put("other", "sealed")));
+    index.checkpoint();
+
+    index.apply(changes.puts(50, "public"));
+    await(index.node.tidy());
+    await(index.store().create(index.all));
+    index.restart();
+
+    assertThat(index.ids(SEALED)).hasSize(51);
+  }
+
+  @Test
+  void aTakedownOutlastsMergesErasureAndRestarts() throws IOException {
+    Change takedown = changes.takedown("d1");
+    Change delete = changes.delete("never written");
+    index.apply(List.of(takedown, delete));
+    for (int round = 0; round < 4; round++) {
+      index.apply(changes.puts(3, "sealed"));
+      await(index.store().erase(index.all));
+      await(index.node.tidy());
+      index.restart();
+    }
+
+    assertThat(index.ids(SEALED)).containsExactly("d0", "d2");
+    assertThat(await(index.store().heads(List.of(takedown.key(), delete.key()))))
+        .containsExactly(takedown.head(), delete.head());
+  }
+
+  @Test
+  void aShardThatIsDroppedAndCreatedAgainIsEmpty() throws IOException {
+    index.apply(changes.puts(20, "sealed"));
+    index.checkpoint();
+    List<Change> recent = changes.puts(10, "sealed");
+    index.apply(recent);
+
+    await(index.store().drop(index.all));
+    assertThatThrownBy(() -> index.apply(recent)).hasMessageContaining("is not held");
+    await(index.store().create(index.all));
+
+    assertThat(index.ids(SEALED)).isEmpty();
+    assertThat(await(index.store().heads(List.of(recent.getFirst().key()))))
+        .containsExactly(Head.absent(recent.getFirst().key()));
+    await(index.store().erase(index.all));
+    assertThat(index.segmentFiles()).isEmpty();
+    index.restart();
+    assertThat(index.store().shards()).isEqualTo(index.all);
+    assertThat(index.ids(SEALED)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"flipped", "cut short", "missing", "swapped"})
+  void aShardWithADamagedFileIsNotHeldAfterARestart(String damage) throws IOException {
+    index.apply(changes.puts(20, "sealed"));
+    index.checkpoint();
+    index.close();
+    Path file = index.segmentFiles().getFirst();
+    byte[] bytes = Files.readAllBytes(file);
+    switch (damage) {
+      case "flipped" -> flipAByte(file);
+      case "cut short" -> Files.write(file, Arrays.copyOf(bytes, 7));
+      case "missing" -> Files.delete(file);
+      default -> Files.write(file, Files.readAllBytes(index.segmentFiles().getLast()));
+    }
+    index.open();
+
+    assertThat(index.store().shards()).isEqualTo(ShardSet.of(1));
+    assertThat(index.segmentFiles()).hasSize(1);
+  }
+
+  @Test
+  void damageWhileRunningIsReportedOnceTheShardIsNoLongerHeld() throws IOException {
+    index.apply(changes.puts(20, "sealed"));
+    index.checkpoint();
+    var heldAtLoss = new CompletableFuture<List<ShardSet>>();
+    index.store().onLoss(lost -> heldAtLoss.complete(List.of(lost, index.store().shards())));
+
+    flipAByte(index.segmentFiles().getFirst());
+
+    assertThat(await(heldAtLoss)).containsExactly(ShardSet.of(0), ShardSet.of(1));
+  }
+
+  @Test
+  void aDamagedManifestLosesEveryShardAndLeavesAUsableStore() throws IOException {
+    index.close();
+    flipAByte(folder.resolve("manifest"));
+    index.open();
+
+    assertThat(index.store().shards()).isEqualTo(ShardSet.EMPTY);
+    await(index.store().create(index.all));
+    index.restart();
+    assertThat(index.store().shards()).isEqualTo(index.all);
+  }
+
+  @Test
+  void aLaterFormatIsRefusedAndLeftAlone() throws IOException {
+    index.apply(changes.puts(20, "sealed"));
+    index.checkpoint();
+    index.close();
+    var manifest = ByteBuffer.wrap(Files.readAllBytes(folder.resolve("manifest")));
+    manifest.putInt(Integer.BYTES + 1 + "QuillstoneManifest".length(), 2);
+    var crc = new CRC32();
+    crc.update(manifest.array(), 0, manifest.capacity() - Long.BYTES);
+    manifest.putLong(manifest.capacity() - Long.BYTES, crc.getValue());
+    Files.write(folder.resolve("manifest"), manifest.array());
+
+    assertThatThrownBy(index::open).hasMessageContaining("has format version 2");
+    assertThat(index.segmentFiles()).hasSize(2);
+  }
+
+  @Test
+  void theFolderOfAnotherArchiveIsRefused() throws IOException {
+    index.close();
+
+    assertThatThrownBy(() -> new TestIndex(folder, new Changes(3).archive, ROOMY))
+        .hasMessageContaining("cannot serve");
+  }
+
+  private static void flipAByte(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(file, bytes, StandardOpenOption.WRITE);
+  }
+}
