@@ -85,10 +85,12 @@ public final class LogReader {
   }
 
   private void read(long offset, int length) {
-    must(disk.read(unread.getFirst().name(), offset, length), bytes -> parse(offset, bytes));
+    must(
+        disk.read(unread.getFirst().name(), offset, length),
+        bytes -> parse(offset, bytes, bytes.length < length));
   }
 
-  private void parse(long offset, byte[] chunk) {
+  private void parse(long offset, byte[] chunk, boolean lastChunk) {
     var bytes = ByteBuffer.wrap(chunk);
     var frames = new ArrayList<Frame>();
     Runnable next = null;
@@ -98,7 +100,7 @@ public final class LogReader {
         case Whole(Frame frame) when anyFrame && !frame.previous().equals(end) ->
             next = this::dropTheRest;
         case Whole(Frame frame) -> frames.add(adopt(frame));
-        case Partial(int neededBytes) when at + neededBytes <= unread.getFirst().bytes() ->
+        case Partial(int neededBytes) when !lastChunk ->
             next = () -> read(at, Math.max(neededBytes, CHUNK_BYTES));
         case Partial _ -> next = this::segmentEnded;
         case Damaged _ -> {

@@ -1,0 +1,167 @@
+package quillstone.control.shards;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import quillstone.control.shards.Seat.Status;
+import quillstone.control.shards.ShardCommand.AddMarks;
+import quillstone.control.shards.ShardCommand.BeginMove;
+import quillstone.control.shards.ShardCommand.Boot;
+import quillstone.control.shards.ShardCommand.ClearMark;
+import quillstone.control.shards.ShardCommand.MarkInView;
+import quillstone.control.shards.ShardCommand.Recovered;
+import quillstone.control.shards.ShardCommand.Report;
+import quillstone.control.shards.ShardCommand.TakeSeat;
+import quillstone.control.shards.ShardCommand.Trust;
+import quillstone.control.shards.ShardOutcome.Changed;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardMap.Copyset;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.freshness.LogPosition;
+import quillstone.model.freshness.Mark;
+import quillstone.model.wire.Codec;
+
+class ShardLedgerTest {
+  private static final NodeId A = new NodeId("a");
+  private static final NodeId B = new NodeId("b");
+  private static final NodeId C = new NodeId("c");
+  private static final NodeId D = new NodeId("d");
+  private static final NodeId E = new NodeId("e");
+  private static final ShardSet ALL = ShardSet.range(0, 4);
+  private static final Changed NOTHING = new Changed(ShardSet.EMPTY);
+  private static final Codec<ShardCommand> COMMANDS = Codec.of(ShardCommand.class);
+  private static final Codec<ShardLedger> LEDGERS = Codec.of(ShardLedger.class);
+
+  private ShardLedger ledger = ShardLedger.initial(List.of(new Copyset(List.of(A, B, C), ALL)));
+
+  @BeforeEach
+  void startAll() {
+    List.of(A, B, C, D, E).forEach(node -> boot(node, LogPosition.START, ShardSet.EMPTY));
+    List.of(A, B, C).forEach(node -> apply(new Recovered(node, view(0), ALL, at(node, 1))));
+  }
+
+  @Test
+  void aDiskBehindItsLastReportIsKnownToBeOldUntilItHasRecovered() {
+    apply(new Report(B, at(B, 9)));
+
+    boot(B, at(B, 8), ALL);
+    boot(B, at(B, 50), ALL);
+
+    assertThat(group(0).seatOf(B).status()).isEqualTo(Status.INCOMPLETE);
+  }
+
+  @Test
+  void onlyTheShardsThatANodeLacksAreIncomplete() {
+    boot(B, at(B, 1), ShardSet.range(0, 3));
+
+    assertThat(group(0).seatOf(B).status()).isEqualTo(Status.RESTARTED);
+    assertThat(group(3).seatOf(B).status()).isEqualTo(Status.INCOMPLETE);
+  }
+
+  @Test
+  void aBootThatArrivesLateOrTwiceIsRejected() {
+    var boot = new Boot(B, ledger.groups().revision(), at(B, 1), ALL);
+    apply(boot);
+
+    assertThat(apply(boot)).isInstanceOf(ShardOutcome.Rejected.class);
+  }
+
+  @Test
+  void marksMergeByMaximumAndClearOnlyOnceReached() {
+    mark(view(0), 0, 7, 3);
+    mark(view(0), 1, 5, 4);
+    assertThat(ledger.groups().marks())
+        .containsExactly(new Mark(ShardSet.of(0, 1), C, A, at(A, 7), B, at(B, 4)));
+
+    assertThat(apply(new ClearMark(C, view(0), ALL, A, at(A, 6)))).isEqualTo(NOTHING);
+    apply(new ClearMark(C, view(0), ShardSet.of(1), B, at(B, 4)));
+
+    assertThat(ledger.groups().marks()).map(Mark::shards).containsExactly(ShardSet.of(0));
+  }
+
+  @Test
+  void nothingSaidInAnOldViewCounts() {
+    long old = view(0);
+    mark(old, 0, 2, 2);
+    boot(C, LogPosition.START, ShardSet.EMPTY);
+
+    assertThat(mark(old, 1, 3, 3)).isEqualTo(new ShardOutcome.Marked(List.of(false)));
+    assertThat(apply(new ClearMark(C, old, ALL, A, at(A, 9)))).isEqualTo(NOTHING);
+    assertThat(apply(new Recovered(C, old, ALL, LogPosition.START))).isEqualTo(NOTHING);
+  }
+
+  @Test
+  void aNewcomerInheritsTheMarkAndBlocksOtherMovesUntilItCounts() {
+    mark(view(0), 0, 2, 2);
+    seat(ALL, C, D);
+
+    assertThat(group(0).seatOf(D).mark().shards()).containsExactly(0);
+    assertThat(apply(new BeginMove(ALL, A, E))).isEqualTo(NOTHING);
+
+    apply(new Recovered(D, view(0), ALL, at(D, 1)));
+    assertThat(apply(new BeginMove(ALL, A, E))).isEqualTo(new Changed(ALL));
+  }
+
+  @Test
+  void aNewcomerThatNeverCountedMayBeReplaced() {
+    seat(ALL, C, D);
+    seat(ALL, D, E);
+
+    assertThat(group(0).leaving()).isEqualTo(new Group.Handover(C, E));
+  }
+
+  @Test
+  void groupsThatMovesHaveSplitGrowTogetherAgain() {
+    for (int shard : ALL) {
+      seat(ShardSet.of(shard), C, D);
+      apply(new Recovered(D, view(shard), ShardSet.of(shard), at(D, 1)));
+      assertThat(ledger.groups().list()).hasSizeLessThanOrEqualTo(2);
+    }
+
+    assertThat(ledger.groups().copysets()).containsExactly(new Copyset(List.of(A, B, D), ALL));
+  }
+
+  @Test
+  void anOverrideLeavesAServingMajorityAlone() {
+    boot(C, LogPosition.START, ShardSet.EMPTY);
+
+    assertThat(apply(new Trust(ALL, C))).isEqualTo(NOTHING);
+  }
+
+  private ShardOutcome apply(ShardCommand command) {
+    ShardLedger.Applied applied = ledger.apply(COMMANDS.decode(COMMANDS.encode(command)));
+    ledger = LEDGERS.decode(LEDGERS.encode(applied.ledger()));
+    return applied.outcome();
+  }
+
+  private void boot(NodeId node, LogPosition logEnd, ShardSet intact) {
+    apply(new Boot(node, ledger.groups().revision(), logEnd, intact));
+  }
+
+  private ShardOutcome mark(long view, int shard, long inA, long inB) {
+    var mark = new Mark(ShardSet.of(shard), C, A, at(A, inA), B, at(B, inB));
+    return apply(new AddMarks(List.of(new MarkInView(view, mark))));
+  }
+
+  private void seat(ShardSet shards, NodeId from, NodeId to) {
+    apply(new BeginMove(shards, from, to));
+    apply(new TakeSeat(to, ledger.logOf(to).boot(), view(shards.next(0)), shards));
+  }
+
+  private LogPosition at(NodeId node, long offset) {
+    return new LogPosition(ledger.logOf(node).boot(), offset);
+  }
+
+  private long view(int shard) {
+    return group(shard).view();
+  }
+
+  private Group group(int shard) {
+    return ledger.groups().list().stream()
+        .filter(group -> group.shards().contains(shard))
+        .findFirst()
+        .orElseThrow();
+  }
+}

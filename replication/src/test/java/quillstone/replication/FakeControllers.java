@@ -1,0 +1,85 @@
+package quillstone.replication;
+
+import static quillstone.testkit.world.Delay.MILLIS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import quillstone.control.Controllers;
+import quillstone.control.log.Position;
+import quillstone.control.shards.ShardCommand;
+import quillstone.control.shards.ShardLedger;
+import quillstone.control.state.ClusterState;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardMap.Copyset;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.runtime.Loop;
+import quillstone.model.schema.Archive;
+import quillstone.model.schema.Mapping;
+import quillstone.testkit.world.World;
+
+/** The real rules in one place, a millisecond away from every node. */
+final class FakeControllers implements Controllers {
+  private final World world;
+  private final Archive archive;
+  private final List<Runnable> watchers = new ArrayList<>();
+  private final List<ShardCommand> commands = new ArrayList<>();
+  private ShardLedger ledger;
+  private boolean down;
+
+  FakeControllers(World world, List<NodeId> members, ShardSet shards) {
+    this.world = world;
+    this.archive = new Archive("archive", shards.size(), Mapping.DEFAULT);
+    this.ledger = ShardLedger.initial(List.of(new Copyset(members, shards)));
+  }
+
+  void setDown(boolean down) {
+    this.down = down;
+  }
+
+  long count(Class<? extends ShardCommand> kind) {
+    return commands.stream().filter(kind::isInstance).count();
+  }
+
+  Receipt apply(ShardCommand command) {
+    commands.add(command);
+    ShardLedger.Applied applied = ledger.apply(command);
+    ledger = applied.ledger();
+    watchers.forEach(Runnable::run);
+    return new Receipt(applied.outcome(), state());
+  }
+
+  @Override
+  public ClusterState state() {
+    return new ClusterState(Position.START, archive, List.of(), ledger.groups());
+  }
+
+  @Override
+  public void watch(Loop loop, Consumer<ClusterState> watcher) {
+    watchers.add(() -> loop.execute(() -> watcher.accept(state())));
+    watchers.getLast().run();
+  }
+
+  @Override
+  public CompletableFuture<ClusterState> read(long timeoutNanos) {
+    return answer(this::state, timeoutNanos);
+  }
+
+  @Override
+  public CompletableFuture<Receipt> submit(ShardCommand command, long timeoutNanos) {
+    return answer(() -> apply(command), timeoutNanos);
+  }
+
+  private <T> CompletableFuture<T> answer(Supplier<T> work, long timeoutNanos) {
+    var result = new CompletableFuture<T>();
+    if (down) {
+      world.after(timeoutNanos, () -> result.completeExceptionally(new TimeoutException()));
+    } else {
+      world.after(MILLIS, () -> result.complete(work.get()));
+    }
+    return result;
+  }
+}

@@ -1,0 +1,101 @@
+package quillstone.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.replication.Trio.A;
+import static quillstone.replication.Trio.ALL;
+import static quillstone.replication.Trio.B;
+import static quillstone.replication.Trio.C;
+import static quillstone.replication.Trio.put;
+import static quillstone.replication.Trio.puts;
+import static quillstone.replication.Trio.takedown;
+import static quillstone.testkit.world.Delay.MILLIS;
+import static quillstone.testkit.world.Delay.SECONDS;
+
+import java.util.ArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Action;
+import quillstone.model.document.Key;
+import quillstone.model.runtime.Protocol.Traffic;
+import quillstone.testkit.world.Fabric;
+
+/** When a replica may answer a query. */
+class FreshnessTest {
+  private static final int SHARD = Key.of("filing", ALL.size()).shard();
+
+  @ParameterizedTest(name = "controllers down: {0}")
+  @ValueSource(booleans = {false, true})
+  void aReplicaThatMissedATakedownIsFreshOnlyOnceItHasIt(boolean controllersDown) {
+    var trio = new Trio();
+    trio.mustWrite(put("filing", "sealed"));
+    Fabric.Rule lag = trio.world.fabric().starve(C, Traffic.CHANGES);
+    trio.mustWrite(takedown("filing"));
+    trio.controllers.setDown(controllersDown);
+
+    assertThat(trio.fresh(C)).doesNotContain(SHARD);
+    assertThat(trio.fresh(A)).isEqualTo(ALL);
+
+    lag.lift();
+    trio.world.runFor(SECONDS);
+    assertThat(trio.fresh(C)).isEqualTo(ALL);
+    assertThat(trio.heldBy(C, "filing").action()).isEqualTo(Action.TAKEDOWN);
+  }
+
+  @Test
+  void byMarksOneReplicaIsEnoughExceptForTheShardsThatItMisses() {
+    var trio = new Trio();
+    trio.world.fabric().starve(C, Traffic.CHANGES);
+    trio.mustWrite(takedown("filing"));
+    trio.machine(A).crash();
+    trio.machine(B).crash();
+
+    assertThat(trio.fresh(C)).isEqualTo(ALL.minus(ShardSet.of(SHARD)));
+
+    trio.controllers.setDown(true);
+    assertThat(trio.fresh(C)).isEmpty();
+  }
+
+  @Test
+  void aMarkIsMadeUpForAndClearedWithoutWaitingForATimer() {
+    var trio = new Trio();
+    trio.world.fabric().drop(sent -> sent.from().name().equals("x") && sent.to().equals(C));
+    trio.mustWrite(puts("d", 100));
+    assertThat(trio.counted("quillstone.marks")).isPositive();
+
+    trio.world.runFor(15 * MILLIS);
+
+    assertThat(trio.documentsOn(C)).isEqualTo(100);
+    assertThat(trio.controllers.state().groups().marks()).isEmpty();
+  }
+
+  @Test
+  void aReplicaTooFarBehindForTheLogComparesWholeShards() {
+    var trio = new Trio(Trio.SMALL);
+    double compared = trio.counted("quillstone.replica.compared.shards");
+    Fabric.Rule cut = trio.world.fabric().isolate(C);
+    for (int i = 0; i < 20; i++) {
+      trio.mustWrite(puts(i + "-", 40));
+    }
+
+    cut.lift();
+    trio.await("marks are cleared", () -> trio.controllers.state().groups().marks().isEmpty());
+
+    assertThat(trio.documentsOn(C)).isEqualTo(800);
+    assertThat(trio.counted("quillstone.replica.compared.shards")).isGreaterThan(compared);
+  }
+
+  @Test
+  void anIdleGroupCostsAFewMessagesASecondWhateverItsSize() {
+    var trio = new Trio();
+    trio.mustWrite(puts("d", 100));
+    trio.world.runFor(5 * SECONDS);
+    var sent = new ArrayList<Fabric.Envelope>();
+    trio.world.fabric().watch(sent::add);
+
+    trio.world.runFor(30 * SECONDS);
+
+    assertThat(sent).hasSizeLessThan(150);
+  }
+}

@@ -1,0 +1,60 @@
+package quillstone.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.replication.Trio.A;
+import static quillstone.replication.Trio.ALL;
+import static quillstone.replication.Trio.B;
+import static quillstone.replication.Trio.C;
+import static quillstone.replication.Trio.D;
+import static quillstone.replication.Trio.put;
+import static quillstone.replication.Trio.puts;
+import static quillstone.testkit.world.Delay.MILLIS;
+import static quillstone.testkit.world.Delay.SECONDS;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import quillstone.control.shards.Group;
+import quillstone.control.shards.ShardCommand.BeginMove;
+import quillstone.model.cluster.ShardSet;
+
+/** Replicas that change nodes. */
+class MoveTest {
+  @Test
+  void aNodeIsDrainedUnderWritesAtALimitedRate() {
+    var trio = new Trio(Trio.SMALL);
+    trio.mustWrite(puts("d", 500));
+    trio.start(D);
+    long began = trio.world.nanos();
+
+    trio.controllers.apply(new BeginMove(ShardSet.range(0, 3), C, D));
+    trio.controllers.apply(new BeginMove(ShardSet.range(3, 8), C, D));
+    int more = 0;
+    while (trio.groups().stream().anyMatch(Group::moving) && more < 1_000) {
+      trio.mustWrite(put("more" + more++, "x"));
+      trio.world.runFor(50 * MILLIS);
+    }
+
+    assertThat(trio.world.nanos() - began).as("50 kB at 10 kB a second").isGreaterThan(4 * SECONDS);
+    trio.world.runFor(SECONDS);
+    assertThat(trio.groups()).singleElement().returns(List.of(A, B, D), Group::members);
+    assertThat(trio.documentsOn(D)).isEqualTo(500 + more);
+    assertThat(trio.fresh(D)).isEqualTo(ALL);
+    assertThat(trio.fresh(C)).isEmpty();
+    assertThat(trio.machine(C).boot().store().shards()).isEmpty();
+  }
+
+  @Test
+  void aDeadNodesReplicasAreRebuiltWithTheWritesThatItMissed() {
+    var trio = new Trio();
+    trio.machine(C).crash();
+    trio.mustWrite(puts("d", 100));
+    trio.start(D);
+
+    trio.controllers.apply(new BeginMove(ALL, C, D));
+    trio.awaitServing(D);
+    trio.machine(A).crash();
+
+    assertThat(trio.documentsOn(D)).isEqualTo(100);
+    trio.mustWrite(put("after", "x"));
+  }
+}

@@ -1,0 +1,215 @@
+package quillstone.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.testkit.world.Delay.MILLIS;
+import static quillstone.testkit.world.Delay.SECONDS;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import quillstone.control.shards.Group;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Action;
+import quillstone.model.document.Change;
+import quillstone.model.document.Documents;
+import quillstone.model.document.Key;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Write;
+import quillstone.model.freshness.Evidence;
+import quillstone.model.freshness.Prover;
+import quillstone.replication.coordinator.Coordinator;
+import quillstone.replication.coordinator.MarkReader;
+import quillstone.replication.replica.Replica;
+import quillstone.testkit.world.Boot;
+import quillstone.testkit.world.Drive;
+import quillstone.testkit.world.Machine;
+import quillstone.testkit.world.World;
+
+/** Replicas a, b and c of eight shards, and a coordinator, in a simulated world. */
+final class Trio {
+  static final NodeId A = new NodeId("a");
+  static final NodeId B = new NodeId("b");
+  static final NodeId C = new NodeId("c");
+  static final NodeId D = new NodeId("d");
+  static final ShardSet ALL = ShardSet.range(0, 8);
+  static final long TIMEOUT_NANOS = 2 * SECONDS;
+
+  /** Limits so low that a few hundred writes reach them all. */
+  static final ReplicationSettings SMALL =
+      new ReplicationSettings(
+          /* batchBytes= */ 2_000,
+          /* pageSize= */ 16,
+          /* lingerNanos= */ 4 * MILLIS,
+          /* graceNanos= */ 12 * MILLIS,
+          /* coordinatorBytes= */ 1_000_000,
+          /* evidenceNanos= */ 25 * MILLIS,
+          /* clockSlots= */ 64,
+          /* intakeBytes= */ 100_000,
+          /* recentChanges= */ 64,
+          /* historyBytes= */ 10_000,
+          /* checkpointBytes= */ 20_000,
+          /* checkpointNanos= */ 60 * SECONDS,
+          /* followNanos= */ 100 * MILLIS,
+          /* reportNanos= */ 2 * SECONDS,
+          /* moveBytesPerSecond= */ 10_000,
+          /* reserveShare= */ 0.05);
+
+  final World world = new World(1);
+  final FakeControllers controllers = new FakeControllers(world, List.of(A, B, C), ALL);
+  final MeterRegistry meters = new SimpleMeterRegistry();
+  final Documents documents;
+
+  private final ReplicationSettings settings;
+  private final Map<NodeId, Replica> replicas = new TreeMap<>();
+
+  Trio() {
+    this(ReplicationSettings.DEFAULT);
+  }
+
+  Trio(ReplicationSettings settings) {
+    this.settings = settings;
+    world.fabric().setThroughCodecs(true);
+    documents = coordinator("x");
+    start(A, B, C);
+    awaitServing(A, B, C);
+    world.runFor(SECONDS);
+  }
+
+  static Write put(String id, String text) {
+    return new Write(Action.PUT, id, 0, text.getBytes(UTF_8));
+  }
+
+  static Write put(String id, String text, long externalVersion) {
+    return new Write(Action.PUT, id, externalVersion, text.getBytes(UTF_8));
+  }
+
+  static Write delete(String id) {
+    return new Write(Action.DELETE, id, 0, new byte[0]);
+  }
+
+  static Write takedown(String id) {
+    return new Write(Action.TAKEDOWN, id, 0, "{}".getBytes(UTF_8));
+  }
+
+  static List<Write> puts(String prefix, int count) {
+    return IntStream.range(0, count).mapToObj(i -> put(prefix + i, "x".repeat(100))).toList();
+  }
+
+  Documents coordinator(String name) {
+    Boot boot = world.machine(name).start();
+    return Coordinator.start(boot.loop(), boot.network(), controllers, settings, meters);
+  }
+
+  Machine machine(NodeId node) {
+    return world.machine(node);
+  }
+
+  Drive drive(NodeId node) {
+    return machine(node).drive();
+  }
+
+  Replica replica(NodeId node) {
+    return replicas.get(node);
+  }
+
+  List<Group> groups() {
+    return controllers.state().groups().list();
+  }
+
+  double counted(String meter) {
+    return meters.counter(meter).count();
+  }
+
+  void start(NodeId... nodes) {
+    for (NodeId node : nodes) {
+      Boot boot = machine(node).start();
+      replicas.put(
+          node,
+          Replica.start(
+              boot.loop(),
+              boot.network(),
+              boot.disk(),
+              boot.store(),
+              controllers,
+              settings,
+              meters));
+    }
+  }
+
+  void await(String what, BooleanSupplier condition) {
+    assertThat(world.runUntil(condition, 60 * SECONDS)).as(what).isTrue();
+  }
+
+  void awaitServing(NodeId... nodes) {
+    for (NodeId node : nodes) {
+      await(node + " serves", () -> replica(node).status().serving().equals(ALL));
+    }
+  }
+
+  List<Outcome> write(List<Write> writes) {
+    return world.await(documents.write(writes, TIMEOUT_NANOS));
+  }
+
+  Outcome write(Write write) {
+    return write(List.of(write)).getFirst();
+  }
+
+  void mustWrite(List<Write> writes) {
+    assertThat(write(writes)).hasOnlyElementsOfType(Outcome.Written.class);
+  }
+
+  void mustWrite(Write... writes) {
+    mustWrite(List.of(writes));
+  }
+
+  Change get(String id) {
+    Outcome outcome = world.await(documents.get(List.of(id), TIMEOUT_NANOS)).getFirst();
+    return ((Outcome.Found) outcome).change();
+  }
+
+  Change heldBy(NodeId node, String id) {
+    return machine(node).boot().store().peek(Key.of(id, ALL.size()));
+  }
+
+  long documentsOn(NodeId node) {
+    return ALL.stream().mapToLong(s -> machine(node).boot().store().contents(s).size()).sum();
+  }
+
+  /** The shards that the node proves fresh for a query that begins now. */
+  ShardSet fresh(NodeId node) {
+    Evidence evidence = world.await(new MarkReader(controllers, settings, meters).gather());
+    var result = new CompletableFuture<ShardSet>();
+    var verdict =
+        new Prover.Verdict() {
+          private ShardSet fresh = ShardSet.EMPTY;
+          private ShardSet open = ALL;
+
+          @Override
+          public void fresh(ShardSet shards) {
+            fresh = fresh.union(shards);
+            unproven(shards);
+          }
+
+          @Override
+          public void unproven(ShardSet shards) {
+            assertThat(open.containsAll(shards)).as("each shard is judged once").isTrue();
+            open = open.minus(shards);
+            if (open.isEmpty()) {
+              result.complete(fresh);
+            }
+          }
+        };
+    machine(node)
+        .boot()
+        .loop()
+        .execute(() -> replica(node).prove(ALL, evidence, 30 * MILLIS, verdict));
+    return world.await(result);
+  }
+}

@@ -1,0 +1,221 @@
+package quillstone.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.replication.Trio.A;
+import static quillstone.replication.Trio.B;
+import static quillstone.replication.Trio.C;
+import static quillstone.replication.Trio.TIMEOUT_NANOS;
+import static quillstone.replication.Trio.delete;
+import static quillstone.replication.Trio.put;
+import static quillstone.replication.Trio.puts;
+import static quillstone.replication.Trio.takedown;
+import static quillstone.testkit.world.Delay.MILLIS;
+import static quillstone.testkit.world.Delay.SECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import quillstone.control.shards.ShardCommand;
+import quillstone.model.document.Action;
+import quillstone.model.document.Documents;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Version;
+import quillstone.model.document.Write;
+import quillstone.model.runtime.Protocol.Traffic;
+
+/** What a client is told, and what then holds. */
+class WritesTest {
+  private static String describe(Outcome outcome) {
+    return switch (outcome) {
+      case Outcome.Written written -> written.wasLive() ? "over a document" : "over nothing";
+      case Outcome.Refused refused -> refused.reason().name();
+      case Outcome.Unknown _ -> "unknown";
+      case Outcome.Found _ -> "found";
+    };
+  }
+
+  @Test
+  void writesOfOneIdInABulkApplyInOrder() {
+    var trio = new Trio();
+
+    List<Outcome> outcomes =
+        trio.write(
+            List.of(
+                put("d", "one"),
+                put("d", "two"),
+                delete("d"),
+                put("d", "three"),
+                put("d", "five", 5),
+                put("d", "four", 4),
+                put("d", "plain"),
+                put("d", "five again", 5)));
+
+    assertThat(outcomes)
+        .map(WritesTest::describe)
+        .containsExactly(
+            "over nothing",
+            "over a document",
+            "over a document",
+            "over nothing",
+            "over a document",
+            "VERSION_CONFLICT",
+            "over a document",
+            "VERSION_CONFLICT");
+    assertThat(trio.get("d").body()).asString(UTF_8).isEqualTo("plain");
+    assertThat(trio.get("d").version().external()).isEqualTo(5);
+  }
+
+  @Test
+  void aBulkMayRepeatOneIdThousandsOfTimes() {
+    var trio = new Trio();
+
+    trio.mustWrite(IntStream.range(0, 5_000).mapToObj(i -> put("d", "v" + i)).toList());
+
+    assertThat(trio.get("d").body()).asString(UTF_8).isEqualTo("v4999");
+  }
+
+  @Test
+  void nothingRevivesATakenDownId() {
+    var trio = new Trio();
+
+    List<Outcome> outcomes =
+        trio.write(
+            List.of(
+                takedown("d"),
+                put("d", "x"),
+                put("d", "x", Long.MAX_VALUE),
+                takedown("d"),
+                delete("d")));
+
+    assertThat(outcomes)
+        .map(WritesTest::describe)
+        .containsExactly("over nothing", "TAKEN_DOWN", "TAKEN_DOWN", "over nothing", "TAKEN_DOWN");
+    assertThat(trio.get("d").action()).isEqualTo(Action.TAKEDOWN);
+  }
+
+  @Test
+  void anEmptyCallAndAnAbsentIdAreAnswered() {
+    var trio = new Trio();
+
+    assertThat(trio.write(List.of())).isEmpty();
+    assertThat(trio.get("never").version()).isEqualTo(Version.NONE);
+  }
+
+  @Test
+  void aLaterWriteWinsThoughItsCoordinatorsClockIsFarBehind() {
+    var trio = new Trio();
+    Documents idle = trio.coordinator("y");
+    IntStream.range(0, 20).forEach(i -> trio.mustWrite(put("d", "early")));
+
+    trio.world.await(idle.write(List.of(put("d", "late")), TIMEOUT_NANOS));
+
+    assertThat(trio.get("d").body()).asString(UTF_8).isEqualTo("late");
+  }
+
+  @Test
+  void withoutAMajorityAWriteIsRefusedInTimeAndNeverHappens() {
+    var trio = new Trio();
+    trio.machine(B).pause();
+    trio.machine(C).pause();
+    long began = trio.world.nanos();
+
+    assertThat(describe(trio.write(put("d", "x")))).isEqualTo("NO_MAJORITY");
+
+    assertThat(trio.world.nanos() - began).isLessThan(TIMEOUT_NANOS);
+    trio.machine(B).resume();
+    trio.machine(C).resume();
+    trio.world.runFor(10 * SECONDS);
+    assertThat(trio.documentsOn(A) + trio.documentsOn(B) + trio.documentsOn(C)).isZero();
+  }
+
+  @Test
+  void withTheControllersDownOnlyAWriteThatReachesAllThreeIsAcknowledged() {
+    var trio = new Trio();
+    trio.controllers.setDown(true);
+    trio.mustWrite(put("d", "everywhere"));
+
+    trio.world.fabric().starve(C, Traffic.CHANGES);
+
+    assertThat(describe(trio.write(put("d", "on two")))).isEqualTo("unknown");
+  }
+
+  @Test
+  void aSilentReplicaSoonCostsNoGrace() {
+    var trio = new Trio();
+    trio.drive(C).setStalled(true);
+    IntStream.range(0, 5).forEach(i -> trio.mustWrite(put("d" + i, "x")));
+    long began = trio.world.nanos();
+
+    trio.mustWrite(put("d", "x"));
+
+    assertThat(trio.world.nanos() - began).isLessThan(ReplicationSettings.DEFAULT.graceNanos());
+  }
+
+  @Test
+  void steadyWritesAreBatchedAndCauseNoMarkAndNoFetch() {
+    var trio = new Trio();
+    var stores = new ArrayList<Object>();
+    trio.world
+        .fabric()
+        .watch(
+            sent -> {
+              if (sent.protocol().traffic() == Traffic.CHANGES && sent.to().equals(A)) {
+                stores.add(sent);
+              }
+            });
+
+    for (Write write : puts("d", 3_000)) {
+      var _ = trio.documents.write(List.of(write), TIMEOUT_NANOS);
+      trio.world.runFor(MILLIS / 6);
+    }
+    trio.world.runFor(SECONDS);
+
+    assertThat(trio.documentsOn(C)).isEqualTo(3_000);
+    assertThat(stores).hasSizeLessThan(300);
+    assertThat(trio.controllers.count(ShardCommand.AddMarks.class)).isZero();
+    assertThat(trio.counted("quillstone.replica.fetched.changes")).isZero();
+  }
+
+  @Test
+  void nearlyFullDisksRefusePutsButTakeDeletesAndTakedowns() {
+    var trio = new Trio();
+    List.of(A, B, C).forEach(node -> trio.drive(node).fillUp(1 << 20));
+    trio.world.runFor(3 * SECONDS);
+
+    assertThat(trio.write(List.of(put("d", "x"), delete("e"), takedown("f"))))
+        .map(WritesTest::describe)
+        .containsExactly("DISK_FULL", "over nothing", "over nothing");
+
+    List.of(A, B, C).forEach(node -> trio.drive(node).makeRoom());
+    trio.world.runFor(3 * SECONDS);
+    trio.mustWrite(put("d", "x"));
+  }
+
+  @Test
+  void stalledDisksMakeWritesBeRefusedRatherThanQueued() {
+    var trio = new Trio(Trio.SMALL);
+    List.of(A, B, C).forEach(node -> trio.drive(node).setStalled(true));
+    var calls = new ArrayList<CompletableFuture<List<Outcome>>>();
+
+    for (int i = 0; i < 100; i++) {
+      calls.add(trio.documents.write(puts(i + "-", 50), TIMEOUT_NANOS));
+      trio.world.runFor(10 * MILLIS);
+    }
+
+    List<String> outcomes =
+        calls.stream()
+            .flatMap(c -> trio.world.await(c).stream())
+            .map(WritesTest::describe)
+            .toList();
+    assertThat(outcomes).containsOnly("unknown", "OVERLOADED");
+    long unknown = outcomes.stream().filter("unknown"::equals).count();
+    assertThat(unknown).isLessThan(500);
+    List.of(A, B, C).forEach(node -> trio.drive(node).setStalled(false));
+    trio.world.runFor(5 * SECONDS);
+    assertThat(trio.documentsOn(A)).isLessThanOrEqualTo(unknown);
+    trio.mustWrite(put("d", "x"));
+  }
+}

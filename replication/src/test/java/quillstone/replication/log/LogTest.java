@@ -1,0 +1,127 @@
+package quillstone.replication.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Change;
+import quillstone.model.document.Key;
+import quillstone.model.document.Version;
+import quillstone.model.freshness.LogPosition;
+import quillstone.model.runtime.Disk;
+import quillstone.replication.log.LogReader.Opened;
+import quillstone.testkit.world.Boot;
+import quillstone.testkit.world.World;
+
+class LogTest {
+  private final World world = new World(1);
+  private final Boot boot = world.machine("a").start();
+  private final Disk disk = boot.disk();
+  private final List<Long> replayed = new ArrayList<>();
+
+  private static Frame frame(long offset, int bodyBytes) {
+    var change = new Change(new Key(0, "d"), Version.NONE, new byte[bodyBytes]);
+    return new Frame(
+        new LogPosition(1, offset - 1),
+        new LogPosition(1, offset),
+        Knowledge.NONE,
+        ShardSet.EMPTY,
+        List.of(new Frame.Batch(ShardSet.of(0), List.of(change))));
+  }
+
+  private Opened open() {
+    replayed.clear();
+    var opened = new CompletableFuture<Opened>();
+    LogReader.open(
+        boot.loop(),
+        disk,
+        (frames, next) -> {
+          frames.forEach(frame -> replayed.add(frame.position().offset()));
+          next.run();
+        },
+        opened::complete);
+    return world.await(opened);
+  }
+
+  private void write(LogWriter writer, Frame frame) {
+    var durable = new CompletableFuture<Void>();
+    writer.write(frame, () -> durable.complete(null));
+    world.await(durable);
+  }
+
+  private void append(long segment, byte[] bytes) {
+    world.await(disk.append(LogFormat.segmentName(segment), bytes));
+  }
+
+  @Test
+  void framesOfAnySizeComeBackAcrossSegments() {
+    LogWriter writer = open().writer();
+    write(writer, frame(1, 3 << 20));
+    write(writer, frame(2, 9 << 20));
+    writer.roll();
+    write(writer, frame(3, 0));
+
+    Opened opened = open();
+
+    assertThat(replayed).containsExactly(1L, 2L, 3L);
+    assertThat(opened.end()).isEqualTo(new LogPosition(1, 3));
+    assertThat(opened.damaged()).isFalse();
+  }
+
+  @Test
+  void aTailTornAtAnyByteIsDroppedAndTheLogGoesOn() {
+    byte[] torn = LogFormat.encode(frame(2, 10));
+    for (int kept = 1; kept < torn.length; kept++) {
+      world.await(disk.list()).forEach(file -> world.await(disk.delete(file.name())));
+      append(1, LogFormat.encode(frame(1, 10)));
+      append(1, Arrays.copyOf(torn, kept));
+
+      write(open().writer(), frame(2, 20));
+
+      assertThat(open().damaged()).isFalse();
+      assertThat(replayed).containsExactly(1L, 2L);
+    }
+  }
+
+  @Test
+  void anyFlippedBitEndsTheLogThere() {
+    byte[] sound = LogFormat.encode(frame(2, 10));
+    for (int bit = 0; bit < 8 * sound.length; bit++) {
+      byte[] flipped = sound.clone();
+      flipped[bit / 8] ^= (byte) (1 << (bit % 8));
+      world.await(disk.delete(LogFormat.segmentName(1)));
+      append(1, LogFormat.encode(frame(1, 10)));
+      append(1, flipped);
+      append(2, LogFormat.encode(frame(3, 10)));
+
+      assertThat(open().damaged()).isTrue();
+      assertThat(replayed).containsExactly(1L);
+      assertThat(world.await(disk.list())).hasSize(1);
+    }
+  }
+
+  @Test
+  void anUnknownFormatIsRefusedAndLeftAlone() {
+    var bytes = ByteBuffer.wrap(LogFormat.encode(frame(1, 10)));
+    bytes.put(LogFormat.HEADER_BYTES, (byte) 4);
+    bytes.putInt(4, checksum(bytes.array(), LogFormat.HEADER_BYTES, bytes.limit()));
+    bytes.putInt(8, checksum(bytes.array(), 0, 8));
+    append(1, bytes.array());
+
+    assertThatThrownBy(this::open).hasMessageContaining("format version 2");
+    assertThat(world.await(disk.list())).hasSize(1);
+  }
+
+  private static int checksum(byte[] bytes, int from, int to) {
+    var crc = new CRC32C();
+    crc.update(bytes, from, to - from);
+    return (int) crc.getValue();
+  }
+}
