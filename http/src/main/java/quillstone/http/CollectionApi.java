@@ -16,7 +16,7 @@ import quillstone.model.search.Searches;
 public final class CollectionApi {
   private CollectionApi() {}
 
-  /** The routes, busiest first. Deadlines given to {@code searches} are on System.nanoTime. */
+  /** The routes. Deadlines given to {@code searches} are on System.nanoTime. */
   public static List<Route> routes(Archive archive, Documents documents, Searches searches) {
     return Stream.of(
             new SearchApi(archive, searches).routes(),

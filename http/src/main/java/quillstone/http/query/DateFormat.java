@@ -55,7 +55,8 @@ public sealed interface DateFormat {
       default -> {
         try {
           yield new Custom(format, DateTimeFormatter.ofPattern(format, Locale.ROOT));
-        } catch (IllegalArgumentException e) {
+        } catch (IllegalArgumentException | ClassCastException e) {
+          // The JDK throws the second for some padded patterns, such as "pch".
           throw ApiException.badRequest("the date format [" + format + "] is not supported");
         }
       }

@@ -2,7 +2,9 @@ package quillstone.http.query;
 
 import java.util.List;
 import java.util.function.Supplier;
+import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.QueryVisitor;
 import quillstone.http.server.ApiException;
 import quillstone.model.search.LuceneRewrite;
 import quillstone.model.search.Query;
@@ -12,8 +14,7 @@ final class QueryLimits {
   private static final int MAX_DEPTH = 64;
   private static final int MAX_TEXT_CHARS = 32_000;
 
-  /** Lucene's parsers recurse at each, before there is a query whose depth can be measured. */
-  private static final int MAX_PARENTHESES = 256;
+  private static final int MAX_NESTING_SIGNS = 256;
 
   /** Each is looked up in the dictionary of every segment of every shard. */
   private static final int MAX_WILDCARDS = 64;
@@ -39,21 +40,36 @@ final class QueryLimits {
     }
   }
 
-  /** Refuses a query string that is too much for Lucene's parsers. */
-  static String checkedText(String text) {
+  /**
+   * Refuses a query string that is too much for Lucene's parsers.
+   *
+   * @param nestingSigns characters at which the parser may recurse, before there is a query whose
+   *     depth can be measured
+   */
+  static String checkedText(String text, String nestingSigns) {
     if (text.length() > MAX_TEXT_CHARS
-        || text.chars().filter(c -> c == '(').count() > MAX_PARENTHESES) {
+        || text.chars().filter(c -> nestingSigns.indexOf(c) >= 0).count() > MAX_NESTING_SIGNS) {
       throw ApiException.badRequest(
-          "a query string may have at most %d characters and %d pairs of parentheses"
-              .formatted(MAX_TEXT_CHARS, MAX_PARENTHESES));
+          "a query string may have at most %d characters and %d of the signs [%s]"
+              .formatted(MAX_TEXT_CHARS, MAX_NESTING_SIGNS, nestingSigns));
     }
     return text;
   }
 
-  private void check(Query query, int depth, double boost) {
+  /** What one of Lucene's parsers built. Operators that alternate nest with no parentheses. */
+  static Query checkedParse(org.apache.lucene.search.Query parsed) {
+    parsed.visit(new DepthCheck(0));
+    return LuceneRewrite.fromLucene(parsed);
+  }
+
+  private static void checkDepth(int depth) {
     if (depth > MAX_DEPTH) {
       throw ApiException.badRequest("a query may nest at most " + MAX_DEPTH + " deep");
     }
+  }
+
+  private void check(Query query, int depth, double boost) {
+    checkDepth(depth);
     if (boost > MAX_TOTAL_BOOST) {
       throw ApiException.badRequest("boosts may multiply to at most " + MAX_TOTAL_BOOST);
     }
@@ -76,6 +92,21 @@ final class QueryLimits {
   private void checkAll(List<Query> clauses, int depth, double boost) {
     for (Query clause : clauses) {
       check(clause, depth + 1, boost);
+    }
+  }
+
+  private static final class DepthCheck extends QueryVisitor {
+    private final int steps;
+
+    DepthCheck(int steps) {
+      this.steps = steps;
+    }
+
+    @Override
+    public QueryVisitor getSubVisitor(Occur occur, org.apache.lucene.search.Query parent) {
+      // A Boolean query takes up to two steps to reach a clause.
+      checkDepth(steps / 2);
+      return new DepthCheck(steps + 1);
     }
   }
 }

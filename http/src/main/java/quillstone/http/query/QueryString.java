@@ -16,7 +16,6 @@ import quillstone.http.server.ApiException;
 import quillstone.http.server.Parameters;
 import quillstone.http.server.Values;
 import quillstone.model.schema.Mapping.Field;
-import quillstone.model.search.LuceneRewrite;
 
 /**
  * {@code query_string} and {@code ?q=}: Lucene's classic grammar, with leaves built as OpenSearch
@@ -77,7 +76,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     try {
       return text.isBlank()
           ? Queries.NONE
-          : LuceneRewrite.fromLucene(parse(QueryLimits.checkedText(text)));
+          : QueryLimits.checkedParse(parse(QueryLimits.checkedText(text, "(")));
     } catch (ParseException | IllegalArgumentException e) {
       if (e.getCause() instanceof IndexSearcher.TooManyClauses tooMany) {
         throw tooMany;

@@ -10,7 +10,6 @@ import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.input.Options;
 import quillstone.http.server.ApiException;
-import quillstone.model.search.LuceneRewrite;
 
 /** {@code simple_query_string}: Lucene's grammar, with leaves built as OpenSearch builds them. */
 final class SimpleQueryString extends SimpleQueryParser {
@@ -33,9 +32,9 @@ final class SimpleQueryString extends SimpleQueryParser {
 
   static quillstone.model.search.Query fromClause(Context context, Options options) {
     Context.skipIdleOptions(options);
-    String text = QueryLimits.checkedText(options.required("query"));
+    String text = QueryLimits.checkedText(options.required("query"), "(|+");
     return Queries.withMinimum(
-        LuceneRewrite.fromLucene(new SimpleQueryString(context, options).parse(text)),
+        QueryLimits.checkedParse(new SimpleQueryString(context, options).parse(text)),
         options.text("minimum_should_match"));
   }
 

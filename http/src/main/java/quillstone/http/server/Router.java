@@ -13,7 +13,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** The routing table. The first route added that fits a request takes it. Thread-safe. */
+/**
+ * The routing table. A path that starts with a name wins over one that starts with a variable.
+ * Thread-safe.
+ */
 final class Router {
   private static final Set<String> ALWAYS_ACCEPTED = Set.of("pretty", "human", "error_trace");
   private static final Duration[] LATENCY_BUCKETS =
@@ -92,7 +95,13 @@ final class Router {
   }
 
   void add(Route route) {
-    route.paths().forEach(path -> endpoints.add(new Endpoint(route, path)));
+    for (String path : route.paths()) {
+      if (path.startsWith("/{")) {
+        endpoints.addLast(new Endpoint(route, path));
+      } else {
+        endpoints.addFirst(new Endpoint(route, path));
+      }
+    }
   }
 
   @Nullable Endpoint find(String method, Target target) {

@@ -1,0 +1,132 @@
+package quillstone.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quillstone.http.RawClient.Reply;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Version;
+
+class DocumentApiTest {
+  @AutoClose private final Served served;
+  private final RawClient client;
+
+  DocumentApiTest() throws IOException {
+    served = Served.ready();
+    client = served.client;
+  }
+
+  @Test
+  void aDocumentIsCreatedReplacedReadAndDeleted() throws IOException {
+    String path = " /archive/_doc/a%2Fb+%C3%A9";
+    assertThat(client.call("PUT" + path + "?refresh=true", "{'title':'a'}").status())
+        .isEqualTo(201);
+    Reply updated = client.call("PUT" + path, "{ 'title':'b', 'n':1.50 }");
+    assertThat(updated.at("/result").asText()).isEqualTo("updated");
+    assertThat(updated.at("/_id").asText()).isEqualTo("a/b+é");
+    assertThat(client.call("GET" + path).body()).contains("{ \"title\":\"b\", \"n\":1.50 }");
+    assertThat(client.call("DELETE" + path).at("/result").asText()).isEqualTo("deleted");
+    assertThat(client.call("DELETE" + path).status()).isEqualTo(404);
+    assertThat(client.call("HEAD" + path).status()).isEqualTo(404);
+    String generated = client.call("POST /archive/_doc", "{}").at("/_id").asText();
+    assertThat(client.call("GET /archive/_doc/" + generated).status()).isEqualTo(200);
+  }
+
+  @Test
+  void anExternalVersionMustRise() throws IOException {
+    String put = "PUT /archive/_doc/1?version_type=external&version=";
+    assertThat(client.call(put + 7, "{}").at("/_version").asInt()).isEqualTo(7);
+    assertThat(client.call(put + 7, "{}").status()).isEqualTo(409);
+  }
+
+  @Test
+  void aTakedownStoresItsReceiptAndNeverShowsItAsASource() throws IOException {
+    Reply reply = client.call("POST /archive/_takedown/1", "{'reason':'sealed \\'x\\''}");
+    assertThat(reply.at("/result").asText()).isEqualTo("taken_down");
+    assertThat(new String(served.archive.stored("1").body(), UTF_8))
+        .startsWith("{\"time\":\"20")
+        .endsWith("\"reason\":\"sealed \\\"x\\\"\",\"requested_by\":\"anonymous\"}");
+    assertThat(client.call("PUT /archive/_doc/1", "{}").status()).isEqualTo(410);
+    assertThat(client.call("GET /archive/_doc/1").body()).endsWith("\"found\":false}");
+  }
+
+  @Test
+  void theStatusSaysWhetherAWriteMayYetTakeEffect() throws IOException {
+    served.archive.forcedOutcome = new Outcome.Unknown("no reply");
+    assertThat(client.call("PUT /archive/_doc/1", "{}").status()).isEqualTo(504);
+    served.archive.forcedOutcome = new Outcome.Refused(Outcome.Reason.NO_MAJORITY, "shard 3");
+    assertThat(client.call("DELETE /archive/_doc/1").status()).isEqualTo(503);
+    assertThat(client.call("GET /archive/_doc/1").status()).isEqualTo(503);
+    Reply many = client.call("GET /archive/_mget", "{'ids':['1']}");
+    assertThat(many.at("/docs/0/error/reason").asText()).isEqualTo("shard 3");
+    assertThat(many.at("/docs/0").has("found")).isFalse();
+  }
+
+  @Test
+  void aBadItemOfABulkFailsAlone() throws IOException {
+    Reply reply =
+        client.call(
+            "POST /archive/_bulk",
+            """
+            {'index':{'_id':'1'}}\r
+            {'title':'one'}\r
+            {'index':{'_id':'2'}}
+            {'published':'yesterday'}
+
+            {'index':{'_id':'3'}}
+            {'title':
+            {'update':{'_id':'1'}}
+            {'delete':{'_id':'1'}}
+            {'index':{'_id':'4','routing':'r'}}
+            {}
+            {'delete':{'_id':'5'}}
+            {'delete':{'_id':'1','_index':'other'}}
+            {'delete':{'_id':'\\ud800'}}
+            {'takedown':{'_id':6,'reason':'sealed'}}
+            {'index':{'_id':6}}
+            {}
+            """);
+    assertThat(reply.at("/errors").asBoolean()).isTrue();
+    assertThat(reply.at("/items").findValuesAsText("status"))
+        .isEqualTo(List.of("201 400 400 400 400 404 404 400 200 410".split(" ")));
+    assertThat(reply.at("/items/4/index/error/reason").asText()).contains("line 10", "routing");
+    Reply many =
+        client.call("POST /_mget", "{'docs':[{'_index':'archive','_id':1,'_source':'title'}]}");
+    assertThat(many.at("/docs/0/_source/title").asText()).isEqualTo("one");
+    assertThat(served.archive.stored("4").version()).isEqualTo(Version.NONE);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          PUT /archive/_doc/1 | `` | must be a JSON object
+          PUT /archive/_doc/1 | {'pages':'many'} | [pages]
+          PUT /archive/_doc/1?version=3 | {} | go together
+          PUT /archive/_doc/1?version=0&version_type=external | {} | [version] must be from 1
+          PUT /archive/_doc/1?version=3&version_type=external_gte | {} | [external_gte]
+          PUT /archive/_doc/1?op_type=create | {} | [create]
+          PUT /archive/_doc/1?if_seq_no=1 | {} | [if_seq_no]
+          PUT /archive/_doc/1?timeout=soon | {} | [soon]
+          POST /archive/_takedown/1 | {'why':'x'} | [why]
+          POST /archive/_bulk | {'index':{'_id':1}}~{} | newline
+          POST /archive/_bulk | {'index':{'_id':1}}~{}~{'index':~{}~ | [line 3] is not valid JSON
+          POST /archive/_bulk | {'index':{'_id':1}}~{}~{'upsert':{}}~ | [upsert]
+          POST /archive/_bulk | {'index':{'_id':1}}~{}~{'index':{}}~ | line 3 must be followed
+          """)
+  void aRefusalNamesItsCauseAndWritesNothing(String line, String body, String cause)
+      throws IOException {
+    Reply reply = client.call(line, body.replace('~', '\n'));
+    assertThat(reply.status()).isEqualTo(400);
+    assertThat(reply.reason()).contains(cause);
+    assertThat(served.archive.stored("1").version()).isEqualTo(Version.NONE);
+  }
+}

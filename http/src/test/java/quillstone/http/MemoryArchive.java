@@ -1,0 +1,102 @@
+package quillstone.http;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Action;
+import quillstone.model.document.Change;
+import quillstone.model.document.Documents;
+import quillstone.model.document.Key;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Stamp;
+import quillstone.model.document.Version;
+import quillstone.model.document.Write;
+import quillstone.model.schema.Archive;
+import quillstone.model.search.Answer;
+import quillstone.model.search.Coverage;
+import quillstone.model.search.Search;
+import quillstone.model.search.Searches;
+import quillstone.model.wire.Codec;
+import quillstone.testkit.search.BruteForce;
+
+/** A cluster that is a map, searched by brute force. */
+final class MemoryArchive implements Documents, Searches {
+  private static final Codec<Search> WIRE = Codec.of(Search.class);
+
+  private final Archive archive;
+  private final BruteForce bruteForce;
+  private final Map<String, Change> changes = new HashMap<>();
+  private long clock;
+
+  /** If set, what every write and read comes to. */
+  volatile Outcome forcedOutcome;
+
+  /** If set, what every search comes to. */
+  volatile CompletableFuture<Answer> forcedAnswer;
+
+  volatile ShardSet missing = ShardSet.EMPTY;
+  volatile long lastDeadlineNanos;
+  volatile boolean lastFresh;
+  volatile Search lastSearch;
+
+  MemoryArchive(Archive archive) {
+    this.archive = archive;
+    this.bruteForce = new BruteForce(archive.mapping());
+  }
+
+  synchronized Change stored(String id) {
+    return changes.getOrDefault(id, Change.absent(Key.of(id, archive.shardCount())));
+  }
+
+  @Override
+  public synchronized CompletableFuture<List<Outcome>> write(List<Write> writes, long timeout) {
+    return completedFuture(
+        writes.stream()
+            .map(write -> forcedOutcome == null ? apply(write) : forcedOutcome)
+            .toList());
+  }
+
+  @Override
+  public synchronized CompletableFuture<List<Outcome>> get(List<String> ids, long timeout) {
+    return completedFuture(
+        ids.stream()
+            .map(id -> forcedOutcome == null ? new Outcome.Found(stored(id)) : forcedOutcome)
+            .toList());
+  }
+
+  @Override
+  public synchronized CompletableFuture<Answer> search(
+      Search search, boolean fresh, long deadline) {
+    lastSearch = WIRE.decode(WIRE.encode(search));
+    lastFresh = fresh;
+    lastDeadlineNanos = deadline;
+    if (forcedAnswer != null) {
+      return forcedAnswer;
+    }
+    ShardSet covered = ShardSet.range(0, archive.shardCount()).minus(missing);
+    var visible = changes.values().stream().filter(c -> covered.contains(c.key().shard())).toList();
+    return completedFuture(
+        new Answer.Found(
+            bruteForce.search(lastSearch, visible), new Coverage(archive.shardCount(), covered)));
+  }
+
+  private Outcome apply(Write write) {
+    Change old = stored(write.id());
+    boolean takedown = write.action() == Action.TAKEDOWN;
+    if (old.version().takenDown() && !takedown) {
+      return new Outcome.Refused(Outcome.Reason.TAKEN_DOWN, "taken down");
+    }
+    if (write.externalVersion() != 0 && write.externalVersion() <= old.version().external()) {
+      return new Outcome.Refused(Outcome.Reason.VERSION_CONFLICT, "too old");
+    }
+    long external = Math.max(write.externalVersion(), old.version().external());
+    var version = new Version(takedown, external, new Stamp(1, ++clock, 0));
+    var change = new Change(old.key(), version, write.body());
+    changes.put(write.id(), change);
+    return new Outcome.Written(change.head(), old.action() == Action.PUT);
+  }
+}

@@ -1,0 +1,187 @@
+package quillstone.http;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.http.RawClient.Reply;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.search.Answer;
+import quillstone.model.search.Fetch;
+
+class SearchApiTest {
+  static final String DOCUMENTS =
+      """
+      {'index':{'_id':'a'}}
+      {'title':'Sealed records','body':'The court sealed the records','kind':'filing','published':'2020-01-31T12:00:00Z','pages':3,'court':{'fee':1.5}}
+      {'index':{'_id':'b'}}
+      {'title':'Open court','body':['Records of the court','Sealing orders'],'kind':['news','filing'],'published':'2020-04-01','pages':10}
+      {'index':{'_id':'c'}}
+      {'title':'Due process','body':'Process is due','kind':'Record*'}
+      """;
+
+  @AutoClose private final Served served;
+  private final RawClient client;
+
+  SearchApiTest() throws IOException {
+    served = Served.ready();
+    client = served.client;
+    assertThat(client.call("POST /archive/_bulk", DOCUMENTS).body()).contains("\"errors\":false");
+  }
+
+  @ParameterizedTest
+  @CsvFileSource(resources = "/queries.csv", delimiterString = "=>", quoteCharacter = '`')
+  void findsTheseIdsInThisOrder(String query, String ids) throws IOException {
+    assertThat(String.join(" ", ids(search("{'query':" + query + "}")))).isEqualTo(ids);
+  }
+
+  @ParameterizedTest
+  @CsvFileSource(resources = "/refused-searches.csv", delimiterString = "=>", quoteCharacter = '`')
+  void namesWhatItCannotDo(String body, String cause) throws IOException {
+    Reply reply = client.call("POST /archive/_search?timeout=1m", body);
+    assertThat(reply.reason()).contains(cause);
+    assertThat(reply.status()).isEqualTo(400);
+  }
+
+  @Test
+  void refusesQueriesPastTheLimits() throws IOException {
+    String deep = "{'bool':{'must':".repeat(60) + "{'match_all':{}}" + "}}".repeat(60);
+    assertThat(refusal(deep)).contains("nesting depth");
+    assertThat(refusal("{'match':{'title':'" + "a ".repeat(1025) + "'}}")).contains("1024");
+    assertThat(refusal("{'terms':{'kind':[" + "1,".repeat(65_536) + "1]}}")).contains("65536");
+    String simple = "{'simple_query_string':{'fields':['kind'],'query':'%s'}}";
+    assertThat(refusal(simple.formatted("a|b+".repeat(128)))).contains("nest at most");
+    assertThat(refusal(simple.formatted("(".repeat(9000)))).contains("256 of the signs");
+    assertThat(refusal(simple.formatted("a* ".repeat(65)))).contains("64 prefixes");
+  }
+
+  @Test
+  void aPartialAnswerSaysSoOrIsRefused() throws IOException {
+    assertThat(search("{}").at("/coverage").toString())
+        .isEqualTo("{\"partial\":false,\"covered\":\"0-7\",\"missing\":\"\"}");
+    served.archive.missing = ShardSet.of(4);
+
+    Reply partial = search("{'track_total_hits':true}");
+    assertThat(partial.at("/coverage").toString())
+        .isEqualTo("{\"partial\":true,\"covered\":\"0-3,5-7\",\"missing\":\"4\"}");
+    assertThat(partial.at("/timed_out").asBoolean()).isTrue();
+    assertThat(partial.at("/_shards/failed").asInt()).isEqualTo(1);
+    assertThat(partial.at("/hits/total/relation").asText()).isEqualTo("gte");
+    Reply refused = client.call("GET /_count?allow_partial_search_results=false&timeout=1m");
+    assertThat(refused.status()).isEqualTo(503);
+    assertThat(refused.at("/coverage/missing").asText()).isEqualTo("4");
+  }
+
+  @Test
+  void theShardsGetLessThanTheTimeoutAndASilentCoordinatorStillAnswers() throws IOException {
+    served.archive.forcedAnswer = new CompletableFuture<>();
+    long before = System.nanoTime();
+    Reply reply = client.call("GET /_search?search_type=dfs_query_then_fetch");
+    long after = System.nanoTime();
+
+    long arrival = served.archive.lastDeadlineNanos - Duration.ofMillis(225).toNanos();
+    assertThat(arrival).isBetween(before, after);
+    assertThat(served.archive.lastFresh).isTrue();
+    assertThat(reply.at("/coverage/missing").asText()).isEqualTo("0-7");
+  }
+
+  @Test
+  void overloadIsA429() throws IOException {
+    served.archive.forcedAnswer = completedFuture(new Answer.Overloaded("busy"));
+    assertThat(client.call("GET /_search").status()).isEqualTo(429);
+  }
+
+  @Test
+  void pagesFiltersAndCounts() throws IOException {
+    Reply page = search("{'from':1,'size':1,'_source':['title'],'track_total_hits':2}");
+    assertThat(ids(page)).containsExactly("b");
+    assertThat(page.at("/hits/hits/0/_source").toString()).isEqualTo("{\"title\":\"Open court\"}");
+    assertThat(page.at("/hits/total").toString()).isEqualTo("{\"value\":2,\"relation\":\"gte\"}");
+    assertThat(search("{'size':0}").at("/hits/total/relation").asText()).isEqualTo("eq");
+    assertThat(search("{'track_total_hits':false}").at("/hits").has("total")).isFalse();
+    assertThat(client.call("GET /_count?q=kind:filing&timeout=1m").at("/count").asInt())
+        .isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"published", "pages", "kind", "court.fee", "_score"})
+  void searchAfterVisitsEveryHitOnceThoughSomeLackTheField(String field) throws IOException {
+    for (String order : List.of("asc", "desc")) {
+      String sort = "'sort':[{'" + field + "':'" + order + "'},'_id']";
+      var visited = new ArrayList<String>();
+      JsonNode hit = search("{'size':1," + sort + "}").at("/hits/hits/0");
+      while (!hit.isMissingNode() && visited.size() < 9) {
+        visited.add(hit.get("_id").asText());
+        String next = "{'size':1," + sort + ",'search_after':" + hit.get("sort") + "}";
+        hit = search(next).at("/hits/hits/0");
+      }
+      assertThat(visited).hasSize(3).isEqualTo(ids(search("{" + sort + "}")));
+    }
+  }
+
+  @Test
+  void aggregationsRankTermsAndFillGapsBetweenDates() throws IOException {
+    Reply reply =
+        client.call(
+            "POST /_search?typed_keys=true&timeout=1m",
+            """
+            {'aggs':{'none':{'terms':{'field':'unmapped'}},'k':{'terms':{'field':'kind','size':2}},
+             'm':{'date_histogram':{'field':'published','calendar_interval':'month','format':'yyyy-MM'}}}}
+            """);
+    JsonNode kinds = reply.at("/aggregations/sterms#k");
+    assertThat(kinds.findValuesAsText("key")).containsExactly("filing", "Record*");
+    assertThat(kinds.get("sum_other_doc_count").asInt()).isEqualTo(1);
+    JsonNode months = reply.at("/aggregations/date_histogram#m");
+    assertThat(months.findValuesAsText("key_as_string")).startsWith("2020-01", "2020-02");
+    assertThat(months.findValuesAsText("doc_count")).containsExactly("1", "0", "0", "1");
+  }
+
+  @Test
+  void aHighlightedFieldInheritsWhatItDoesNotSet() throws IOException {
+    var _ =
+        search(
+            "{'highlight':{'encoder':'html','pre_tags':['<b>'],'post_tags':['</b>'],"
+                + "'fields':{'body*':{},'body':{'number_of_fragments':0}}}}");
+    assertThat(served.archive.lastSearch.fetch().highlights())
+        .containsExactly(
+            new Fetch.Highlight("body", 100, 0, "<b>", "</b>", true),
+            new Fetch.Highlight("body.exact", 100, 5, "<b>", "</b>", true));
+  }
+
+  @Test
+  void eachSearchOfAnMsearchHasItsOwnStatus() throws IOException {
+    Reply reply =
+        client.call(
+            "POST /_msearch?timeout=1m",
+            "\n{'size':1}\n{'index':'other'}\n{}\n{'index':['archive']}\n{'query':{'fuzzy':{}}}\n");
+    assertThat(reply.at("/responses").findValuesAsText("status"))
+        .containsExactly("200", "404", "400");
+    assertThat(reply.at("/responses/0/hits/hits/0/_id").asText()).isEqualTo("a");
+  }
+
+  private Reply search(String body) throws IOException {
+    Reply reply = client.call("POST /archive/_search?timeout=1m", body);
+    assertThat(reply.status()).as(reply.body()).isEqualTo(200);
+    return reply;
+  }
+
+  private String refusal(String query) throws IOException {
+    Reply reply = client.call("POST /_search", "{'query':" + query + "}");
+    assertThat(reply.status()).isEqualTo(400);
+    return reply.reason();
+  }
+
+  private static List<String> ids(Reply reply) {
+    return reply.at("/hits/hits").findValuesAsText("_id");
+  }
+}

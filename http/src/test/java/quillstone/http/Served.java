@@ -1,0 +1,64 @@
+package quillstone.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.util.function.UnaryOperator;
+import quillstone.http.mapping.MappingJson;
+import quillstone.http.server.HttpServer;
+import quillstone.model.schema.Archive;
+import quillstone.transport.net.Address;
+import quillstone.transport.thread.SocketThreads;
+
+/** The real server and API on one event loop, over a {@link MemoryArchive}. */
+final class Served implements AutoCloseable {
+  static final String MAPPING =
+      """
+      {"properties": {
+        "title": {"type": "text"},
+        "body": {"type": "text", "analyzer": "english", "fields": {"exact": {"type": "text"}}},
+        "kind": {"type": "keyword"}, "published": {"type": "date"}, "pages": {"type": "integer"},
+        "court": {"properties": {"fee": {"type": "double"}}}}}
+      """;
+  static final Archive ARCHIVE =
+      new Archive("archive", 8, MappingJson.parse(MAPPING.getBytes(UTF_8)));
+
+  final MemoryArchive archive = new MemoryArchive(ARCHIVE);
+  final SimpleMeterRegistry meters = new SimpleMeterRegistry();
+  final HttpServer server;
+  final RawClient client;
+  private final SocketThreads threads = new SocketThreads("test", 1);
+
+  private Served(UnaryOperator<HttpServer.Settings> adjust) throws IOException {
+    var settings = adjust.apply(HttpServer.Settings.open(new Address("127.0.0.1", 0)));
+    server = new HttpServer(settings, threads, meters);
+    server.serve(CollectionApi.routes(ARCHIVE, archive, archive));
+    client = connect();
+  }
+
+  static Served starting() throws IOException {
+    return new Served(settings -> settings);
+  }
+
+  static Served ready() throws IOException {
+    return ready(settings -> settings);
+  }
+
+  static Served ready(UnaryOperator<HttpServer.Settings> adjust) throws IOException {
+    var served = new Served(adjust);
+    served.server.ready();
+    return served;
+  }
+
+  RawClient connect() throws IOException {
+    return new RawClient(server.port());
+  }
+
+  @Override
+  public void close() throws IOException {
+    client.close();
+    server.close();
+    threads.close();
+  }
+}

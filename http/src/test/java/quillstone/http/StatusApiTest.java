@@ -1,0 +1,91 @@
+package quillstone.http;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import quillstone.http.RawClient.Reply;
+import quillstone.http.status.ClusterStatus;
+import quillstone.http.status.ClusterStatus.Node;
+import quillstone.http.status.FaultsApi;
+import quillstone.http.status.StatusApi;
+import quillstone.model.cluster.Member;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.Role;
+import quillstone.model.cluster.ShardSet;
+import quillstone.transport.fault.Fault;
+import quillstone.transport.fault.Faults;
+
+class StatusApiTest {
+  private static final ShardSet ALL = ShardSet.range(0, Served.ARCHIVE.shardCount());
+
+  @AutoClose private final Served served;
+  private final RawClient client;
+  private volatile List<Node> nodes =
+      List.of(node("n1", true, ALL), node("n2", false, ALL), node("n3", true, ShardSet.of(0)));
+
+  StatusApiTest() throws IOException {
+    served = Served.starting();
+    client = served.client;
+    ClusterStatus status = () -> completedFuture(new ClusterStatus.Snapshot(nodes, List.of("w")));
+    served.server.serve(StatusApi.routes(Served.ARCHIVE, new NodeId("n1"), status));
+    served.server.serve(StatusApi.metrics(() -> "up 1\n"));
+  }
+
+  @Test
+  void onlyTheRootWaitsForTheNodeToBeReady() throws IOException {
+    assertThat(client.call("GET /metrics").body()).isEqualTo("up 1\n");
+    assertThat(client.call("GET /").status()).isEqualTo(503);
+    served.server.ready();
+    assertThat(client.call("GET /").at("/name").asText()).isEqualTo("n1");
+  }
+
+  @Test
+  void healthIsRedWhileAShardLacksAMajorityAndCanBeAwaited() throws IOException {
+    Reply red = client.call("GET /_cluster/health?wait_for_status=yellow&timeout=1ms");
+    assertThat(red.status()).isEqualTo(408);
+    assertThat(red.body()).contains("\"red\"", "\"unassigned_shards\":8", "\"active_shards\":9");
+
+    client.send("GET /_cluster/health?wait_for_status=yellow", new byte[0]);
+    nodes = List.of(node("n1", true, ALL), node("n2", false, ALL), node("n3", true, ALL));
+    assertThat(client.read().at("/status").asText()).isEqualTo("yellow");
+    nodes = List.of(node("n1", true, ALL), node("n2", true, ALL), node("n3", true, ALL));
+    assertThat(client.call("GET /_cluster/health").at("/status").asText()).isEqualTo("green");
+  }
+
+  @Test
+  void catListsEveryReplicaAndNode() throws IOException {
+    assertThat(client.call("GET /_cat/shards?format=json").at("").findValuesAsText("state"))
+        .hasSize(24)
+        .endsWith("STARTED", "UNASSIGNED", "INITIALIZING");
+    assertThat(client.call("GET /_cat/nodes?v&h=name,state").body())
+        .isEqualTo("name state\nn1   up\nn2   down\nn3   up\n");
+  }
+
+  @Test
+  void faultsAreAddedAndCleared() throws IOException {
+    var faults = new Faults();
+    served.server.serve(FaultsApi.routes(faults));
+    var _ = client.call("POST /_faults", "{'kind':'cut','peers':['n2'],'direction':'in'}");
+    assertThat(client.call("POST /_faults", "{'kind':'lag','share':1}").reason()).contains("share");
+    assertThat(faults.active())
+        .containsExactly(new Fault.Cut(Set.of(new NodeId("n2")), true, false));
+    var _ = client.call("DELETE /_faults");
+    assertThat(faults.active()).isEmpty();
+  }
+
+  @Test
+  void faultsAre404UnlessSwitchedOn() throws IOException {
+    served.server.serve(FaultsApi.routes(null));
+    assertThat(client.call("POST /_faults", "{'kind':'lag'}").status()).isEqualTo(404);
+  }
+
+  private static Node node(String name, boolean up, ShardSet started) {
+    var member = new Member(new NodeId(name), "r1", List.of(Role.DATA), "h:1", "http://h:2");
+    return new Node(member, up, false, ALL, started);
+  }
+}

@@ -1,0 +1,58 @@
+package quillstone.http.mapping;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quillstone.model.schema.Mapping;
+import quillstone.model.schema.Mapping.Analysis;
+import quillstone.model.schema.Mapping.Field;
+
+class MappingJsonTest {
+  @Test
+  void readsTheBodyThatCreatesAnIndexAndWritesItsFieldsBack() {
+    Mapping mapping =
+        parse(
+            """
+            {'settings':{'index':{'similarity':{'default':{'type':'BM25','k1':0.9,'b':0.4}}}},
+             'mappings':{'properties':{
+               'body':{'type':'text','analyzer':'english',
+                       'fields':{'raw':{'type':'keyword','ignore_above':9}}},
+               'court':{'properties':{'fee':{'type':'float'}}}}}}
+            """);
+    assertThat(mapping.k1()).isEqualTo(0.9f);
+    assertThat(mapping.b()).isEqualTo(0.4f);
+    assertThat(mapping.fields())
+        .containsExactly(
+            new Field("body", "body", Mapping.Type.TEXT, Analysis.ENGLISH),
+            new Field("body.raw", "body", Mapping.Type.KEYWORD, Analysis.STANDARD, 9),
+            Field.of("court.fee", Mapping.Type.DOUBLE))
+        .isEqualTo(MappingJson.parse(MappingJson.format(mapping)).fields());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {} | from 1 to 1000 fields
+          {'properties':{'a':{'type':'geo_point'}}} | [geo_point]
+          {'properties':{'a':{'type':'text','analyzer':'french'}}} | [french]
+          {'properties':{'a':{'type':'keyword','index':false}}} | [index]
+          {'properties':{'_id':{'type':'keyword'}}} | may not start with _
+          {'properties':{'a':{'type':'text'},'a.b':{'type':'text'}}} | clashes
+          {'dynamic':'strict','properties':{'a':{'type':'text'}}} | [strict]
+          {'settings':{'number_of_shards':3}} | --shards
+          """)
+  void namesWhatItCannotIndex(String json, String cause) {
+    assertThatIllegalArgumentException().isThrownBy(() -> parse(json)).withMessageContaining(cause);
+  }
+
+  private static Mapping parse(String json) {
+    return MappingJson.parse(json.replace('\'', '"').getBytes(UTF_8));
+  }
+}
