@@ -31,8 +31,9 @@ class StatusApiTest {
   StatusApiTest() throws IOException {
     served = Served.starting();
     client = served.client;
-    ClusterStatus status = () -> completedFuture(new ClusterStatus.Snapshot(nodes, List.of("w")));
-    served.server.serve(StatusApi.routes(Served.ARCHIVE, new NodeId("n1"), status));
+    ClusterStatus status =
+        () -> completedFuture(new ClusterStatus.Snapshot(Served.ARCHIVE, nodes, List.of("w")));
+    served.server.serve(StatusApi.routes(new NodeId("n1"), status));
     served.server.serve(StatusApi.metrics(() -> "up 1\n"));
   }
 

@@ -5,6 +5,7 @@ import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.control.ControlClient;
+import quillstone.http.WarmUp;
 import quillstone.http.server.HttpServer;
 import quillstone.http.status.FaultsApi;
 import quillstone.http.status.StatusApi;
@@ -29,9 +30,12 @@ public final class Node {
     http.serve(FaultsApi.routes(config.faults() ? machine.faults() : null));
 
     ControlClient control = Membership.start(config, machine);
+    http.serve(StatusApi.routes(config.self().id(), new StatusView(control, config.archive())));
     log.info("{} is waiting to join through {}", config.self().id(), config.controllers());
+    if (config.self().has(Role.COORDINATOR)) {
+      WarmUp.run();
+    }
     Archive archive = Membership.awaitJoined(control).archive();
-    http.serve(StatusApi.routes(archive, config.self().id(), new StatusView(control)));
 
     if (config.self().has(Role.DATA)) {
       DataRole.start(machine, control, archive);

@@ -1,41 +1,68 @@
 package quillstone.node;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.ControlClient;
 import quillstone.control.status.ClusterStatus.NodeStatus;
 import quillstone.http.status.ClusterStatus;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardMap;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.Archive;
 
-/** Puts what the controllers know into the terms of the status endpoints. */
-record StatusView(ControlClient control) implements ClusterStatus {
+/**
+ * Puts what the controllers know into the terms of the status endpoints.
+ *
+ * @param configured stands in for the cluster's collection until this node has joined
+ */
+record StatusView(ControlClient control, Archive configured) implements ClusterStatus {
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   @Override
   public CompletableFuture<Snapshot> snapshot() {
+    boolean joined = control.joined().state() == Future.State.SUCCESS;
+    Archive archive = joined ? control.state().archive() : configured;
+    Map<NodeId, ShardSet> placed = joined ? placement(control.state().shardMap()) : Map.of();
     return control
         .status(PATIENCE_NANOS)
         .thenApply(
             status ->
                 new Snapshot(
-                    status.nodes().stream().map(node -> view(node, status.leader())).toList(),
+                    archive,
+                    status.nodes().stream()
+                        .map(node -> view(node, placed, status.leader()))
+                        .toList(),
                     status.waits()))
         .exceptionally(
             _ ->
                 new Snapshot(
+                    archive,
                     List.of(),
                     List.of("No controller answers, so the state of the nodes is unknown.")));
   }
 
-  private static Node view(NodeStatus node, @Nullable NodeId leader) {
-    var replicas = node.replicas();
+  /** From the map, and not from the nodes' reports: a silent node's replicas count as missing. */
+  private static Map<NodeId, ShardSet> placement(ShardMap map) {
+    var placed = new HashMap<NodeId, ShardSet>();
+    for (ShardMap.Copyset copyset : map.copysets()) {
+      copyset.nodes().forEach(node -> placed.merge(node, copyset.shards(), ShardSet::union));
+    }
+    return placed;
+  }
+
+  private static Node view(NodeStatus node, Map<NodeId, ShardSet> placed, @Nullable NodeId leader) {
+    NodeId id = node.member().id();
+    ShardSet assigned = placed.getOrDefault(id, ShardSet.EMPTY);
     return new Node(
         node.member(),
         node.alive(),
-        node.member().id().equals(leader),
-        replicas.serving().union(replicas.recovering()),
-        replicas.serving());
+        id.equals(leader),
+        assigned,
+        node.replicas().serving().intersect(assigned));
   }
 }

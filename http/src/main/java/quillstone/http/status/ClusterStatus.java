@@ -5,6 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.Archive;
 
 /** What this node knows of the cluster. Any thread may call it, and it must not block. */
 public interface ClusterStatus {
@@ -16,7 +17,7 @@ public interface ClusterStatus {
    *
    * @param warnings sentences for the operator, such as what a recovery is waiting for
    */
-  record Snapshot(List<Node> nodes, List<String> warnings) {}
+  record Snapshot(Archive archive, List<Node> nodes, List<String> warnings) {}
 
   /**
    * One member and its replicas.

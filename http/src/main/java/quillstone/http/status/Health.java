@@ -27,7 +27,8 @@ final class Health {
   private final int[] replicasByState = new int[ReplicaState.values().length];
 
   @SuppressWarnings("EnumOrdinal") // An index into a private array.
-  Health(Snapshot snapshot, int shardCount) {
+  Health(Snapshot snapshot) {
+    int shardCount = snapshot.archive().shardCount();
     this.snapshot = snapshot;
     assignedByShard = new int[shardCount];
     startedByShard = new int[shardCount];

@@ -39,19 +39,18 @@ public final class StatusApi {
   /** These walk every replica or meter, which is too slow for a core's loop or a socket's. */
   private static final Executor OFF_LOOP = Thread::startVirtualThread;
 
-  private final Archive archive;
   private final NodeId self;
   private final ClusterStatus status;
 
-  private StatusApi(Archive archive, NodeId self, ClusterStatus status) {
-    this.archive = archive;
+  private StatusApi(NodeId self, ClusterStatus status) {
+
     this.self = self;
     this.status = status;
   }
 
   /** All but {@code /} are served before the node is ready, so that it can say why it is not. */
-  public static List<Route> routes(Archive archive, NodeId self, ClusterStatus status) {
-    var api = new StatusApi(archive, self, status);
+  public static List<Route> routes(NodeId self, ClusterStatus status) {
+    var api = new StatusApi(self, status);
     return List.of(
         Route.of("GET", "/", Access.PUBLIC, Route.Handler.now(_ -> Response.json(200, api::about))),
         Route.of("GET", "/_cluster/health /_cluster/health/{index}", Access.READ, api::health)
@@ -99,7 +98,7 @@ public final class StatusApi {
 
   private CompletableFuture<Response> health(Request request) {
     Parameters url = request.parameters();
-    Names.requireSelected(archive, url.text("index"));
+
     var worst =
         Health.Colour.valueOf(
             url.choice("wait_for_status", "red", "yellow", "green").toUpperCase(Locale.ROOT));
@@ -109,27 +108,38 @@ public final class StatusApi {
     }
     int count = Integer.parseInt(nodes.replace(">=", ""));
     return await(
+        request,
         health ->
             health.colour().compareTo(worst) <= 0
                 && (nodes.startsWith(">=") ? health.nodesUp() >= count : health.nodesUp() == count),
         request.arrivalNanos() + url.timeout(DEFAULT_WAIT).toNanos());
   }
 
-  private CompletableFuture<Response> await(Predicate<Health> wanted, long deadlineNanos) {
-    return status
-        .snapshot()
+  private CompletableFuture<Response> await(
+      Request request, Predicate<Health> wanted, long deadlineNanos) {
+    return snapshot(request)
         .thenComposeAsync(
             snapshot -> {
-              var health = new Health(snapshot, archive.shardCount());
+              var health = new Health(snapshot);
               boolean met = wanted.test(health);
               if (met || System.nanoTime() - deadlineNanos >= 0) {
                 return CompletableFuture.completedFuture(healthResponse(health, !met));
               }
               return new CompletableFuture<Boolean>()
                   .completeOnTimeout(true, POLL_MILLIS, TimeUnit.MILLISECONDS)
-                  .thenComposeAsync(_ -> await(wanted, deadlineNanos), OFF_LOOP);
+                  .thenComposeAsync(_ -> await(request, wanted, deadlineNanos), OFF_LOOP);
             },
             OFF_LOOP);
+  }
+
+  private CompletableFuture<Snapshot> snapshot(Request request) {
+    return status
+        .snapshot()
+        .thenApply(
+            snapshot -> {
+              Names.requireSelected(snapshot.archive(), request.parameters().text("index"));
+              return snapshot;
+            });
   }
 
   private static Response healthResponse(Health health, boolean timedOut) {
@@ -143,15 +153,13 @@ public final class StatusApi {
   }
 
   private CompletableFuture<Response> nodes(Request request) {
-    return status
-        .snapshot()
+    return snapshot(request)
         .thenApplyAsync(now -> nodeTable(now).toResponse(request.parameters()), OFF_LOOP);
   }
 
   private CompletableFuture<Response> shards(Request request) {
-    Names.requireSelected(archive, request.parameters().text("index"));
-    return status
-        .snapshot()
+
+    return snapshot(request)
         .thenApplyAsync(now -> shardTable(now).toResponse(request.parameters()), OFF_LOOP);
   }
 
@@ -174,7 +182,8 @@ public final class StatusApi {
     return table;
   }
 
-  private Table shardTable(Snapshot snapshot) {
+  private static Table shardTable(Snapshot snapshot) {
+    Archive archive = snapshot.archive();
     var table = new Table("index", "shard", "state", "node", "rack");
     for (int shard = 0; shard < archive.shardCount(); shard++) {
       for (Node node : snapshot.nodes()) {
