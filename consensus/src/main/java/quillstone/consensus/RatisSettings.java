@@ -19,7 +19,7 @@ import org.apache.ratis.util.TimeDuration;
 
 /** Where we depart from Ratis's defaults, and why. */
 final class RatisSettings {
-  /** With a quarter of this kept behind it, the log holds about 5,000 entries at most. */
+  /** With a quarter of this kept behind it, the log holds 5,120 entries and a segment at most. */
   static final int ENTRIES_PER_SNAPSHOT = 4096;
 
   private RatisSettings() {}
@@ -58,8 +58,8 @@ final class RatisSettings {
     // Segments are filled with zeros beforehand, so a torn tail looks like damage. Cutting the log
     // there makes an old disk of it, which admission deals with.
     Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
-    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("1MB"));
-    Log.setPreallocatedSize(properties, SizeInBytes.valueOf("256KB"));
+    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("128KB"));
+    Log.setPreallocatedSize(properties, SizeInBytes.valueOf("128KB"));
     Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf("2MB"));
     Log.setWriteBufferSize(properties, SizeInBytes.valueOf("3MB"));
     Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf("256KB"));

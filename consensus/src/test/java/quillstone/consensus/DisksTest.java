@@ -147,7 +147,7 @@ class DisksTest {
     while (position() < RatisSettings.ENTRIES_PER_SNAPSHOT + 10) {
       revision = cluster.change();
     }
-    // A new term closes the open segment, and only closed ones can be purged.
+
     eventually("a snapshot", () -> !cluster.files(second, "snapshot").isEmpty());
     cluster.stop(second);
     damage(cluster.files(second, "snapshot").getFirst());

@@ -17,6 +17,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -265,7 +266,10 @@ final class LiveCluster implements AutoCloseable {
   }
 
   void stopAll() {
-    List.copyOf(running.keySet()).forEach(this::stop);
+    // Ratis takes up to a second to close.
+    try (var threads = Executors.newCachedThreadPool()) {
+      List.copyOf(running.keySet()).forEach(id -> threads.execute(() -> stop(id)));
+    }
   }
 
   @Override

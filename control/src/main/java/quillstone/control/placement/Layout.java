@@ -72,9 +72,20 @@ public final class Layout {
         .toList();
   }
 
+  /** How many replicas each node would hold in a first placement. */
+  static Map<NodeId, Integer> shares(int shardCount, List<Member> nodes) {
+    var layout = new Layout(nodes);
+    var _ = layout.widths(layout.line(), shardCount);
+    return layout.load;
+  }
+
+  private List<Member> line() {
+    return racks.stream().flatMap(List::stream).toList();
+  }
+
   private void placeSlice(int from, int to) {
     int columns = to - from;
-    List<Member> line = racks.stream().flatMap(List::stream).toList();
+    List<Member> line = line();
     int[] widths = widths(line, columns);
     var cells = new ArrayList<NodeId>();
     for (int i = 0; i < widths.length; i++) {

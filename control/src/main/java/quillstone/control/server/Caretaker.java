@@ -8,9 +8,12 @@ import org.slf4j.LoggerFactory;
 import quillstone.control.ControlSettings;
 import quillstone.control.Founding;
 import quillstone.control.placement.Layout;
+import quillstone.control.placement.Planner;
+import quillstone.control.shards.Group;
 import quillstone.control.state.Command;
 import quillstone.control.state.Ledger;
 import quillstone.model.cluster.Member;
+import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.runtime.Loop;
 
@@ -18,12 +21,19 @@ import quillstone.model.runtime.Loop;
 public final class Caretaker {
   private static final Logger LOG = LoggerFactory.getLogger(Caretaker.class);
 
+  /** While nothing moves, the planner runs at every so many ticks. */
+  private static final int IDLE_TICKS = 4;
+
   private final Loop loop;
   private final Founding founding;
 
+  private final ControlSettings settings;
   private final Attendance attendance;
   private final Consumer<Command> propose;
   private boolean foundedThisTick;
+  private long ticksLed;
+  private boolean busy;
+  private List<NodeId> stranded = List.of();
 
   public Caretaker(
       Loop loop,
@@ -34,6 +44,7 @@ public final class Caretaker {
     this.loop = loop;
     this.founding = founding;
 
+    this.settings = settings;
     this.attendance = attendance;
     this.propose = propose;
   }
@@ -52,6 +63,20 @@ public final class Caretaker {
 
   public void tick(boolean leading, @Nullable Ledger ledger) {
     foundedThisTick = false;
+    ticksLed = leading ? ticksLed + 1 : 0;
+    // A new leader may itself have been cut off, so every node first gets time to be heard.
+    boolean knowsWhoIsAlive = ticksLed * settings.heartbeatNanos() > settings.silenceNanos();
+    if (ledger == null || !knowsWhoIsAlive) {
+      stranded = List.of();
+    } else if (busy || ticksLed % IDLE_TICKS == 0) {
+      Planner.Plan plan = Planner.plan(ledger, attendance::silentNanos, settings);
+      for (Command command : plan.commands()) {
+        LOG.info("Planned: {}", command);
+        propose.accept(command);
+      }
+      stranded = List.copyOf(plan.stranded());
+      busy = !plan.commands().isEmpty() || ledger.groups().list().stream().anyMatch(Group::moving);
+    }
   }
 
   public List<String> waits(@Nullable Ledger ledger) {
@@ -60,7 +85,9 @@ public final class Caretaker {
           "the cluster is created once %d data nodes are up, and %d are"
               .formatted(founding.dataNodes(), dataNodes().size()));
     }
-    return List.of();
+    return stranded.stream()
+        .map(node -> "the replicas of " + node + " have nowhere to go: add a data node")
+        .toList();
   }
 
   private void foundIfReady() {

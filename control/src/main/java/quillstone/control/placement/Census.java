@@ -1,0 +1,86 @@
+package quillstone.control.placement;
+
+import static java.util.Objects.requireNonNull;
+import static quillstone.control.shards.Group.REPLICAS;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import quillstone.control.ControlSettings;
+import quillstone.control.shards.Seat;
+import quillstone.control.state.Ledger;
+import quillstone.control.state.Ledger.Enrolment;
+import quillstone.model.cluster.Member;
+import quillstone.model.cluster.NodeId;
+
+/** Which nodes should hold replicas, and how many each. */
+final class Census {
+  private final Map<NodeId, Enrolment> roster;
+  private final ToLongFunction<NodeId> silentNanos;
+  private final ControlSettings settings;
+  private final Map<NodeId, Integer> shares;
+  private final List<NodeId> targets;
+  private final int racks;
+
+  Census(Ledger ledger, ToLongFunction<NodeId> silentNanos, ControlSettings settings) {
+    this.roster = ledger.roster();
+    this.silentNanos = silentNanos;
+    this.settings = settings;
+    List<Member> holders =
+        roster.values().stream().map(Enrolment::member).filter(m -> shouldHold(m.id())).toList();
+    shares =
+        holders.size() < REPLICAS
+            ? Map.of()
+            : Layout.shares(ledger.archive().shardCount(), holders);
+    targets = holders.stream().map(Member::id).filter(this::isAlive).toList();
+    racks = countRacks(targets);
+  }
+
+  /** The nodes that can take replicas now, in order of name. */
+  List<NodeId> targets() {
+    return targets;
+  }
+
+  boolean isAlive(NodeId node) {
+    return !isSilentFor(node, settings.silenceNanos());
+  }
+
+  boolean isLost(NodeId node) {
+    return isSilentFor(node, settings.repairAfterNanos());
+  }
+
+  boolean isSilentFor(NodeId node, long nanos) {
+    return silentNanos.applyAsLong(node) >= nanos;
+  }
+
+  boolean shouldHold(NodeId node) {
+    Enrolment enrolment = roster.get(node);
+    return enrolment != null && enrolment.takesReplicas() && !isLost(node);
+  }
+
+  boolean serves(Seat seat) {
+    return seat.serving() && isAlive(seat.node());
+  }
+
+  int share(NodeId node) {
+    return shares.getOrDefault(node, 0);
+  }
+
+  /** How far from its share a node may be before that is worth a move, and a copyset more. */
+  int slack(NodeId node) {
+    return share(node) / 10;
+  }
+
+  int countRacks(List<NodeId> nodes) {
+    return (int) nodes.stream().map(this::rack).distinct().count();
+  }
+
+  /** How many racks a shard could span on the nodes that are up. */
+  int racksPossible() {
+    return Math.min(racks, REPLICAS);
+  }
+
+  String rack(NodeId node) {
+    return requireNonNull(roster.get(node)).member().rack();
+  }
+}

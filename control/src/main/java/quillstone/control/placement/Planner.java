@@ -1,0 +1,243 @@
+package quillstone.control.placement;
+
+import static java.util.Comparator.comparingInt;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+import quillstone.control.ControlSettings;
+import quillstone.control.shards.Group;
+import quillstone.control.shards.ShardCommand.BeginMove;
+import quillstone.control.shards.ShardCommand.CancelMove;
+import quillstone.control.state.Command;
+import quillstone.control.state.Ledger;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.Role;
+import quillstone.model.cluster.ShardSet;
+
+/**
+ * Chooses the next moves. It keeps nothing between rounds, so any leader carries on from the ledger
+ * alone. In order of urgency, it moves replicas off lost nodes, off draining nodes, out of racks
+ * that hold a shard twice, and from nodes above their share to nodes below it. It only proposes:
+ * the ledger's rules, and the nodes, make each move safe.
+ */
+public final class Planner {
+  /**
+   * One round's decisions.
+   *
+   * @param stranded nodes whose replicas should move, and have nowhere to go
+   */
+  public record Plan(List<Command> commands, SortedSet<NodeId> stranded) {}
+
+  /** One replica of a group, as a thing to give to a node that is below its share. */
+  private record Offer(Group group, NodeId donor, List<NodeId> members) {}
+
+  /** A target that has been silent for this long no longer holds up its shards. */
+  private static final long CANCEL_AFTER_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  /** Bounds a round's time on the controller's loop. */
+  private static final int MAX_RECEIVERS = 32;
+
+  private final Ledger ledger;
+  private final ControlSettings settings;
+  private final Census census;
+  private final Picture picture;
+  private final Plan plan = new Plan(new ArrayList<>(), new TreeSet<>());
+
+  /** The groups from which a move has begun in this round, by their first shard. */
+  private final Set<Integer> taken = new HashSet<>();
+
+  private Planner(Ledger ledger, ToLongFunction<NodeId> silentNanos, ControlSettings settings) {
+    this.ledger = ledger;
+    this.settings = settings;
+    this.census = new Census(ledger, silentNanos, settings);
+    this.picture = new Picture(ledger.groups().list());
+  }
+
+  public static Plan plan(
+      Ledger ledger, ToLongFunction<NodeId> silentNanos, ControlSettings settings) {
+    var planner = new Planner(ledger, silentNanos, settings);
+    List<Group> groups = ledger.groups().list();
+    groups.forEach(planner::cancelIfHopeless);
+    groups.forEach(planner::rebuild);
+    groups.forEach(planner::drain);
+    groups.forEach(planner::spreadOverRacks);
+    planner.balance();
+    planner.forgetTheDeparted();
+    return planner.plan;
+  }
+
+  private void cancelIfHopeless(Group group) {
+    Group.Move move = group.move();
+    if (move != null
+        && (!census.shouldHold(move.to()) || census.isSilentFor(move.to(), CANCEL_AFTER_NANOS))) {
+      plan.commands.add(new Command.OnShards(new CancelMove(group.shards())));
+    }
+  }
+
+  /** Replaces a member that is lost, or that is away and being drained. One good copy will do. */
+  private void rebuild(Group group) {
+    for (NodeId member : group.members()) {
+      boolean seatMayChange = group.leaving() == null || group.leaving().successor().equals(member);
+      if (!census.shouldHold(member)
+          && !census.isAlive(member)
+          && group.move() == null
+          && seatMayChange
+          && group.seats().stream().anyMatch(census::serves)) {
+        evacuate(group, member, 0);
+      }
+    }
+  }
+
+  private void drain(Group group) {
+    for (NodeId member : group.members()) {
+      if (!census.shouldHold(member) && isWhole(group)) {
+        evacuate(group, member, 0);
+      }
+    }
+  }
+
+  private void spreadOverRacks(Group group) {
+    List<NodeId> members = group.members();
+    int racks = census.countRacks(members);
+    if (racks < census.racksPossible() && isWhole(group)) {
+      members.stream()
+          .filter(node -> census.countRacks(without(members, node)) == racks)
+          .max(comparingInt(this::excess))
+          .ifPresent(node -> evacuate(group, node, racks + 1));
+    }
+  }
+
+  /** Picks the target by racks, then by room, and then so as to make no new copyset. */
+  private void evacuate(Group group, NodeId from, int leastRacks) {
+    List<NodeId> members = group.members();
+    if (!isFree(group)) {
+      return;
+    }
+    Set<String> racks = new HashSet<>();
+    without(members, from).forEach(node -> racks.add(census.rack(node)));
+    Comparator<NodeId> preference =
+        Comparator.<NodeId, Boolean>comparing(to -> !racks.contains(census.rack(to)))
+            .thenComparing(to -> room(to) > 0)
+            .thenComparing(to -> room(to) > 0 && makesNoCopyset(members, from, to))
+            .thenComparing(picture::canReceive)
+            .thenComparingInt(this::room);
+    NodeId to =
+        census.targets().stream().filter(n -> !members.contains(n)).max(preference).orElse(null);
+    if (to == null) {
+      plan.stranded.add(from);
+    } else if (picture.canReceive(to)
+        && census.countRacks(Picture.replaced(members, from, to)) >= leastRacks) {
+      begin(group, from, to, room(to) > 0 ? room(to) : settings.shardsPerMove());
+    }
+  }
+
+  private void balance() {
+    List<NodeId> targets = census.targets();
+    if (targets.stream().allMatch(node -> Math.abs(excess(node)) <= census.slack(node))) {
+      return;
+    }
+    var offers = new ArrayList<Offer>();
+    for (Group group : ledger.groups().list()) {
+      List<NodeId> members = Picture.futureMembers(group);
+      if (members.stream().allMatch(node -> census.shouldHold(node) && census.isAlive(node))) {
+        members.stream()
+            .filter(node -> excess(node) > 0)
+            .forEach(donor -> offers.add(new Offer(group, donor, members)));
+      }
+    }
+    targets.stream()
+        .filter(node -> excess(node) < 0 && picture.canReceive(node))
+        .sorted(comparingInt(this::excess))
+        .limit(MAX_RECEIVERS)
+        .forEach(receiver -> fill(receiver, offers));
+  }
+
+  /**
+   * Takes from where it makes no new copyset, or else from the smallest one, which it may take over
+   * whole. It waits if that one is moving, so three new nodes follow one another into one copyset.
+   */
+  private void fill(NodeId to, List<Offer> offers) {
+    Comparator<Offer> preference =
+        Comparator.<Offer, Boolean>comparing(
+                offer -> makesNoCopyset(offer.members, offer.donor, to))
+            .thenComparingInt(offer -> -picture.copysetSize(offer.members))
+            .thenComparing(offer -> isWhole(offer.group) && isFree(offer.group))
+            .thenComparingInt(offer -> excess(offer.donor));
+    offers.stream()
+        .filter(offer -> worthMoving(offer, to) > 0 && keepsItsRacks(offer, to))
+        .max(preference)
+        .filter(offer -> isWhole(offer.group) && isFree(offer.group) && picture.canReceive(to))
+        .ifPresent(offer -> begin(offer.group, offer.donor, to, worthMoving(offer, to)));
+  }
+
+  /** Never more than half the gap, so that every move evens the load and balancing ends. */
+  private int worthMoving(Offer offer, NodeId to) {
+    int surplus = excess(offer.donor);
+    int deficit = -excess(to);
+    if (offer.members.contains(to)
+        || (surplus <= census.slack(offer.donor) && deficit <= census.slack(to))) {
+      return 0;
+    }
+    return Math.min(Math.min(surplus, deficit), (picture.load(offer.donor) - picture.load(to)) / 2);
+  }
+
+  private boolean keepsItsRacks(Offer offer, NodeId to) {
+    return census.countRacks(Picture.replaced(offer.members, offer.donor, to))
+        >= census.countRacks(offer.members);
+  }
+
+  private void forgetTheDeparted() {
+    ledger
+        .roster()
+        .forEach(
+            (node, enrolment) -> {
+              if (census.isLost(node)
+                  && !enrolment.member().has(Role.CONTROLLER)
+                  && ledger.groups().list().stream().noneMatch(group -> group.concerns(node))) {
+                plan.commands.add(new Command.Forget(node));
+              }
+            });
+  }
+
+  private void begin(Group group, NodeId from, NodeId to, int wanted) {
+    int count = Math.min(wanted, settings.shardsPerMove());
+    var shards = ShardSet.of(group.shards().stream().limit(count).toArray());
+    var move = new BeginMove(shards, from, to);
+    taken.add(group.shards().next(0));
+    picture.begin(group.members(), move);
+    plan.commands.add(new Command.OnShards(move));
+  }
+
+  /** A move that is not a repair waits until it puts no majority at risk. */
+  private boolean isWhole(Group group) {
+    return !group.moving() && group.seats().stream().allMatch(census::serves);
+  }
+
+  private boolean isFree(Group group) {
+    return !taken.contains(group.shards().next(0))
+        && group.members().stream().allMatch(n -> !census.isAlive(n) || picture.canSend(n));
+  }
+
+  private boolean makesNoCopyset(List<NodeId> members, NodeId from, NodeId to) {
+    return picture.copysetSize(Picture.replaced(members, from, to)) > 0;
+  }
+
+  private int excess(NodeId node) {
+    return picture.load(node) - census.share(node);
+  }
+
+  private int room(NodeId node) {
+    return census.slack(node) - excess(node);
+  }
+
+  private static List<NodeId> without(List<NodeId> members, NodeId node) {
+    return members.stream().filter(member -> !member.equals(node)).toList();
+  }
+}

@@ -1,0 +1,141 @@
+package quillstone.control.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import quillstone.control.ControlSettings;
+import quillstone.control.shards.Group;
+import quillstone.control.shards.Seat;
+import quillstone.control.shards.ShardCommand;
+import quillstone.control.shards.ShardOutcome;
+import quillstone.control.state.Command;
+import quillstone.control.state.Ledger;
+import quillstone.model.cluster.Member;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.freshness.LogPosition;
+import quillstone.model.schema.Archive;
+import quillstone.model.schema.Mapping;
+
+/** A ledger, its planner, and live nodes that take each step of a move in one round. */
+final class PlannedCluster {
+  static final ControlSettings SETTINGS = ControlSettings.DEFAULT;
+
+  private final Map<NodeId, Long> silentNanos = new HashMap<>();
+  private final Map<NodeId, Long> boots = new HashMap<>();
+  private Ledger ledger;
+  private int replicasMoved;
+
+  PlannedCluster(int shards, List<Member> nodes) {
+    var archive = new Archive("archive", shards, Mapping.DEFAULT);
+    ledger = Ledger.of(new Command.Found(1, archive, nodes, Layout.place(shards, nodes, 1)));
+    nodes.forEach(node -> boot(node.id()));
+    ledger.groups().list().forEach(this::recover);
+  }
+
+  Ledger ledger() {
+    return ledger;
+  }
+
+  void add(Member member) {
+    apply(new Command.Register(member));
+    boot(member.id());
+  }
+
+  void setSilent(NodeId node, long nanos) {
+    silentNanos.put(node, nanos);
+  }
+
+  void lose(NodeId node) {
+    setSilent(node, SETTINGS.repairAfterNanos());
+  }
+
+  ShardOutcome apply(Command command) {
+    Ledger.Applied applied = ledger.apply(command);
+    ledger = applied.ledger();
+    return applied.outcome();
+  }
+
+  Planner.Plan plan() {
+    return Planner.plan(ledger, node -> silentNanos.getOrDefault(node, 0L), SETTINGS);
+  }
+
+  /** Runs rounds until nothing moves, and returns how many that took. */
+  int settle() {
+    for (int round = 0; round < 2000; round++) {
+      List<Command> commands = plan().commands();
+      if (commands.isEmpty() && ledger.groups().list().stream().noneMatch(Group::moving)) {
+        return round;
+      }
+      List<Group> before = ledger.groups().list();
+      commands.forEach(this::apply);
+      checkRate();
+      before.stream().filter(Group::moving).forEach(this::takeStep);
+    }
+    throw new AssertionError("the moves never end");
+  }
+
+  int load(NodeId node) {
+    return ledger.groups().list().stream()
+        .filter(group -> group.seatOf(node) != null)
+        .mapToInt(group -> group.shards().size())
+        .sum();
+  }
+
+  int copysets() {
+    return ledger.groups().copysets().size();
+  }
+
+  int replicasMoved() {
+    return replicasMoved;
+  }
+
+  /** The fewest racks that any shard spans. */
+  long fewestRacks() {
+    return ledger.groups().list().stream()
+        .mapToLong(
+            group ->
+                group.members().stream()
+                    .map(node -> ledger.roster().get(node).member().rack())
+                    .distinct()
+                    .count())
+        .min()
+        .orElseThrow();
+  }
+
+  private void checkRate() {
+    var incoming = new HashMap<NodeId, Integer>();
+    ledger.groups().list().stream()
+        .filter(group -> group.move() != null)
+        .forEach(group -> incoming.merge(group.move().to(), group.shards().size(), Integer::sum));
+    assertThat(incoming.values()).allMatch(shards -> shards <= SETTINGS.shardsPerMove());
+  }
+
+  private void takeStep(Group group) {
+    if (group.move() == null) {
+      recover(group);
+      return;
+    }
+    NodeId to = group.move().to();
+    var take = new ShardCommand.TakeSeat(to, boots.get(to), group.view(), group.shards());
+    if (apply(new Command.OnShards(take)) instanceof ShardOutcome.Changed(ShardSet shards)) {
+      replicasMoved += shards.size();
+    }
+  }
+
+  private void recover(Group group) {
+    for (Seat seat : group.seats()) {
+      apply(
+          new Command.OnShards(
+              new ShardCommand.Recovered(
+                  seat.node(), group.view(), group.shards(), LogPosition.START)));
+    }
+  }
+
+  private void boot(NodeId node) {
+    var boot = new ShardCommand.Boot(node, Long.MAX_VALUE, LogPosition.START, ShardSet.EMPTY);
+    boots.put(node, ((ShardOutcome.Booted) apply(new Command.OnShards(boot))).boot());
+  }
+}

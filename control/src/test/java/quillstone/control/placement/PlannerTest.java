@@ -1,0 +1,170 @@
+package quillstone.control.placement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.control.Fleet.dataNodes;
+import static quillstone.control.Fleet.member;
+import static quillstone.control.Fleet.node;
+import static quillstone.control.placement.PlannedCluster.SETTINGS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import quillstone.control.shards.ShardCommand;
+import quillstone.control.shards.ShardOutcome;
+import quillstone.control.state.Command;
+import quillstone.model.cluster.Member;
+import quillstone.model.cluster.Role;
+
+class PlannerTest {
+  @Test
+  void aFreshLayoutNeedsNoMove() {
+    for (int nodes : new int[] {3, 4, 6, 7, 11, 30, 100}) {
+      for (int racks : new int[] {1, 2, 3, 10}) {
+        assertThat(new PlannedCluster(1000, dataNodes(nodes, racks)).plan().commands()).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void aNodeIsLeftAloneUntilItsTimeIsUp() {
+    var cluster = new PlannedCluster(1000, dataNodes(12, 4));
+    cluster.setSilent(node(1), SETTINGS.repairAfterNanos() - 1);
+
+    assertThat(cluster.plan().commands()).isEmpty();
+  }
+
+  @Test
+  void aLostNodesReplicasAreRebuiltAndItIsForgotten() {
+    var cluster = new PlannedCluster(1000, dataNodes(30, 10));
+    cluster.lose(node(1));
+
+    cluster.settle();
+
+    assertThat(cluster.ledger().roster()).doesNotContainKey(node(1));
+    assertThat(cluster.replicasMoved()).isEqualTo(100);
+    assertThat(cluster.fewestRacks()).isEqualTo(3);
+    assertThat(cluster.copysets()).isLessThanOrEqualTo(20);
+    IntStream.rangeClosed(2, 30)
+        .forEach(n -> assertThat(cluster.load(node(n))).isBetween(100, 115));
+  }
+
+  @Test
+  void aSpareTakesOverALostNodeWhole() {
+    var cluster = new PlannedCluster(1000, dataNodes(6, 3));
+    cluster.lose(node(1));
+    cluster.add(member(7, 1, Role.DATA));
+
+    cluster.settle();
+
+    assertThat(cluster.load(node(7))).isEqualTo(500);
+    assertThat(cluster.copysets()).isEqualTo(2);
+  }
+
+  @Test
+  void threeNewNodesTakeTheirShareInOneNewCopyset() {
+    var cluster = new PlannedCluster(1000, dataNodes(6, 3));
+    dataNodes(9, 3).subList(6, 9).forEach(cluster::add);
+
+    cluster.settle();
+
+    IntStream.rangeClosed(1, 9).forEach(n -> assertThat(cluster.load(node(n))).isBetween(300, 367));
+    assertThat(cluster.replicasMoved()).isLessThanOrEqualTo(1000);
+    assertThat(cluster.copysets()).isEqualTo(3);
+  }
+
+  @Test
+  void aDrainedNodeEndsEmptyAndRefillsWhenTheDrainIsCalledOff() {
+    var cluster = new PlannedCluster(1000, dataNodes(12, 4));
+    cluster.apply(new Command.Drain(node(5), true));
+    cluster.settle();
+    assertThat(cluster.load(node(5))).isZero();
+
+    cluster.apply(new Command.Drain(node(5), false));
+    cluster.settle();
+
+    assertThat(cluster.load(node(5))).isBetween(225, 250);
+    assertThat(cluster.fewestRacks()).isEqualTo(3);
+  }
+
+  @Test
+  void aDrainWaitsWhileAPeerIsAway() {
+    var cluster = new PlannedCluster(1000, dataNodes(6, 3));
+    cluster.setSilent(node(2), SETTINGS.silenceNanos());
+    cluster.apply(new Command.Drain(node(1), true));
+
+    assertThat(cluster.plan().commands()).isEmpty();
+  }
+
+  @Test
+  void theLastThreeNodesCannotBeDrainedOrRepaired() {
+    var cluster = new PlannedCluster(10, dataNodes(3, 3));
+    assertThat(cluster.apply(new Command.Drain(node(1), true)))
+        .isInstanceOf(ShardOutcome.Rejected.class);
+
+    cluster.lose(node(1));
+
+    assertThat(cluster.plan().commands()).isEmpty();
+    assertThat(cluster.plan().stranded()).containsExactly(node(1));
+  }
+
+  @Test
+  void shardsRebuiltInTwoRacksSpreadAgainWhenAThirdComes() {
+    var cluster = new PlannedCluster(100, dataNodes(6, 3));
+    List.of(node(3), node(6)).forEach(cluster::lose);
+    cluster.settle();
+    assertThat(cluster.fewestRacks()).isEqualTo(2);
+
+    cluster.add(member(7, 3, Role.DATA));
+    cluster.settle();
+
+    assertThat(cluster.fewestRacks()).isEqualTo(3);
+  }
+
+  @Test
+  void aMoveToANodeThatHasGoneIsCancelled() {
+    var cluster = new PlannedCluster(100, dataNodes(6, 3));
+    cluster.add(member(7, 1, Role.DATA));
+    cluster.plan().commands().forEach(cluster::apply);
+
+    cluster.setSilent(node(7), SETTINGS.repairAfterNanos() / 2);
+
+    assertThat(cluster.plan().commands())
+        .singleElement()
+        .extracting(command -> ((Command.OnShards) command).command())
+        .isInstanceOf(ShardCommand.CancelMove.class);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void anyHistoryOfLossesAndArrivalsEndsSpreadAndNearEven(long seed) {
+    var random = new SplittableRandom(seed);
+    int racks = random.nextInt(1, 7);
+    var live = new ArrayList<>(dataNodes(random.nextInt(4, 16), racks));
+    var cluster = new PlannedCluster(200, live);
+    for (int step = 0; step < 6; step++) {
+      if (live.size() > 3 && random.nextBoolean()) {
+        cluster.lose(live.remove(random.nextInt(live.size())).id());
+      } else {
+        live.add(member(100 + step, random.nextInt(racks) + 1, Role.DATA));
+        cluster.add(live.getLast());
+      }
+      cluster.settle();
+    }
+
+    assertThat(cluster.fewestRacks())
+        .isEqualTo(Math.min(3, live.stream().map(Member::rack).distinct().count()));
+    Layout.shares(200, live)
+        .forEach(
+            (node, share) ->
+                assertThat(cluster.load(node)).isBetween(share * 3 / 4 - 1, share * 5 / 4 + 1));
+  }
+
+  static LongStream seeds() {
+    return LongStream.range(0, 40);
+  }
+}
