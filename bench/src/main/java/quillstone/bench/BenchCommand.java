@@ -18,7 +18,8 @@ import picocli.CommandLine.ScopeType;
       GoodputCommand.class,
       ProfileCommand.class,
       AuditCommand.class,
-      MergeCommand.class
+      MergeCommand.class,
+      CannedCommand.class
     })
 public final class BenchCommand {
   /** Runs without the rest of the command line. */

@@ -50,7 +50,7 @@ final class ClusterOptions {
   private @Nullable Integer serverCores;
 
   @Option(names = "--threads", paramLabel = "N", description = "Client threads.")
-  private int threads = 2;
+  private int threads = 4;
 
   @Option(names = "--no-hedging", description = "Never send a query to a second coordinator.")
   private boolean noHedging;

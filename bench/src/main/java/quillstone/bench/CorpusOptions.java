@@ -18,7 +18,7 @@ import quillstone.bench.workload.TextCorpus;
 /** Which documents the cluster holds. After {@code load}, the ledger says. */
 final class CorpusOptions {
   private static final long DEFAULT_DOCUMENTS = 1_000_000;
-  private static final long DEFAULT_SEED = 1;
+  static final long DEFAULT_SEED = 1;
 
   /** A corpus, and the ledger's header that describes it. */
   record Described(Corpus corpus, LedgerFile.Header header) {}

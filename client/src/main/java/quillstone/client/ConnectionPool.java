@@ -38,8 +38,8 @@ import org.jspecify.annotations.Nullable;
  * answer delays no other. Owned by the client's thread.
  */
 final class ConnectionPool {
-  /** Enough for 4,000 requests a second that each take the whole 250 ms. Others wait. */
-  private static final int MAX_CONNECTIONS = 1024;
+  /** Enough for 2,000 requests a second that each take the whole 250 ms. Others wait. */
+  private static final int MAX_CONNECTIONS = 512;
 
   /** Past this, a request fails at once, unsent. */
   private static final int MAX_WAITING = 16_384;

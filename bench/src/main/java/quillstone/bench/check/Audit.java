@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.carrotsearch.hppc.IntIntHashMap;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -131,33 +130,32 @@ public final class Audit {
   private final class Case {
     final Sample sample;
     final PlainScorer lowest;
+    final PlainScorer highest;
+    final PlainScorer skewed;
 
-    /** The lowest score that the last hit can have. */
-    final double lastLowest;
-
-    final int[] lastFrequencies;
+    // The last hit's document and its lowest score. Neither changes once the case is built.
+    @Nullable Counted last;
+    double lastLowest;
 
     volatile @Nullable Violation violation;
 
     Case(Sample sample, IntIntHashMap slots, Bounds bounds) {
       this.sample = sample;
-      lowest = new PlainScorer(sample.query(), slots, bounds.title.lowest(), bounds.body.lowest());
-      var highest =
-          new PlainScorer(sample.query(), slots, bounds.title.highest(), bounds.body.highest());
+      TextQuery query = sample.query();
+      lowest = new PlainScorer(query, slots, bounds.title.lowest(), bounds.body.lowest());
+      highest = new PlainScorer(query, slots, bounds.title.highest(), bounds.body.highest());
+      skewed =
+          new PlainScorer(
+              query, slots, bounds.title.lowest().skewed(), bounds.body.lowest().skewed());
       var counter = new Counter(slots);
-      double low = PlainScorer.NO_MATCH;
-      int[] frequencies = {};
       for (Hit hit : sample.hits()) {
-        Counted counted = counter.count(corpus.document(hit.number(), hit.revision()));
-        low = lowest.score(counted);
-        frequencies = lowest.frequencies(counted);
-        double high = highest.score(counted);
-        if (hit.score() < low * (1 - ROUNDING) || hit.score() > high * (1 + ROUNDING)) {
-          fail(hit + " should score from " + low + " to " + high);
+        last = counter.count(corpus.document(hit.number(), hit.revision()));
+        lastLowest = lowest.score(last);
+        double high = highest.score(last);
+        if (hit.score() < lastLowest * (1 - ROUNDING) || hit.score() > high * (1 + ROUNDING)) {
+          fail(hit + " should score from " + lastLowest + " to " + high);
         }
       }
-      lastLowest = low;
-      lastFrequencies = frequencies;
     }
 
     void offer(long number, Counted counted) {
@@ -165,21 +163,26 @@ public final class Audit {
       if (score > PlainScorer.NO_MATCH
           && belongs(number, score, counted)
           && sample.hits().stream().noneMatch(hit -> hit.number() == number)) {
-        String last = sample.hits().isEmpty() ? "none" : sample.hits().getLast().toString();
-        fail(Corpus.id(number) + " is missing, scoring " + score + " or more; last is " + last);
+        String end = sample.hits().isEmpty() ? "none" : sample.hits().getLast().toString();
+        fail(Corpus.id(number) + " is missing, scoring " + score + " or more; last is " + end);
       }
     }
 
     private boolean belongs(long number, double score, Counted counted) {
-      if (sample.hits().size() < TextQuery.TOP) {
+      if (last == null || sample.hits().size() < TextQuery.TOP) {
         return true;
       }
-      Hit last = sample.hits().getLast();
-      // Equal scores from equal frequencies mean equal lengths, which tie under any statistics.
-      boolean ties =
-          score == lastLowest && Arrays.equals(lastFrequencies, lowest.frequencies(counted));
-      return score * (1 - ROUNDING) > last.score()
-          || (tiesById && ties && Corpus.id(number).compareTo(last.id()) < 0);
+      Hit lastHit = sample.hits().getLast();
+      return score * (1 - ROUNDING) > lastHit.score()
+          || (tiesById
+              && score == lastLowest
+              && ties(counted, last)
+              && Corpus.id(number).compareTo(lastHit.id()) < 0);
+    }
+
+    /** Scores that stay equal however the weights are moved come from equal counts and lengths. */
+    private boolean ties(Counted a, Counted b) {
+      return highest.score(a) == highest.score(b) && skewed.score(a) == skewed.score(b);
     }
 
     private void fail(String why) {

@@ -11,7 +11,14 @@ import java.util.List;
  */
 final class FieldBounds {
   /** BM25's inputs for one field, with an inverse document frequency for each slot. */
-  record Weights(double[] idf, double averageLength) {}
+  record Weights(double[] idf, double averageLength) {
+    /** These weights, each nudged by a different amount, so that no two terms weigh the same. */
+    Weights skewed() {
+      double[] nudged = new double[idf.length];
+      Arrays.setAll(nudged, slot -> idf[slot] * (1 + 1e-4 * Math.sin(slot + averageLength)));
+      return new Weights(nudged, averageLength);
+    }
+  }
 
   /** Statistics of the field. */
   private static final class Sums {

@@ -2,7 +2,6 @@ package quillstone.bench.check;
 
 import com.carrotsearch.hppc.IntIntHashMap;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.apache.lucene.util.SmallFloat;
 import quillstone.bench.check.FieldBounds.Weights;
 import quillstone.bench.workload.Clause;
@@ -51,14 +50,6 @@ final class PlainScorer {
     }
     Filter filter = query.filter();
     return anyMatched && (filter == null || filter.accepts(counted.document())) ? sum : NO_MATCH;
-  }
-
-  /** How often the document holds each of the query's terms, in each field. */
-  int[] frequencies(Counted counted) {
-    return Arrays.stream(parts)
-        .flatMapToInt(part -> Arrays.stream(part.slots()))
-        .flatMap(slot -> IntStream.of(counted.title().count(slot), counted.body().count(slot)))
-        .toArray();
   }
 
   private static double score(Part part, TermCounts field, Weights weights) {

@@ -30,13 +30,14 @@ public final class Driver {
   private static final long SHORTEST_NANOS = SECONDS.toNanos(3);
 
   private static final int WRITES_PER_WAVE_TAKEDOWN = 4;
+  private static final int RAMP_SLICES = 5;
 
   /**
    * An open-loop step.
    *
    * @param rate this driver's queries a second
    * @param startNanos when its lead-in starts
-   * @param leadIn load at the same rate that is checked but not measured
+   * @param leadIn load that rises to the rate, and is checked but not measured
    * @param giveUp whether to end early once the step cannot be met
    */
   public record OpenLoop(
@@ -59,6 +60,9 @@ public final class Driver {
       int concurrency,
       Duration pause,
       Duration length) {}
+
+  private record Stretch(
+      double rate, long startNanos, Duration length, boolean measured, boolean giveUp) {}
 
   private final Target target;
   private final Plan plan;
@@ -103,9 +107,10 @@ public final class Driver {
     Set<Fault> faults = leads ? plan.faults() : Set.of();
     try (var _ =
         new FaultRun(faults, target, startNanos, step.length(), nextSeed(), recorder::fault)) {
-      pace(step, step.startNanos(), step.leadIn(), false, leadIn);
+      leadIn(step, leadIn);
       Usage before = usage();
-      lengthNanos = pace(step, startNanos, step.length(), true, recorder);
+      lengthNanos =
+          pace(new Stretch(step.rate(), startNanos, step.length(), true, step.giveUp()), recorder);
       used = usage().minus(before);
     } finally {
       leadIn.awaitAtMost(0);
@@ -132,10 +137,22 @@ public final class Driver {
     return recorder.step(step.name(), 0, System.nanoTime() - startNanos, usage().minus(before));
   }
 
+  /** Ramps up over the first half, since cold code at the full rate builds a lasting backlog. */
+  private void leadIn(OpenLoop step, Recorder recorder) throws InterruptedException {
+    Duration slice = step.leadIn().dividedBy(2 * RAMP_SLICES);
+    for (int i = 0; i < 2 * RAMP_SLICES; i++) {
+      double rate = step.rate() * Math.min(1, (i + 1.0) / RAMP_SLICES);
+      pace(
+          new Stretch(rate, step.startNanos() + i * slice.toNanos(), slice, false, false),
+          recorder);
+    }
+  }
+
   /** Sends each request when it is due. Returns for how long it did. */
-  private long pace(
-      OpenLoop step, long startNanos, Duration length, boolean measured, Recorder recorder)
-      throws InterruptedException {
+  private long pace(Stretch step, Recorder recorder) throws InterruptedException {
+    long startNanos = step.startNanos();
+    Duration length = step.length();
+    boolean measured = step.measured();
     var arrivals = new Arrivals(step.rate(), plan.writesPerQuery(), nextSeed());
     var watch = new Watch(recorder, measured);
     long lengthNanos = length.toNanos();

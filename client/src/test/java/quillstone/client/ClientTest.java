@@ -1,0 +1,154 @@
+package quillstone.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class ClientTest {
+  private static final byte[] SOURCE = "{}".getBytes(UTF_8);
+  private static final HttpHandler SILENCE = _ -> {};
+  private static final HttpHandler HANG_UP = HttpExchange::close;
+
+  private final List<HttpServer> servers = new ArrayList<>();
+  private final List<String> received = new CopyOnWriteArrayList<>();
+  private Client client;
+
+  @AfterEach
+  void stop() {
+    client.close();
+    servers.forEach(server -> server.stop(0));
+  }
+
+  @Test
+  void anIdStaysOnePathSegmentAndAReasonOneString() throws IOException {
+    client = new Client(ClientOptions.of(List.of(server(status(200)))).withApiKey("k"));
+
+    client.put("a/b c?d=é\r\n", SOURCE, 7).join();
+    client.takedown("x", "\"sealed\"").join();
+
+    assertThat(received)
+        .containsExactly(
+            "PUT /archive/_doc/a%2Fb%20c%3Fd%3D%C3%A9%0D%0A?version_type=external&version=7"
+                + " ApiKey k {}",
+            "POST /archive/_takedown/x ApiKey k {\"reason\":\"\\\"sealed\\\"\"}");
+  }
+
+  @Test
+  void aReadIsHedgedPastTwoSilentCoordinators() throws IOException {
+    connectToThreeThatInTurn(SILENCE, SILENCE, status(200));
+
+    assertThat(client.search("{}").join().status()).isEqualTo(200);
+    assertThat(client.hedges()).isEqualTo(2);
+  }
+
+  @Test
+  void aReadIsSentAgainAfterAHangUp() throws IOException {
+    connectToThreeThatInTurn(HANG_UP, status(200), status(200));
+
+    assertThat(client.get("a").join().status()).isEqualTo(200);
+  }
+
+  @Test
+  void aSilentWriteIsNeverHedged() throws IOException {
+    connectToThreeThatInTurn(SILENCE, status(200), status(200));
+    Request write = Request.write("PUT", "/archive/_doc/a", SOURCE);
+
+    assertThat(failure(client.send(write.withTimeout(Duration.ofSeconds(2)))).sent()).isTrue();
+    assertThat(received).hasSize(1);
+  }
+
+  @Test
+  void aRefusedWriteGoesElsewhereButOneInDoubtDoesNot() throws IOException {
+    connectToThreeThatInTurn(status(503), HANG_UP, status(200));
+
+    assertThat(failure(client.put("a", SOURCE)).sent()).as("the 503 must not be shown").isTrue();
+    assertThat(received).hasSize(2);
+  }
+
+  @Test
+  void anUnknownOutcomeAndAnOverloadAreLeftToTheCaller() throws IOException {
+    connectToThreeThatInTurn(status(504), status(429), status(200));
+
+    assertThat(client.put("a", SOURCE).join().status()).isEqualTo(504);
+    assertThat(client.put("a", SOURCE).join().status()).isEqualTo(429);
+  }
+
+  @Test
+  void aWriteThatCannotConnectGoesElsewhere() throws IOException {
+    client = new Client(ClientOptions.of(List.of(server(status(201)), stoppedServer())));
+
+    assertThat(IntStream.range(0, 20).map(_ -> client.put("a", SOURCE).join().status()))
+        .containsOnly(201);
+    assertThat(failure(client.sendTo(1, Request.read("/"))).sent()).isFalse();
+  }
+
+  @Test
+  void closingFailsTheCallsThatAreOutAndAnyLaterOnes() throws IOException {
+    client = new Client(ClientOptions.of(List.of(server(SILENCE))));
+    CompletableFuture<Response> call = client.get("a");
+
+    client.close();
+
+    assertThat(call).isCompletedExceptionally();
+    assertThat(failure(client.get("a")).sent()).isFalse();
+  }
+
+  /** The nth request to reach any of the three servers is given to the nth handler. */
+  private void connectToThreeThatInTurn(HttpHandler... handlers) throws IOException {
+    HttpHandler next = exchange -> handlers[received.size() - 1].handle(exchange);
+    client = new Client(ClientOptions.of(List.of(server(next), server(next), server(next))));
+  }
+
+  private URI server(HttpHandler handler) throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          String key = exchange.getRequestHeaders().getFirst("Authorization");
+          String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+          String target = exchange.getRequestURI().toString();
+          synchronized (received) {
+            received.add(String.join(" ", exchange.getRequestMethod(), target, key, body));
+            handler.handle(exchange);
+          }
+        });
+    server.start();
+    servers.add(server);
+    return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+  }
+
+  private URI stoppedServer() throws IOException {
+    URI address = server(SILENCE);
+    servers.removeLast().stop(0);
+    return address;
+  }
+
+  private static HttpHandler status(int status) {
+    return exchange -> {
+      exchange.sendResponseHeaders(status, -1);
+      exchange.close();
+    };
+  }
+
+  private static NoAnswerException failure(CompletableFuture<Response> call) {
+    return (NoAnswerException) catchThrowable(call::join).getCause();
+  }
+}

@@ -1,0 +1,78 @@
+package quillstone.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.BitSet;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RouterTest {
+  private final Router router = new Router(3, true, new SplittableRandom(1));
+
+  @Test
+  void aSilentCoordinatorIsAvoidedUntilItAnswers() {
+    router.sent(0, 0);
+    for (int i = 0; i < 10; i++) {
+      router.sent(1, Router.MAX_DELAY_NANOS);
+      router.sent(2, Router.MAX_DELAY_NANOS);
+    }
+    assertThat(picks(Router.MAX_DELAY_NANOS)).as("though it is the least busy").doesNotContain(0);
+
+    router.answered(0, Router.MAX_DELAY_NANOS);
+
+    assertThat(picks(Router.MAX_DELAY_NANOS)).contains(0);
+  }
+
+  @Test
+  void aFailedCoordinatorIsTriedAgainLater() {
+    router.sent(0, 0);
+    router.failed(0, 0);
+
+    assertThat(picks(Router.SHUN_NANOS - 1)).doesNotContain(0);
+    assertThat(picks(Router.SHUN_NANOS)).contains(0);
+  }
+
+  @Test
+  void hedgesOfSlowReadsStayWithinFivePercent() {
+    for (int call = 0; call < 100_000; call++) {
+      router.pickHedge(tried(router.pick(new BitSet(), 0)), 0);
+    }
+
+    assertThat(router.hedges()).isBetween(5000L, 5050L);
+  }
+
+  @Test
+  void leavingASilentCoordinatorNeedsNoBudget() {
+    router.sent(0, 0);
+
+    assertThat(
+            IntStream.range(0, 1000).map(_ -> router.pickHedge(tried(0), Router.MAX_DELAY_NANOS)))
+        .containsOnly(1, 2);
+  }
+
+  @Test
+  void nothingIsHedgedWhenAllAreSilent() {
+    IntStream.range(0, 3).forEach(coordinator -> router.sent(coordinator, 0));
+
+    assertThat(router.pickHedge(tried(0), Router.MAX_DELAY_NANOS)).isEqualTo(Router.NONE);
+    assertThat(router.pick(new BitSet(), Router.MAX_DELAY_NANOS)).isNotEqualTo(Router.NONE);
+  }
+
+  @Test
+  void oneSickCoordinatorDoesNotPutOffHedging() {
+    for (int read = 0; read < 3000; read++) {
+      router.readTook(read % 3 == 0 ? 1_000_000_000 : 2_000_000);
+    }
+
+    assertThat(router.hedgeDelayNanos()).isEqualTo(Router.MIN_DELAY_NANOS);
+  }
+
+  private int[] picks(long nowNanos) {
+    return IntStream.range(0, 100).map(_ -> router.pick(new BitSet(), nowNanos)).toArray();
+  }
+
+  private static BitSet tried(int coordinator) {
+    return BitSet.valueOf(new long[] {1L << coordinator});
+  }
+}
