@@ -18,7 +18,9 @@ import quillstone.testkit.world.World;
 /** One seed's run: a cluster forms, works under faults, is healed, and must recover. */
 public final class Simulation {
   private static final long DISASTER_PATIENCE_NANOS = SECONDS;
-  private static final int FINAL_ATTEMPTS = 10;
+
+  /** A replica notices within a report period, of 2 s at most, that its disk has room again. */
+  private static final long SERVICE_PATIENCE_NANOS = 4 * SECONDS;
 
   private final World world;
   private final Dice dice;
@@ -39,8 +41,8 @@ public final class Simulation {
 
   /** Throws if a promise is broken, or if a core throws. */
   public void run() {
-    Shape shape = Shape.random(dice);
     Weather weather = drawWeather();
+    Shape shape = Shape.random(dice, weather == Weather.ONE_BAD_NODE);
     world.trace(shape::toString);
     world.fabric().setThroughCodecs(dice.oneIn(10));
     var cluster = new SimCluster(world, shape);
@@ -78,8 +80,9 @@ public final class Simulation {
 
   private void demandService(SimCluster cluster, Workload workload) {
     Client client = dice.among(Client.all(cluster));
-    for (int attempt = 1; !world.await(workload.useEverything(client)); attempt++) {
-      if (attempt == FINAL_ATTEMPTS) {
+    long began = world.nanos();
+    while (!world.await(workload.useEverything(client))) {
+      if (world.nanos() - began > SERVICE_PATIENCE_NANOS) {
         throw PROGRESS_AFTER_HEALING.broken(client.node().id() + " does not serve every request");
       }
       world.runFor(200 * MILLIS);

@@ -5,6 +5,7 @@ import static quillstone.testkit.world.Delay.MICROS;
 import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -28,6 +29,14 @@ import quillstone.testkit.world.Delay;
 public final class Workload {
   private static final long FULL_TIMEOUT_NANOS = 2 * SECONDS;
   private static final Delay CHALLENGE_DELAY = Delay.anyScale(10 * MICROS, 100 * MILLIS);
+
+  /** So much text that a coordinator fetches it in a round of its own. */
+  private static final Fetch COSTLY_TEXT =
+      new Fetch(
+          true,
+          List.of(),
+          List.of(),
+          Collections.nCopies(8, new Fetch.Highlight("body", 100, 1, "<", ">", false)));
 
   private final SimCluster cluster;
   private final Dice dice;
@@ -90,7 +99,7 @@ public final class Workload {
         null,
         dice.oneOf(0L, Long.MAX_VALUE),
         List.of(),
-        Fetch.SOURCE);
+        dice.oneOf(Fetch.SOURCE, Fetch.SOURCE, COSTLY_TEXT));
   }
 
   private void readAnywhere() {

@@ -37,8 +37,13 @@ public record Shape(
         Tuning.DEFAULT);
   }
 
-  /** Small, with limits so low that a few dozen writes trim logs, page scans and fill queues. */
-  public static Shape random(Dice dice) {
+  /**
+   * Small, with limits so low that a few dozen writes trim logs, page scans and fill queues.
+   *
+   * @param mustKeepUp whether replicas must be able to follow each other while writes arrive, which
+   *     a page or a history of one or two writes does not allow
+   */
+  public static Shape random(Dice dice, boolean mustKeepUp) {
     int dataNodes = dice.oneOf(3, 3, 3, 4, 4, 4, 5, 6);
     return new Shape(
         members(dataNodes, dice.oneIn(4)),
@@ -46,7 +51,7 @@ public record Shape(
         dice.oneOf(1, 1, 1, 2, 2, 3, 6),
         new ReplicationSettings(
             /* batchBytes= */ dice.oneOf(50, 1 << 20),
-            /* pageSize= */ dice.oneOf(1, 2, 2048),
+            /* pageSize= */ mustKeepUp ? 2048 : dice.oneOf(1, 2, 2048),
             /* lingerNanos= */ dice.oneOf(0L, 4 * MILLIS),
             /* graceNanos= */ dice.oneOf(0L, 2 * MILLIS, 12 * MILLIS),
             /* coordinatorBytes= */ dice.oneIn(20) ? 2_000 : 1L << 28,
@@ -54,7 +59,7 @@ public record Shape(
             /* clockSlots= */ dice.oneOf(1, 16),
             /* intakeBytes= */ dice.oneIn(20) ? 500 : 1L << 25,
             /* recentChanges= */ dice.oneOf(1, 4, 64),
-            /* historyBytes= */ dice.oneOf(200L, 2_000L, 1L << 26),
+            /* historyBytes= */ mustKeepUp ? 1L << 26 : dice.oneOf(200L, 2_000L, 1L << 26),
             /* checkpointBytes= */ dice.oneOf(200L, 1_000L, 1L << 28),
             /* checkpointNanos= */ dice.oneOf(100 * MILLIS, 60 * SECONDS),
             /* followNanos= */ dice.oneOf(20 * MILLIS, 100 * MILLIS, 500 * MILLIS),

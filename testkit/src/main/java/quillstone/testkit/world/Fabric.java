@@ -167,6 +167,8 @@ public final class Fabric {
     if (machine.isUp()) {
       world.trace(envelope::toString);
       machine.boot().deliver(envelope);
+    } else {
+      world.trace(() -> "unheard " + envelope);
     }
   }
 }
