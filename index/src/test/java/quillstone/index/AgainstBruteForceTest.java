@@ -20,7 +20,6 @@ import quillstone.model.document.Change;
 import quillstone.model.schema.Archive;
 import quillstone.model.search.Finding;
 import quillstone.model.search.HitOrder;
-import quillstone.model.search.Query;
 import quillstone.model.search.Search;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
@@ -98,8 +97,7 @@ class AgainstBruteForceTest {
       SplittableRandom random) {
     List<Change> documents = in(shards, truth);
     Statistics statistics = bruteForce.statistics(search.query(), truth);
-    List<Query.Term> terms = List.copyOf(statistics.documentFrequencies().keySet());
-    check(index, new Task.Measure(terms), shards, documents);
+    check(index, index.measureOf(search.query()), shards, documents);
     var first =
         (Finding.Ranked) check(index, new Task.Rank(search, statistics, 0), shards, documents);
     if (!first.hits().isEmpty()) {

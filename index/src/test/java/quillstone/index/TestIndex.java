@@ -25,6 +25,7 @@ import quillstone.model.search.Search;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
 import quillstone.model.store.ShardStore;
+import quillstone.testkit.search.BruteForce;
 
 /** An index in a folder, with calls that wait for their results. */
 final class TestIndex implements Closeable {
@@ -91,6 +92,12 @@ final class TestIndex implements Closeable {
     Finding finding = await(job.finding);
     assertThat(job.declined()).as("declined shards").isEqualTo(ShardSet.EMPTY);
     return finding;
+  }
+
+  /** The task that finds the statistics which the query needs. */
+  Task.Measure measureOf(Query query) {
+    Statistics ofNothing = new BruteForce(archive.mapping()).statistics(query, List.of());
+    return new Task.Measure(List.copyOf(ofNothing.documentFrequencies().keySet()));
   }
 
   Finding.Ranked search(Search search) {

@@ -56,7 +56,8 @@ public record Summary(byte[] json, List<String> omitted) {
 
   /** What the filter keeps of the source, or null if the summary may not hold all of that. */
   public static byte @Nullable [] filter(byte[] encoded, SourceFilter filter) {
-    if (encoded.length == 0) {
+    // With no filter the source comes back byte for byte, white space and all.
+    if (encoded.length == 0 || (filter.includes().isEmpty() && filter.excludes().isEmpty())) {
       return null;
     }
     Summary summary = CODEC.decode(encoded);

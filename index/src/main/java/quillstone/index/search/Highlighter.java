@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.StringJoiner;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.core.KeywordAnalyzer;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
@@ -31,6 +32,8 @@ final class Highlighter {
   /** What Lucene takes for the boundary between two values of a field. */
   private static final String BETWEEN_VALUES = "\0";
 
+  private static final Analyzer KEYWORDS = new KeywordAnalyzer();
+
   private record Wanted(Highlight highlight, BooleanQuery query, UnifiedHighlighter lucene) {}
 
   private final SourceParser parser;
@@ -41,7 +44,12 @@ final class Highlighter {
     Analyzer analyzer = Analyzers.of(mapping);
     wanted =
         highlights.stream()
-            .map(highlight -> wanted(analyzer, query, highlight))
+            .map(
+                highlight ->
+                    wanted(
+                        SortValues.isKeyword(mapping, highlight.field()) ? KEYWORDS : analyzer,
+                        query,
+                        highlight))
             .filter(field -> !field.query.clauses().isEmpty())
             .toList();
   }

@@ -33,11 +33,11 @@ import quillstone.model.search.LuceneRewrite;
 import quillstone.model.search.Query;
 
 /** One ordinary Lucene index in memory, with its own statistics. */
-final class PlainIndex {
+public final class PlainIndex {
   private final List<String> ids = new ArrayList<>();
   private final IndexSearcher searcher;
 
-  PlainIndex(Mapping mapping, Collection<Change> changes) throws IOException {
+  public PlainIndex(Mapping mapping, Collection<Change> changes) throws IOException {
     var directory = new ByteBuffersDirectory();
     try (var writer = new IndexWriter(directory, new IndexWriterConfig(Analyzers.of(mapping)))) {
       for (Change change : changes) {
@@ -52,7 +52,7 @@ final class PlainIndex {
   }
 
   /** The score of every match, by id. */
-  Map<String, Float> scores(Query query) throws IOException {
+  public Map<String, Float> scores(Query query) throws IOException {
     var scores = new TreeMap<String, Float>();
     var lucene = LuceneRewrite.toLucene(query, PlainIndex::leaf);
     for (ScoreDoc hit : searcher.search(lucene, ids.size()).scoreDocs) {

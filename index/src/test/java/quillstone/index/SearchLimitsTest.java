@@ -1,0 +1,112 @@
+package quillstone.index;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.index.TestIndex.ROOMY;
+import static quillstone.index.TestIndex.await;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.runtime.DiskGate;
+import quillstone.model.search.Facet;
+import quillstone.model.search.Fetch;
+import quillstone.model.search.Finding;
+import quillstone.model.search.Query;
+import quillstone.model.search.Search;
+import quillstone.model.search.Statistics;
+import quillstone.model.search.Task;
+
+class SearchLimitsTest {
+  private static final Task ALL = top(new Query.MatchAll());
+
+  @TempDir Path folder;
+  private final Changes changes = new Changes(2);
+  private TestIndex index;
+
+  @BeforeEach
+  void open() throws IOException {
+    index =
+        new TestIndex(folder, changes.archive, new IndexSettings(1, 1, 1, 1, ROOMY), DiskGate.OPEN);
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    index.close();
+  }
+
+  @Test
+  void aPatternThatFitsTooManyTermsIsRejected() {
+    // Lucene stops expanding at a term that every document has, so there are two.
+    index.apply(List.of(changes.put("d", numbered(20_000, "w%d", " ")), changes.put("e", "x")));
+
+    assertThat(index.ids(new Query.Wildcard("body", "w19*"))).containsExactly("d");
+    assertThat(index.run(top(new Query.Wildcard("body", "w*")), index.all))
+        .isEqualTo(
+            new Finding.Rejected(
+                "the pattern [w*] fits more than 16384 terms: make it more specific"));
+    assertThat(index.run(top(new Query.Wildcard("body", "*a" + "?".repeat(40))), index.all))
+        .isInstanceOf(Finding.Rejected.class);
+  }
+
+  @Test
+  void aFacetWithTooManyBucketsIsRejected() {
+    index.apply(
+        List.of(changes.putJson("d", "{\"kind\": [" + numbered(70_000, "\"%d\"", ",") + "]}")));
+    List<Facet> facets = List.of(new Facet.ByValue("kind"));
+    var search = new Search(new Query.MatchAll(), 0, List.of(), null, 0, facets, Fetch.NOTHING);
+
+    assertThat(index.run(new Task.Rank(search, Statistics.NONE, 0), index.all))
+        .isEqualTo(new Finding.Rejected("the aggregation on [kind] has more than 65535 buckets"));
+  }
+
+  @Test
+  void aShardThatIsNotHeldIsDeclinedAndTheRestAnswer() {
+    index.apply(changes.puts(20, "sealed"));
+    await(index.store().drop(ShardSet.of(0)));
+    TestJob job = index.start(ALL, index.all);
+
+    assertThat(((Finding.Ranked) await(job.finding)).hits())
+        .isNotEmpty()
+        .allMatch(hit -> hit.shard() == 1);
+    assertThat(job.declined()).isEqualTo(ShardSet.of(0));
+  }
+
+  @Test
+  void aQueuedSearchAnswersFromWhatTheShardHeldWhenItWasAsked() {
+    index.apply(changes.puts(20, "sealed"));
+    index.checkpoint();
+    var mayGoOn = new CompletableFuture<Boolean>();
+    var blocker =
+        new TestJob(ALL, index.all) {
+          @Override
+          public boolean abandoned() {
+            return mayGoOn.join();
+          }
+        };
+    index.node.searcher().search(List.of(blocker));
+    TestJob queued = index.start(ALL, index.all);
+
+    await(index.store().drop(index.all));
+    await(index.store().create(index.all));
+    mayGoOn.complete(true);
+
+    assertThat(((Finding.Ranked) await(queued.finding)).hits()).hasSize(20);
+    assertThat(blocker.declined()).as("abandoned").isEqualTo(index.all);
+  }
+
+  private static Task top(Query query) {
+    return new Task.Rank(Search.top(query, 20, Fetch.SOURCE), Statistics.NONE, 0);
+  }
+
+  private static String numbered(int count, String format, String separator) {
+    return IntStream.range(0, count).mapToObj(format::formatted).collect(joining(separator));
+  }
+}

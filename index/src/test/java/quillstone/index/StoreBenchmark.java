@@ -1,0 +1,175 @@
+package quillstone.index;
+
+import static quillstone.index.TestIndex.await;
+
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import quillstone.bench.workload.Corpus;
+import quillstone.bench.workload.QueryMix;
+import quillstone.bench.workload.Share;
+import quillstone.bench.workload.StandardCorpus;
+import quillstone.bench.workload.WriteMix;
+import quillstone.model.document.Change;
+import quillstone.model.document.Key;
+import quillstone.model.document.Stamp;
+import quillstone.model.document.Version;
+import quillstone.model.runtime.DiskGate;
+import quillstone.model.schema.Archive;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.Fetch;
+import quillstone.model.search.Finding;
+import quillstone.model.search.Search;
+import quillstone.model.search.Task;
+
+/**
+ * Measures one node's index alone, on the standard workload, in CPU time for each kind of thread.
+ * Its arguments are an empty folder, the shards, the documents, and the writes that follow the
+ * load.
+ */
+final class StoreBenchmark {
+  private static final int BULK = 500;
+  private static final int BULKS_IN_FLIGHT = 4;
+  private static final int WRITES_PER_CALL = 6;
+  private static final int WRITES_PER_SECOND = Integer.getInteger("rate", 3000);
+  private static final int QUERIES = Integer.getInteger("queries", 2000);
+
+  private interface Phase {
+    void run() throws IOException;
+  }
+
+  private final Corpus corpus = new StandardCorpus(1);
+  private final AtomicInteger clock = new AtomicInteger();
+  private final TestIndex index;
+  private final int documents;
+
+  private StoreBenchmark(TestIndex index, int documents) {
+    this.index = index;
+    this.documents = documents;
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    var archive = new Archive("archive", Integer.parseInt(arguments[1]), Mapping.DEFAULT);
+    Runtime runtime = Runtime.getRuntime();
+    var settings = IndexSettings.forMachine(runtime.availableProcessors(), runtime.maxMemory());
+    long start = System.nanoTime();
+    try (var index = new TestIndex(Path.of(arguments[0]), archive, settings, DiskGate.OPEN)) {
+      System.out.printf("created in %.2f s%n", (System.nanoTime() - start) / 1e9);
+      new StoreBenchmark(index, Integer.parseInt(arguments[2])).run(Integer.parseInt(arguments[3]));
+    }
+  }
+
+  private void run(int writes) throws IOException {
+    measure("load", documents, this::load);
+    measure("checkpoint", documents, index::checkpoint);
+    measure("tidy", documents, () -> await(index.node.tidy()));
+    index.checkpoint();
+    searches(1);
+    measure("write", writes, () -> write(writes));
+    searches(2);
+    index.checkpoint();
+    measure("restart", documents, index::restart);
+  }
+
+  private void load() {
+    var room = new Semaphore(BULKS_IN_FLIGHT);
+    for (int from = 0; from < documents; from += BULK) {
+      List<Change> bulk =
+          IntStream.range(from, Math.min(documents, from + BULK))
+              .parallel()
+              .mapToObj(number -> change(number, corpus.source(number, 0)))
+              .toList();
+      room.acquireUninterruptibly();
+      var _ = index.store().apply(bulk).whenComplete((_, _) -> room.release());
+    }
+    room.acquireUninterruptibly(BULKS_IN_FLIGHT);
+  }
+
+  /** Reads the heads first, as a replica does. */
+  private void write(int writes) {
+    var mix = new WriteMix(documents, documents, 1, Share.ALL);
+    long start = System.nanoTime();
+    long slowest = 0;
+    for (int done = 0; done < writes; done += WRITES_PER_CALL) {
+      var changes = new ArrayList<Change>();
+      while (changes.size() < WRITES_PER_CALL) {
+        WriteMix.Write write = mix.next();
+        boolean put = write.kind() == WriteMix.Kind.UPDATE || write.kind() == WriteMix.Kind.CREATE;
+        changes.add(change(write.number(), put ? corpus.source(write.number(), 1) : new byte[0]));
+      }
+      LockSupport.parkNanos(start + done * 1_000_000_000L / WRITES_PER_SECOND - System.nanoTime());
+      long sent = System.nanoTime();
+      await(index.store().heads(changes.stream().map(Change::key).toList()));
+      index.apply(changes);
+      slowest = Math.max(slowest, System.nanoTime() - sent);
+    }
+    System.out.printf("the slowest write took %.1f ms%n", slowest / 1e6);
+  }
+
+  private void searches(int seed) throws IOException {
+    var mix = new QueryMix(QueryMix.Kind.UNIQUE, corpus, documents, seed);
+    for (String label : List.of("warm-up ", "")) {
+      var queries = new ArrayList<>(IntStream.range(0, QUERIES).mapToObj(_ -> mix.next()).toList());
+      var tasks = new ArrayList<Task>();
+      measure(
+          label + "measure",
+          QUERIES,
+          () ->
+              queries.forEach(
+                  query -> {
+                    var terms = index.measureOf(query.analyzed());
+                    var measured = (Finding.Measured) index.run(terms, index.all);
+                    Search search = Search.top(query.analyzed(), 20, Fetch.only("title"));
+                    tasks.add(new Task.Rank(search, measured.statistics(), 0));
+                  }));
+      measure(label + "rank", QUERIES, () -> tasks.forEach(task -> index.run(task, index.all)));
+    }
+  }
+
+  private Change change(long number, byte[] body) {
+    var version = new Version(false, 0, new Stamp(1, clock.incrementAndGet(), number));
+    return new Change(Key.of(Corpus.id(number), index.archive.shardCount()), version, body);
+  }
+
+  private void measure(String name, int count, Phase phase) throws IOException {
+    var threads = ManagementFactory.getPlatformMXBean(com.sun.management.ThreadMXBean.class);
+    Map<Long, Long> before = new HashMap<>();
+    for (long thread : threads.getAllThreadIds()) {
+      before.put(thread, threads.getThreadCpuTime(thread));
+    }
+    long allocated = threads.getTotalThreadAllocatedBytes();
+    long start = System.nanoTime();
+    phase.run();
+    double seconds = (System.nanoTime() - start) / 1e9;
+    var micros = new TreeMap<String, Long>();
+    for (Thread thread : Thread.getAllStackTraces().keySet()) {
+      long used =
+          threads.getThreadCpuTime(thread.threadId()) - before.getOrDefault(thread.threadId(), 0L);
+      if (thread.getName().startsWith("index-")) {
+        micros.merge(thread.getName().replaceAll("^index-|-\\d+$", ""), used, Long::sum);
+      }
+    }
+    long total = micros.values().stream().mapToLong(Long::longValue).sum();
+    micros.replaceAll((_, nanos) -> Math.round(nanos / 1e3 / count));
+    micros.values().removeIf(each -> each == 0);
+    System.out.printf(
+        "%s: %.1f s, %.0f a second, %.1f us each %s, %d KB allocated each; %.0f files of %.0f bytes a document%n",
+        name,
+        seconds,
+        count / seconds,
+        total / 1e3 / count,
+        micros,
+        (threads.getTotalThreadAllocatedBytes() - allocated) / count / 1024,
+        index.meters.get("quillstone.index.segments").gauge().value(),
+        index.meters.get("quillstone.index.disk.bytes").gauge().value() / documents);
+  }
+}

@@ -1,0 +1,71 @@
+package quillstone.index.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+
+class SchedulerTest {
+  private final AtomicInteger givenUp = new AtomicInteger();
+
+  @Test
+  void endlessSearchesStarveNoOthersAndTakeAQuarterOfTheThreads() throws InterruptedException {
+    var running = new AtomicInteger();
+    var mostRunning = new AtomicInteger();
+    var laterTurns = new CountDownLatch(10_000);
+    var cheap = new CountDownLatch(1000);
+    try (var scheduler = new Scheduler(8, new SimpleMeterRegistry())) {
+      for (int i = 0; i < 50; i++) {
+        var turns = new AtomicInteger();
+        scheduler.submit(
+            work(
+                () -> {
+                  if (turns.getAndIncrement() > 0) {
+                    mostRunning.accumulateAndGet(running.incrementAndGet(), Math::max);
+                    laterTurns.countDown();
+                    running.decrementAndGet();
+                  }
+                  return false;
+                }));
+      }
+      for (long left = cheap.getCount(); left > 0; left--) {
+        scheduler.submit(
+            work(
+                () -> {
+                  cheap.countDown();
+                  return true;
+                }));
+      }
+      for (CountDownLatch latch : List.of(cheap, laterTurns)) {
+        assertThat(latch.await(2, TimeUnit.MINUTES)).isTrue();
+      }
+    }
+
+    assertThat(mostRunning).hasValueBetween(1, 2);
+    assertThat(givenUp).as("declined at the close").hasValue(50);
+  }
+
+  private Scheduler.Work work(BooleanSupplier turn) {
+    return new Scheduler.Work() {
+      @Override
+      public boolean runUntil(long deadlineNanos) {
+        return turn.getAsBoolean();
+      }
+
+      @Override
+      public Scheduler.Work split() {
+        return null;
+      }
+
+      @Override
+      public void giveUp() {
+        givenUp.incrementAndGet();
+      }
+    };
+  }
+}
