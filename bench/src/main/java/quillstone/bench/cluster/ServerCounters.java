@@ -5,9 +5,11 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import quillstone.client.Request;
 
 /** Follows the counters in each node's {@code /metrics} that tell of searches and hedges. */
@@ -28,12 +30,16 @@ public final class ServerCounters {
   }
 
   /** Reads every node, and reports for each that answers how far its counters have risen. */
-  public void poll(Consumer<Map<String, Double>> rises) {
-    for (int i = 0; i < target.coordinators(); i++) {
-      int node = i;
-      var _ =
-          target.sendTo(node, METRICS).thenAccept(page -> rises.accept(rise(node, page.text())));
-    }
+  public CompletableFuture<Void> poll(Consumer<Map<String, Double>> rises) {
+    return CompletableFuture.allOf(
+            IntStream.range(0, target.coordinators())
+                .mapToObj(
+                    node ->
+                        target
+                            .sendTo(node, METRICS)
+                            .thenAccept(page -> rises.accept(rise(node, page.text()))))
+                .toArray(CompletableFuture[]::new))
+        .exceptionally(_ -> null);
   }
 
   private synchronized Map<String, Double> rise(int node, String page) {

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import quillstone.bench.check.Ledger;
@@ -74,6 +75,7 @@ public final class Driver {
 
   private final boolean alone;
   private long steps;
+  private CompletableFuture<Void> lastPoll = CompletableFuture.completedFuture(null);
 
   public Driver(Target target, Plan plan, Ledger ledger, Inspector inspector) {
     this.target = target;
@@ -116,6 +118,7 @@ public final class Driver {
       leadIn.awaitAtMost(0);
       recorder.awaitAtMost(0);
     }
+    lastPoll.join();
     inspector.auditUnderLoad(recorder.samples());
     return recorder.step(step.name(), step.rate(), lengthNanos, used);
   }
@@ -200,7 +203,7 @@ public final class Driver {
       this.recorder = recorder;
       this.readsServers = measured && leads && target.engine() == Engine.QUILLSTONE;
       if (readsServers) {
-        servers.poll(_ -> {});
+        var _ = servers.poll(_ -> {});
       }
     }
 
@@ -209,7 +212,7 @@ public final class Driver {
       hedges = target.clientHedges();
       recorder.clientHedges(secondNanos, hedges - before);
       if (readsServers) {
-        servers.poll(rises -> recorder.serverCounters(secondNanos, rises));
+        lastPoll = servers.poll(rises -> recorder.serverCounters(secondNanos, rises));
       }
     }
   }
