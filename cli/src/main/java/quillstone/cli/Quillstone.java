@@ -9,7 +9,9 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 import quillstone.bench.BenchCommand;
+import quillstone.cli.client.DrainCommand;
 import quillstone.cli.client.LoadCommand;
+import quillstone.cli.client.OverrideCommand;
 import quillstone.cli.client.SearchCommand;
 import quillstone.cli.client.StatusCommand;
 import quillstone.cli.client.TakedownCommand;
@@ -33,6 +35,8 @@ import quillstone.cli.demo.DemoCommand;
       SearchCommand.class,
       TakedownCommand.class,
       StatusCommand.class,
+      DrainCommand.class,
+      OverrideCommand.class,
       BenchCommand.class
     })
 public final class Quillstone {

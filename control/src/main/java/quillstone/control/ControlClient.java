@@ -107,11 +107,6 @@ public final class ControlClient implements Controllers {
     return order(new Command.OnShards(command), timeoutNanos);
   }
 
-  /** Starts or stops moving all replicas off a node. */
-  public CompletableFuture<Receipt> drain(NodeId node, boolean draining, long timeoutNanos) {
-    return order(new Command.Drain(node, draining), timeoutNanos);
-  }
-
   /** Asks who is alive and what the cluster is waiting for. Any one controller can answer. */
   public CompletableFuture<ClusterStatus> status(long timeoutNanos) {
     return onLoop(result -> inspections.begin(Request.Inspect::new, result, timeoutNanos));
@@ -122,7 +117,7 @@ public final class ControlClient implements Controllers {
     return onLoop(result -> inspections.begin(Request.AcceptLoss::new, result, timeoutNanos));
   }
 
-  private CompletableFuture<Receipt> order(Command command, long timeoutNanos) {
+  CompletableFuture<Receipt> order(Command command, long timeoutNanos) {
     return timed(submitTimes, onLoop(result -> submissions.begin(command, result, timeoutNanos)));
   }
 

@@ -5,7 +5,11 @@ import static java.util.Objects.requireNonNullElse;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import quillstone.consensus.RatisConsensus;
 import quillstone.control.ControlClient;
 import quillstone.control.ControlSettings;
@@ -19,6 +23,9 @@ import quillstone.model.runtime.Loop;
 
 /** Joins the node to its cluster, and runs its controller if it has one. */
 final class Membership {
+  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+  private static final int REMINDER_SECONDS = 10;
+
   private Membership() {}
 
   static ControlClient start(NodeConfig config, Machine machine) throws IOException {
@@ -29,7 +36,8 @@ final class Membership {
       var raft =
           RatisConsensus.open(
               machine.folder().raft(), machine.network(), loop, controllers, machine.diskGate());
-      var founding = new Founding(config.archive(), config.foundingNodes());
+      var founding =
+          new Founding(config.archive(), config.foundingNodes(), config.copysetsPerNode());
       Controller.start(loop, machine.network(), raft, founding, settings, machine.metrics());
     }
     var disk = machine.disk(machine.folder().membership());
@@ -41,11 +49,21 @@ final class Membership {
   }
 
   static ClusterState awaitJoined(ControlClient client) throws IOException, InterruptedException {
-    try {
-      return client.joined().get();
-    } catch (ExecutionException e) {
-      throw new IOException(
-          "cannot join the cluster: " + requireNonNullElse(e.getCause(), e).getMessage(), e);
+    while (true) {
+      try {
+        return client.joined().get(REMINDER_SECONDS, TimeUnit.SECONDS);
+      } catch (TimeoutException _) {
+        LOG.warn(
+            "Still waiting to join: {}",
+            client
+                .status(TimeUnit.SECONDS.toNanos(1))
+                .thenApply(status -> String.join("; ", status.waits()))
+                .exceptionally(_ -> "no controller answers")
+                .join());
+      } catch (ExecutionException e) {
+        throw new IOException(
+            "cannot join the cluster: " + requireNonNullElse(e.getCause(), e).getMessage(), e);
+      }
     }
   }
 

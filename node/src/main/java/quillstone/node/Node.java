@@ -5,6 +5,7 @@ import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.control.ControlClient;
+import quillstone.control.Operator;
 import quillstone.http.WarmUp;
 import quillstone.http.server.HttpServer;
 import quillstone.http.status.FaultsApi;
@@ -31,6 +32,7 @@ public final class Node {
 
     ControlClient control = Membership.start(config, machine);
     http.serve(StatusApi.routes(config.self().id(), new StatusView(control, config.archive())));
+    http.serve(MembershipApi.beforeJoining(control));
     log.info("{} is waiting to join through {}", config.self().id(), config.controllers());
     if (config.self().has(Role.COORDINATOR)) {
       WarmUp.run();
@@ -41,6 +43,7 @@ public final class Node {
       DataRole.start(machine, control, archive);
     }
     if (config.self().has(Role.COORDINATOR)) {
+      http.serve(MembershipApi.afterJoining(new Operator(control)));
       http.serve(CoordinatorRole.start(machine, control, archive));
     }
     http.ready();

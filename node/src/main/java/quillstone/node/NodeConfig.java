@@ -17,6 +17,7 @@ import quillstone.transport.net.Address;
  * @param http where to accept clients
  * @param archive the collection to create, if this is a controller of a cluster that is new
  * @param foundingNodes how many data nodes a new cluster waits for before it places its shards
+ * @param copysetsPerNode how widely a new cluster spreads each node's shards
  * @param repairAfter how long a node may stay away before its replicas are rebuilt elsewhere
  */
 public record NodeConfig(
@@ -27,6 +28,7 @@ public record NodeConfig(
     Map<NodeId, Address> controllers,
     Archive archive,
     int foundingNodes,
+    int copysetsPerNode,
     Duration repairAfter,
     boolean faults) {
   public NodeConfig {

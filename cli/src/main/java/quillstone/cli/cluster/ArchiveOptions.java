@@ -18,6 +18,12 @@ final class ArchiveOptions {
   int shards = 12;
 
   @Option(
+      names = "--copysets",
+      paramLabel = "N",
+      description = "About how many pairs of peers each node shares its shards with.")
+  int copysets = 1;
+
+  @Option(
       names = "--mapping",
       paramLabel = "FILE",
       description = "The fields, as OpenSearch mapping JSON.")
@@ -27,6 +33,9 @@ final class ArchiveOptions {
     if (!collection.matches("[a-z0-9][a-z0-9_.-]{0,254}")) {
       throw new IllegalArgumentException(
           "a collection's name is lower-case letters, digits, '_', '.' and '-', and starts with a letter or digit");
+    }
+    if (copysets < 1) {
+      throw new IllegalArgumentException("--copysets must be 1 or more");
     }
     return new Archive(
         collection,

@@ -54,6 +54,7 @@ final class Layout {
             .map(c -> c.name + "=" + c.host + ":" + c.nodePort)
             .collect(joining(",")));
     settings.put("founding-nodes", Integer.toString(size));
+    settings.put("copysets", Integer.toString(archive.copysets));
     settings.put("collection", archive.collection);
     settings.put("shards", Integer.toString(archive.shards));
     return settings;

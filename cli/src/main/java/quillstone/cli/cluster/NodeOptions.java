@@ -111,6 +111,7 @@ final class NodeOptions {
         addresses,
         archive.archive(),
         foundingNodes,
+        archive.copysets,
         Duration.ofSeconds(repairAfterSeconds),
         faults);
   }

@@ -13,18 +13,17 @@ import quillstone.model.wire.Codec;
 import quillstone.model.wire.MalformedException;
 
 /**
- * Ties a disk to one node of one cluster, and remembers how far the controllers' log had come, so
- * that after a cold start the nodes can expose controllers with old disks.
+ * Ties a disk to one cluster, and remembers how far the controllers' log had come, so that after a
+ * cold start the nodes can expose controllers with old disks.
  */
 public final class MemoryFile {
-  private record Content(NodeId node, Memory memory) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(MemoryFile.class);
   private static final String NAME = "membership";
   private static final int MAX_BYTES = 4096;
   private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final StoredFormat<Content> FORMAT =
-      new StoredFormat<>("the membership file", 1, Codec.of(Content.class));
+  private static final StoredFormat<Memory> FORMAT =
+      new StoredFormat<>("the membership file", 1, Codec.of(Memory.class));
 
   private final Loop loop;
   private final Disk disk;
@@ -78,7 +77,7 @@ public final class MemoryFile {
     }
     writing = true;
     loop.when(
-        disk.replace(NAME, FORMAT.encode(new Content(self, current))),
+        disk.replace(NAME, FORMAT.encode(current)),
         _ -> {
           stored = current;
           rest();
@@ -103,14 +102,7 @@ public final class MemoryFile {
 
   private void parse(byte[] bytes, Runnable onLoaded, Consumer<Throwable> onRefusal) {
     try {
-      Content content = FORMAT.decode(bytes);
-      if (!content.node().equals(self)) {
-        onRefusal.accept(
-            new IllegalStateException(
-                "this data folder belongs to node " + content.node() + ", not to " + self));
-        return;
-      }
-      stored = content.memory();
+      stored = FORMAT.decode(bytes);
     } catch (MalformedException damage) {
       LOG.warn("Writing the membership file afresh: {}", damage.getMessage());
     } catch (StoredFormat.UnknownVersionException refusal) {

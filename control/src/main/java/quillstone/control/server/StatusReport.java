@@ -48,6 +48,17 @@ public final class StatusReport {
           .filter(group -> group.seats().stream().filter(this::counts).count() < Group.MAJORITY)
           .limit(MAX_SHARD_WAITS)
           .forEach(group -> all.add(describeWait(group)));
+      nodes.stream()
+          .filter(NodeStatus::draining)
+          .forEach(node -> all.add(node.member().id() + " is marked for draining"));
+      int moving =
+          ledger.groups().list().stream()
+              .filter(Group::moving)
+              .mapToInt(g -> g.shards().size())
+              .sum();
+      if (moving > 0) {
+        all.add(moving + " replicas are moving");
+      }
     }
     return new ClusterStatus(leader, nodes, all);
   }
@@ -90,7 +101,17 @@ public final class StatusReport {
   private String describeWait(Group group) {
     List<String> seats =
         group.seats().stream().map(seat -> seat.node() + " " + describeSeat(seat)).toList();
-    return "shards " + group.shards() + " have no majority: " + String.join(", ", seats);
+    boolean mayBeLost =
+        group.seats().stream().filter(this::isAwayOrIncomplete).count() >= Group.MAJORITY;
+    return "shards %s have no majority: %s%s"
+        .formatted(
+            group.shards(),
+            String.join(", ", seats),
+            mayBeLost ? "; if the others are lost for good, run `override trust NODE`" : "");
+  }
+
+  private boolean isAwayOrIncomplete(Seat seat) {
+    return !attendance.isAlive(seat.node()) || seat.status() == Seat.Status.INCOMPLETE;
   }
 
   private String describeSeat(Seat seat) {

@@ -1,0 +1,54 @@
+package quillstone.cli.client;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import quillstone.client.Client;
+import quillstone.client.Request;
+
+/** Empties a node, and follows the progress. */
+@Command(
+    name = "drain",
+    description =
+        "Moves all replicas off a node, and returns once it can be stopped for good. The moves go"
+            + " on if this command is interrupted.")
+public final class DrainCommand implements Callable<Integer> {
+  private static final Duration POLL = Duration.ofMillis(500);
+
+  @Mixin final Connection connection = new Connection();
+
+  @Parameters(paramLabel = "NODE")
+  String node = "";
+
+  @Option(names = "--cancel", description = "Let the node take its share again.")
+  boolean cancel;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    String path = "/_cluster/drain/" + Request.escape(node);
+    try (var client = connection.open()) {
+      int left = replicas(client, Request.write(cancel ? "DELETE" : "PUT", path, new byte[0]));
+      if (cancel) {
+        System.out.println(node + " takes replicas again.");
+        return 0;
+      }
+      for (int shown = 0; left > 0; left = replicas(client, Request.read(path))) {
+        if (left != shown) {
+          System.out.println(node + " has " + left + " replicas left.");
+          shown = left;
+        }
+        Thread.sleep(POLL);
+      }
+      System.out.println(node + " holds no replicas.");
+      return 0;
+    }
+  }
+
+  private static int replicas(Client client, Request request) throws IOException {
+    return Connection.expectOk(client.send(request).join()).path("replicas").asInt();
+  }
+}

@@ -1,0 +1,46 @@
+package quillstone.cli.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+import quillstone.client.Request;
+
+/** The operator's ways out of a wait that keeping the promises would make endless. */
+@Command(
+    name = "override",
+    description =
+        "Goes on without data that is lost for good. Acknowledged writes and takedowns may be"
+            + " lost with it. Use it only when status says so.")
+public final class OverrideCommand {
+  @Command(
+      name = "accept-loss",
+      description =
+          "Lets waiting controllers go on from the best log that they have. Every node that had"
+              + " joined then stops, and must be started again.")
+  void acceptLoss(@Mixin Connection connection) throws IOException {
+    post(connection, "accept-loss");
+    System.out.println(
+        "The controllers have been told. Start any node that stops, then see status.");
+  }
+
+  @Command(
+      name = "trust",
+      description = "Makes a node's copy the truth for those of its shards that have no majority.")
+  void trust(@Mixin Connection connection, @Parameters(paramLabel = "NODE") String node)
+      throws IOException {
+    String shards = post(connection, "trust/" + Request.escape(node)).path("shards").asText();
+    System.out.println(
+        shards.isEmpty()
+            ? "Every shard of " + node + " has a majority, so nothing was changed."
+            : "Shards " + shards + " go on from the copy on " + node + ".");
+  }
+
+  private static JsonNode post(Connection connection, String override) throws IOException {
+    try (var client = connection.open()) {
+      var request = Request.write("POST", "/_cluster/override/" + override, new byte[0]);
+      return Connection.expectOk(client.send(request).join());
+    }
+  }
+}

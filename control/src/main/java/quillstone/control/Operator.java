@@ -1,0 +1,107 @@
+package quillstone.control;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import quillstone.control.Controllers.Receipt;
+import quillstone.control.shards.Group;
+import quillstone.control.shards.Seat;
+import quillstone.control.shards.ShardCommand;
+import quillstone.control.shards.ShardOutcome;
+import quillstone.control.state.ClusterState;
+import quillstone.control.state.Command;
+import quillstone.control.status.ClusterStatus;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardSet;
+
+/**
+ * What an operator may do to a cluster, through a coordinator that has joined it. Any thread may
+ * call it. A request that cannot be met fails with an {@link IllegalArgumentException}.
+ */
+public record Operator(ControlClient client) {
+  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** Starts or stops moving all replicas off the node, and gives {@link #replicasOn} it. */
+  public CompletableFuture<Integer> drain(NodeId node, boolean draining) {
+    return client
+        .order(new Command.Drain(node, draining), PATIENCE_NANOS)
+        .thenApply(receipt -> count(accepted(receipt).state(), node));
+  }
+
+  /** How many replicas the node must keep, those that it is still handing over included. */
+  public CompletableFuture<Integer> replicasOn(NodeId node) {
+    return client.read(PATIENCE_NANOS).thenApply(state -> count(state, node));
+  }
+
+  /**
+   * Makes the node's copy the truth for those of its shards that have no live majority, and gives
+   * those shards. Acknowledged writes that it lacks may be lost.
+   */
+  public CompletableFuture<ShardSet> trust(NodeId node) {
+    return client
+        .read(PATIENCE_NANOS)
+        .thenCompose(_ -> client.status(PATIENCE_NANOS))
+        .thenCompose(
+            status -> {
+              List<NodeId> alive = aliveIn(status);
+              if (!alive.contains(node)) {
+                throw new IllegalArgumentException(node + " is not a node that is up");
+              }
+              ShardSet stuck =
+                  client.state().shardMap().allShards().minus(status.servedBy(Group.MAJORITY));
+              return trust(node, stuck, alive, client.state());
+            });
+  }
+
+  /** The ledger counts a node that has died as serving, so those are first declared lost. */
+  private CompletableFuture<ShardSet> trust(
+      NodeId node, ShardSet stuck, List<NodeId> alive, ClusterState state) {
+    ShardSet own = ShardSet.EMPTY;
+    for (Group group : state.groups().list()) {
+      ShardSet shards = group.shards().intersect(stuck);
+      if (shards.isEmpty() || group.seatOf(node) == null) {
+        continue;
+      }
+      own = own.union(shards);
+      for (Seat seat : group.seats()) {
+        if (seat.serving() && !alive.contains(seat.node())) {
+          return client
+              .submit(new ShardCommand.Lost(seat.node(), group.view(), shards), PATIENCE_NANOS)
+              .thenCompose(receipt -> trust(node, stuck, alive, receipt.state()));
+        }
+      }
+    }
+    if (own.isEmpty()) {
+      return completedFuture(own);
+    }
+    return client
+        .submit(new ShardCommand.Trust(own, node), PATIENCE_NANOS)
+        .thenApply(receipt -> ((ShardOutcome.Changed) accepted(receipt).outcome()).shards());
+  }
+
+  private static List<NodeId> aliveIn(ClusterStatus status) {
+    return status.nodes().stream()
+        .filter(ClusterStatus.NodeStatus::alive)
+        .map(node -> node.member().id())
+        .toList();
+  }
+
+  private static int count(ClusterState state, NodeId node) {
+    if (state.members().stream().noneMatch(member -> member.id().equals(node))) {
+      throw new IllegalArgumentException("no node is named " + node);
+    }
+    return state.groups().list().stream()
+        .filter(group -> group.concerns(node))
+        .mapToInt(group -> group.shards().size())
+        .sum();
+  }
+
+  private static Receipt accepted(Receipt receipt) {
+    if (receipt.outcome() instanceof ShardOutcome.Rejected(String why)) {
+      throw new IllegalArgumentException(why);
+    }
+    return receipt;
+  }
+}
