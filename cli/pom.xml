@@ -27,8 +27,14 @@
   </dependencies>
 
   <build>
-    <finalName>quillstone-cli</finalName>
+    <!-- target/lib gets every jar that the program needs. -->
     <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <outputDirectory>${project.build.directory}/lib</outputDirectory>
+        </configuration>
+      </plugin>
       <plugin>
         <artifactId>maven-clean-plugin</artifactId>
         <executions>

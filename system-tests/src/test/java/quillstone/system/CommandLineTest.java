@@ -1,0 +1,172 @@
+package quillstone.system;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.system.harness.Program.quillstone;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quillstone.system.harness.FreePorts;
+import quillstone.system.harness.Http;
+import quillstone.system.harness.RunningCluster;
+
+class CommandLineTest {
+  private static RunningCluster cluster;
+  private static Http api;
+
+  @TempDir Path scratch;
+
+  @BeforeAll
+  static void start(@TempDir Path folder) {
+    cluster = new RunningCluster(folder, 3, 12);
+    api = cluster.http("n1");
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void theDemoShowsATakedownAndCanBeRunAgain() {
+    Path folder = scratch.resolve("demo");
+    int port = FreePorts.block();
+    try {
+      for (int run = 0; run < 2; run++) {
+        String output = quillstone("demo", "--dir", folder, "--port", port).expectSuccess();
+
+        int takedown = output.indexOf("filing-7 is taken down");
+        assertThat(output.substring(0, takedown))
+            .contains("Deposition on the harbour dredging contract");
+        assertThat(output.substring(takedown))
+            .contains("1 skipped as taken down", "news-2")
+            .doesNotContain("Deposition");
+      }
+    } finally {
+      quillstone("cluster", "down", "--dir", folder);
+    }
+  }
+
+  @Test
+  void loadNamesBadLinesAndKeepsTheRest() throws IOException {
+    Path file = scratch.resolve("mixed.ndjson");
+    Files.writeString(
+        file,
+        """
+        \uFEFF{"id": "a1", "body": "walrus"}\r
+        \r
+        {"id": "a2", "body": "walrus", "published": "last week"}
+        {"id": "a3", "body": "walrus
+        {"body": "walrus"}
+        """,
+        UTF_8);
+    Files.writeString(
+        file,
+        "{\"id\": \"a4\", \"body\": \"walrus café\"}\n{\"id\": 7, \"body\": \"walrus\"}",
+        ISO_8859_1,
+        StandardOpenOption.APPEND);
+
+    var result = quillstone("load", "--dir", cluster.folder(), file);
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.output())
+        .containsPattern("line 3: .*published")
+        .contains(
+            "line 4: ",
+            "line 5: there is no \"id\"",
+            "line 6: the text is not UTF-8",
+            "2 loaded, 4 failed");
+    assertThat(api.match("walrus", "10s").ids()).containsExactlyInAnyOrder("a1", "7");
+  }
+
+  @Test
+  void loadKeepsTheLastLineOfARepeatedId() throws IOException {
+    Path file = scratch.resolve("repeats.ndjson");
+    Files.writeString(
+        file,
+        IntStream.range(0, 300)
+            .mapToObj(i -> "{\"id\": \"b" + i % 10 + "\", \"line\": " + i + "}\n")
+            .collect(Collectors.joining()));
+
+    quillstone("load", "--dir", cluster.folder(), file).expectSuccess();
+
+    for (int i = 0; i < 10; i++) {
+      assertThat(api.get("/archive/_doc/b" + i).json().at("/_source/line").asInt())
+          .isEqualTo(290 + i);
+    }
+  }
+
+  @Test
+  void aFilingOfFiveMegabytesIsOrdinary() throws IOException {
+    String body = "the court finds as follows ".repeat(200_000) + "narwhal";
+    Path file =
+        Files.writeString(
+            scratch.resolve("long.ndjson"), "{\"id\": \"long\", \"body\": \"" + body + "\"}");
+
+    quillstone("load", "--dir", cluster.folder(), file).expectSuccess();
+
+    assertThat(api.match("narwhal", "10s").hits())
+        .singleElement()
+        .matches(hit -> hit.at("/_source/body").asText().equals(body));
+  }
+
+  @Test
+  void searchPrintsATitleAsText() {
+    api.put("c1", "ocelot \u001b[2J title");
+
+    String output =
+        quillstone("search", "--dir", cluster.folder(), "--timeout=10s", "ocelot").expectSuccess();
+
+    assertThat(output).contains("c1  ocelot  [2J title", "1 hits from 12 of 12 shards");
+  }
+
+  @Test
+  void statusListsEveryNode() {
+    assertThat(quillstone("status", "--dir", cluster.folder()).expectSuccess())
+        .contains("green", "n1", "n2", "n3");
+  }
+
+  @Test
+  void aRestartCannotChangeTheShardCountOrStartANodeTwice() {
+    var resharded = quillstone("cluster", "up", "--dir", cluster.folder(), "--shards", 13);
+    var twice = quillstone("cluster", "start-node", "--dir", cluster.folder(), "n1");
+
+    assertThat(resharded.exitCode()).isEqualTo(1);
+    assertThat(resharded.output()).contains("has --shards 12");
+    assertThat(twice.exitCode()).isEqualTo(1);
+    assertThat(twice.output()).contains("n1 is already running");
+  }
+
+  @Test
+  void planPutsTheControllersInThreeRacks() throws IOException {
+    Path hosts =
+        Files.writeString(scratch.resolve("hosts"), "a east\nb east\n\nc west\nd north\nd north\n");
+
+    quillstone(
+            "cluster",
+            "plan",
+            "--hosts",
+            hosts,
+            "--out",
+            scratch,
+            "--data",
+            "/srv/data",
+            "--coordinators",
+            1)
+        .expectSuccess();
+
+    assertThat(scratch.resolve("d_2.properties"))
+        .content()
+        .contains("controllers=a=a:9401,c=c:9401,d=d:9401", "listen=d:9403", "data=/srv/data/d_2");
+    assertThat(scratch.resolve("coordinators.txt")).hasContent("http://d:9402");
+  }
+}

@@ -1,0 +1,141 @@
+package quillstone.system.harness;
+
+import static org.awaitility.Awaitility.await;
+import static quillstone.system.harness.Program.quillstone;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A cluster of real processes, with {@code /_faults} on. Closing it stops them and prints their
+ * logs' ends.
+ */
+public final class RunningCluster implements AutoCloseable {
+  public static final Duration PATIENCE = Duration.ofSeconds(120);
+
+  private final Path folder;
+
+  /** The options are those of {@code cluster up}. */
+  public RunningCluster(Path folder, int nodes, int shards, Object... options) {
+    this.folder = folder;
+    var command = new ArrayList<Object>(List.of("cluster", "up", "--dir", folder, "--faults"));
+    command.addAll(List.of("--nodes", nodes, "--shards", shards, "--port", FreePorts.block()));
+    command.addAll(List.of(options));
+    quillstone(command.toArray()).expectSuccess();
+  }
+
+  public Path folder() {
+    return folder;
+  }
+
+  public List<String> names() {
+    return entries().map(node -> node.get("name").asText()).toList();
+  }
+
+  public Http http(String node) {
+    return new Http(entry(node).get("http").asText());
+  }
+
+  public long pid(String node) {
+    return entry(node).get("pid").asLong();
+  }
+
+  public Path data(String node) {
+    return Path.of(entry(node).get("data").asText());
+  }
+
+  /** The nodes that hold the shard. */
+  public List<String> replicasOf(int shard, String askedNode) {
+    return http(askedNode)
+        .get("/_cat/shards?format=json")
+        .json()
+        .valueStream()
+        .filter(row -> row.get("shard").asInt() == shard)
+        .map(row -> row.get("node").asText())
+        .toList();
+  }
+
+  public void pause(String node) {
+    signal("STOP", node);
+  }
+
+  public void resume(String node) {
+    signal("CONT", node);
+  }
+
+  public void kill(String node) {
+    signal("KILL", node);
+    await().atMost(PATIENCE).until(() -> !isRunning(node));
+  }
+
+  /** Starts a stopped node, and waits until it serves clients. */
+  public void start(String node) {
+    launch(node);
+    await().atMost(PATIENCE).ignoreExceptions().until(() -> http(node).get("/").status() == 200);
+  }
+
+  public void launch(String node) {
+    quillstone("cluster", "start-node", "--dir", folder, node).expectSuccess();
+  }
+
+  public void awaitGreen(String askedNode) {
+    await()
+        .atMost(PATIENCE)
+        .ignoreExceptions()
+        .until(
+            () ->
+                http(askedNode)
+                    .get("/_cluster/health")
+                    .json()
+                    .get("status")
+                    .asText()
+                    .equals("green"));
+  }
+
+  @Override
+  public void close() throws IOException {
+    names().stream()
+        .filter(this::isRunning)
+        .forEach(node -> Program.run("bash", "-c", "kill -CONT " + pid(node)));
+    quillstone("cluster", "down", "--dir", folder).expectSuccess();
+    for (String node : names()) {
+      Files.readAllLines(folder.resolve(node + ".log")).stream()
+          .filter(line -> !line.contains(" INFO ") && !line.contains("incubator"))
+          .limit(40)
+          .forEach(line -> System.out.println(node + ": " + line));
+    }
+  }
+
+  private boolean isRunning(String node) {
+    return ProcessHandle.of(pid(node))
+        .flatMap(process -> process.info().commandLine())
+        .filter(line -> line.contains(folder.getFileName().toString()))
+        .isPresent();
+  }
+
+  private void signal(String name, String node) {
+    Program.run("bash", "-c", "kill -" + name + " " + pid(node)).expectSuccess();
+  }
+
+  private JsonNode entry(String node) {
+    return entries()
+        .filter(entry -> entry.get("name").asText().equals(node))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private Stream<JsonNode> entries() {
+    try {
+      return Http.JSON.readTree(folder.resolve("cluster.json").toFile()).get("nodes").valueStream();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
