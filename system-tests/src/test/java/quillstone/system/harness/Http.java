@@ -47,7 +47,7 @@ public record Http(String url) {
         HttpRequest.newBuilder(URI.create(url + target))
             .method(method, BodyPublishers.ofString(body))
             .header("Content-Type", "application/json")
-            .timeout(Duration.ofSeconds(120))
+            .timeout(Duration.ofMinutes(2))
             .build();
     var response = CLIENT.sendAsync(request, BodyHandlers.ofString()).join();
     return new Reply(response.statusCode(), response.body());

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * logs' ends.
  */
 public final class RunningCluster implements AutoCloseable {
-  public static final Duration PATIENCE = Duration.ofSeconds(120);
+  public static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private final Path folder;
 
