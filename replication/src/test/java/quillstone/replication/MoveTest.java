@@ -44,6 +44,22 @@ class MoveTest {
   }
 
   @Test
+  void anEmptyReplicaTakesLargeShardsAsFiles() {
+    var trio = new Trio(Trio.SMALL);
+    trio.mustWrite(puts("d", 500));
+    double fetched = trio.counted("quillstone.replica.fetched.changes");
+    trio.machine(C).crash();
+    trio.drive(C).wipe();
+
+    trio.start(C);
+    trio.awaitServing(C);
+
+    assertThat(trio.documentsOn(C)).isEqualTo(500);
+    assertThat(trio.counted("quillstone.replica.imported.shards")).isEqualTo(ALL.size());
+    assertThat(trio.counted("quillstone.replica.fetched.changes")).isEqualTo(fetched);
+  }
+
+  @Test
   void aDeadNodesReplicasAreRebuiltWithTheWritesThatItMissed() {
     var trio = new Trio();
     trio.machine(C).crash();

@@ -30,6 +30,11 @@ public record Seat(NodeId node, long boot, Status status, @Nullable Mark mark) {
     return status == Status.SERVING;
   }
 
+  /** Whether nobody relies on anything that this replica holds. */
+  public boolean blank() {
+    return status == Status.NEW || status == Status.INCOMPLETE;
+  }
+
   Seat with(Status newStatus) {
     return new Seat(node, boot, newStatus, mark);
   }

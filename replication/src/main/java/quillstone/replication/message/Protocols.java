@@ -39,8 +39,8 @@ public final class Protocols {
       case Request.Survey _, Request.Raise _, Request.Store _ -> ACK;
       case Request.Read _ -> DOCUMENTS;
       case Request.Hello _, Request.Follow _ -> HEADS;
-      case Request.Scan _ -> SCANS;
-      case Request.Fetch _ -> COPIES;
+      case Request.Scan _, Request.Export _ -> SCANS;
+      case Request.Fetch _, Request.ReadFile _ -> COPIES;
     };
   }
 

@@ -5,6 +5,7 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Head;
 import quillstone.model.freshness.LogPosition;
+import quillstone.model.runtime.Disk.FileInfo;
 import quillstone.replication.log.Cursors;
 
 /** A replica's answer to a {@link Request}. */
@@ -26,28 +27,20 @@ public sealed interface Reply {
   /** The changes of the first keys asked for: at least one, and as many as fit a message. */
   record Bodies(List<Change> changes) implements Reply {}
 
-  /**
-   * The log's heads up to {@code reached}. Some may be of other shards.
-   *
-   * @param vouched what a replica may claim once it has all that the log holds up to {@code end}
-   */
-  record Followed(
-      List<PackedHeads> heads,
-      LogPosition reached,
-      LogPosition end,
-      Cursors vouched,
-      boolean serving)
-      implements Reply {}
+  /** The log's heads up to {@code reached}. Some may be of other shards. */
+  record Followed(List<PackedHeads> heads, LogPosition reached, Moment moment) implements Reply {}
 
   /** The position is not in the log: trimmed, or from a life that this disk does not remember. */
   record Gap() implements Reply {}
 
-  /**
-   * The heads of the {@code finished} shards, or if there are none, a page of the first shard.
-   *
-   * @param logEnd where the log ended before the page was read
-   */
-  record Scanned(List<Head> heads, ShardSet finished, LogPosition logEnd) implements Reply {}
+  /** The heads of the {@code finished} shards, or if there are none, a page of the first shard. */
+  record Scanned(List<Head> heads, ShardSet finished, Moment moment) implements Reply {}
+
+  /** A shard's files. */
+  record Exported(long export, List<FileInfo> files, Moment moment) implements Reply {}
+
+  /** Part of an exported file. It is empty if the export has lapsed or cannot be read. */
+  record FileBytes(byte[] bytes) implements Reply {}
 
   /**
    * Nothing that counts was done.
@@ -55,6 +48,13 @@ public sealed interface Reply {
    * @param revision the latest that the replica knows
    */
   record Declined(Obstacle obstacle, long revision) implements Reply {}
+
+  /**
+   * Where a replica stood just before it began to answer.
+   *
+   * @param vouched what another may claim once it has all that this one held then
+   */
+  record Moment(LogPosition logEnd, Cursors vouched, boolean serving) {}
 
   /** Why a replica declined. */
   enum Obstacle {

@@ -45,4 +45,10 @@ public sealed interface Request {
 
   /** Asks for changes that the sender lacks. */
   record Fetch(List<Key> keys) implements FromPeer {}
+
+  /** Asks the peer to set aside the files of the scope's one shard. */
+  record Export() implements FromPeer {}
+
+  /** Asks for the next bytes of an exported file. */
+  record ReadFile(long export, String name, long offset) implements FromPeer {}
 }

@@ -78,9 +78,7 @@ final class Backfill {
     long bytes = 0;
     for (Change change : changes) {
       if (missing.removeFirst().version().isAbove(change.version())) {
-        // The peer has lost its copy since it logged this version, so its log leads nowhere.
-        local.holdings.losePlace(talk.peer, ShardSet.of(change.key().shard()));
-        talk.fail();
+        talk.fail(); // The peer has lost its copy since it named this version.
         return;
       }
       bytes += change.body().length;

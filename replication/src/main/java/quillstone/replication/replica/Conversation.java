@@ -35,6 +35,7 @@ final class Conversation {
   private long askedNanos;
   private Loop.@Nullable Timer timer;
   private @Nullable Runnable afterPause;
+  private Runnable onClose = () -> {};
   private boolean closed;
 
   Conversation(Local local, NodeId peer, long view, Purpose purpose, Runnable onFailure) {
@@ -97,8 +98,14 @@ final class Conversation {
     ifOpen(() -> pause(local.settings.followNanos(), onFailure));
   }
 
+  /** Names what must be undone if the conversation ends here. */
+  void onClose(Runnable cleanUp) {
+    onClose = cleanUp;
+  }
+
   void close() {
     closed = true;
+    onClose.run();
     if (exchange != null) {
       exchange.close();
     }
@@ -115,7 +122,7 @@ final class Conversation {
     }
   }
 
-  private void ifOpen(Runnable step) {
+  void ifOpen(Runnable step) {
     if (!closed) {
       step.run();
     }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Loop;
 import quillstone.replication.message.Scope;
 import quillstone.replication.replica.Conversation.Purpose;
@@ -34,7 +35,7 @@ final class Copying {
 
   /** Starts to copy, and says in the end whether all was copied. */
   void from(NodeId peer, Consumer<Boolean> onEnd) {
-    pull(peer, onEnd);
+    pull(peer, ShardSet.EMPTY, onEnd);
     watch(onEnd);
   }
 
@@ -48,7 +49,7 @@ final class Copying {
     }
   }
 
-  private void pull(NodeId peer, Consumer<Boolean> onEnd) {
+  private void pull(NodeId peer, ShardSet before, Consumer<Boolean> onEnd) {
     pull =
         new Pull(
             local,
@@ -56,14 +57,15 @@ final class Copying {
             peer,
             purpose,
             result -> {
-              if (result.caughtUp().equals(scope.shards())) {
+              ShardSet caughtUp = before.union(result.caughtUp());
+              if (caughtUp.equals(scope.shards())) {
                 stop();
                 onEnd.accept(true);
               } else {
-                pull(peer, onEnd);
+                pull(peer, caughtUp, onEnd);
               }
             });
-    pull.start();
+    pull.start(before);
   }
 
   private void watch(Consumer<Boolean> onEnd) {

@@ -42,6 +42,7 @@ final class Duties {
   void start() {
     new Responder(local).listen();
     local.placement.watch(this::reconcile);
+    local.imports.watch(this::reconcile);
     local.intake.watch(
         () -> {
           local.trimmer.changed();
@@ -61,7 +62,7 @@ final class Duties {
     var wanted = new LinkedHashMap<Post, Group>();
     for (Group group : local.seating().groups()) {
       Post post = postIn(group);
-      if (post != null && !post.scope.shards().isEmpty()) {
+      if (post != null && (running.containsKey(post) || mayBegin(post.scope.shards()))) {
         wanted.put(post, group);
       }
     }
@@ -75,6 +76,10 @@ final class Duties {
     shelving.reconcile();
     proofs.reconsider();
     publishStatus();
+  }
+
+  private boolean mayBegin(ShardSet shards) {
+    return !shards.isEmpty() && !local.imports.isReplacingAnyOf(shards);
   }
 
   private @Nullable Post postIn(Group group) {

@@ -1,5 +1,6 @@
 package quillstone.replication.replica;
 
+import quillstone.model.cluster.ShardSet;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Loop;
@@ -20,6 +21,7 @@ final class Follower {
   private final Runnable onProgress;
   private @Nullable Pull pull;
   private Loop.@Nullable Timer timer;
+  private ShardSet caughtUp = ShardSet.EMPTY;
   private boolean urged;
   private boolean idle;
 
@@ -74,19 +76,22 @@ final class Follower {
     idle = false;
     long latestQuery = proofs.latestQuery();
     pull = new Pull(local, scope, peer, purpose, result -> pulled(latestQuery, result));
-    pull.start();
+    pull.start(caughtUp);
   }
 
   private void pulled(long latestQuery, Pull.Result result) {
     pull = null;
-    if (urged || !result.caughtUp().equals(scope.shards())) {
+    caughtUp = caughtUp.union(result.caughtUp());
+    boolean complete = caughtUp.equals(scope.shards());
+    if (complete) {
+      caughtUp = ShardSet.EMPTY;
+    }
+    if (urged || !complete) {
       pullAfter(0);
     } else {
       pullAfter(local.settings.followNanos() * (result.anyNews() ? 1 : IDLE_PERIODS));
     }
-    if (result.peerServed()) {
-      proofs.provenByPeer(result.caughtUp(), latestQuery);
-    }
+    proofs.provenByPeer(result.withServingPeer(), latestQuery);
     onProgress.run();
   }
 }

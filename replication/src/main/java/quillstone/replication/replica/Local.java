@@ -21,6 +21,7 @@ import quillstone.replication.message.Exchanges;
 import quillstone.replication.message.Protocols;
 import quillstone.replication.storage.History;
 import quillstone.replication.storage.Holdings;
+import quillstone.replication.storage.Imports;
 import quillstone.replication.storage.Intake;
 import quillstone.replication.storage.Trimmer;
 import quillstone.replication.storage.Watermark;
@@ -46,6 +47,8 @@ final class Local {
   final Pacer moves;
   final Counter fetched;
   final Counter compared;
+  final Counter imported;
+  final Imports imports;
 
   private final Controllers controllers;
   private Groups seatedIn;
@@ -70,6 +73,8 @@ final class Local {
     this.moves = new Pacer(loop, settings.moveBytesPerSecond());
     this.fetched = meters.counter("quillstone.replica.fetched.changes");
     this.compared = meters.counter("quillstone.replica.compared.shards");
+    this.imported = meters.counter("quillstone.replica.imported.shards");
+    this.imports = new Imports(loop, intake);
     this.seatedIn = placement.groups();
     this.seating = Seating.of(seatedIn, self, boot);
   }

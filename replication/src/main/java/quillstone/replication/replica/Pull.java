@@ -8,8 +8,9 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Head;
 import quillstone.model.freshness.LogPosition;
 import quillstone.replication.log.Cursors.Cursor;
-import quillstone.replication.message.Reply;
 import quillstone.replication.message.Reply.Followed;
+import quillstone.replication.message.Reply.Moment;
+import quillstone.replication.message.Reply.Scanned;
 import quillstone.replication.message.Request;
 import quillstone.replication.message.Scope;
 import quillstone.replication.replica.Conversation.Purpose;
@@ -27,22 +28,21 @@ final class Pull {
    * How a pull ended.
    *
    * @param caughtUp the shards that now hold all that the peer did
-   * @param peerServed whether the peer was serving at that moment
+   * @param withServingPeer those of them that the peer was serving at that moment
    */
-  record Result(ShardSet caughtUp, boolean peerServed, boolean anyNews) {
-    static final Result NOTHING = new Result(ShardSet.EMPTY, false, false);
-  }
+  record Result(ShardSet caughtUp, ShardSet withServingPeer, boolean anyNews) {}
 
   private final Conversation talk;
   private final Holdings holdings;
   private final NodeId peer;
   private final ShardSet shards;
   private final Consumer<Result> onEnd;
-  private @Nullable Followed goal;
+  private ShardSet caughtUp = ShardSet.EMPTY;
+  private ShardSet withServingPeer = ShardSet.EMPTY;
   private boolean anyNews;
 
   Pull(Local local, Scope scope, NodeId peer, Purpose purpose, Consumer<Result> onEnd) {
-    this.talk = new Conversation(local, peer, scope.view(), purpose, () -> end(Result.NOTHING));
+    this.talk = new Conversation(local, peer, scope.view(), purpose, this::end);
     this.holdings = local.holdings;
     this.peer = peer;
     this.shards = scope.shards();
@@ -53,12 +53,13 @@ final class Pull {
     return talk;
   }
 
-  void start() {
-    ShardSet unplaced = shards.minus(placed());
+  /** Does not compare the given shards again, so that a series of pulls gets to them all. */
+  void start(ShardSet caughtUpBefore) {
+    ShardSet unplaced = shards.minus(placed()).minus(caughtUpBefore);
     if (unplaced.isEmpty()) {
-      follow(shards);
+      follow(placed(), null);
     } else {
-      compare(unplaced, "", null);
+      talk.ask(unplaced, new Request.Scan(""), reply -> firstPage(unplaced, (Scanned) reply));
     }
   }
 
@@ -66,53 +67,57 @@ final class Pull {
     return shards.intersect(holdings.places().reaching(peer, LogPosition.START));
   }
 
-  /** The place is where the log ended before the first page: it tells of all later changes. */
-  private void compare(ShardSet unplaced, String afterId, @Nullable LogPosition begunAt) {
-    talk.ask(
+  private void firstPage(ShardSet unplaced, Scanned page) {
+    Runnable compare = () -> compare(unplaced, page, page.moment());
+    if (page.finished().isEmpty()) {
+      // More than a page: copying the files beats indexing it all again, where that is safe.
+      int shard = unplaced.next(0);
+      FileCopy.attempt(talk, shard, moment -> copied(ShardSet.of(shard), moment), compare);
+    } else {
+      compare.run();
+    }
+  }
+
+  private void compare(ShardSet unplaced, Scanned page, Moment begun) {
+    Backfill.run(
+        talk,
         unplaced,
-        new Request.Scan(afterId),
-        reply -> {
-          var page = (Reply.Scanned) reply;
-          LogPosition place = begunAt == null ? page.logEnd() : begunAt;
-          Backfill.run(
-              talk,
-              unplaced,
-              page.heads(),
-              () -> {
-                if (page.finished().isEmpty()) {
-                  compare(unplaced, page.heads().getLast().key().id(), place);
-                } else {
-                  talk.local.compared.increment(page.finished().size());
-                  holdings.advancePlace(peer, page.finished(), place);
-                  follow(placed());
-                }
-              });
+        page.heads(),
+        () -> {
+          if (page.finished().isEmpty()) {
+            var next = new Request.Scan(page.heads().getLast().key().id());
+            talk.ask(unplaced, next, reply -> compare(unplaced, (Scanned) reply, begun));
+          } else {
+            talk.local.compared.increment(page.finished().size());
+            copied(page.finished(), begun);
+          }
         });
   }
 
-  private void follow(ShardSet followed) {
+  /** The log tells of whatever has changed since the copy began. */
+  private void copied(ShardSet copied, Moment begun) {
+    holdings.advancePlace(peer, copied, begun.logEnd());
+    reached(copied, begun);
+    follow(placed(), null);
+  }
+
+  /** The first page sets the goal, so that a pull ends however fast the log grows. */
+  private void follow(ShardSet followed, @Nullable Moment goal) {
     Cursor from = holdings.places().earliest(peer, followed);
-    if (from.position().equals(LogPosition.START)) {
-      talk.fail();
-      return;
-    }
     talk.ask(
         followed,
         new Request.Follow(from.position(), talk.purpose() == Purpose.RECOVER),
         reply -> {
           if (reply instanceof Followed page) {
-            take(followed, page);
+            take(followed, page, goal == null ? page.moment() : goal);
           } else {
             holdings.losePlace(peer, from.shards());
-            end(Result.NOTHING);
+            end();
           }
         });
   }
 
-  private void take(ShardSet followed, Followed page) {
-    // The first page sets the goal, so that a pull ends however fast the log grows.
-    Followed first = goal == null ? page : goal;
-    goal = first;
+  private void take(ShardSet followed, Followed page, Moment goal) {
     List<Head> heads = page.heads().stream().flatMap(packed -> packed.unpack().stream()).toList();
     anyNews |= !heads.isEmpty();
     Backfill.run(
@@ -121,17 +126,25 @@ final class Pull {
         heads,
         () -> {
           holdings.advancePlace(peer, followed, page.reached());
-          if (page.reached().isBefore(first.end())) {
-            follow(followed);
+          if (page.reached().isBefore(goal.logEnd())) {
+            follow(followed, goal);
           } else {
-            holdings.learn(first.vouched());
-            end(new Result(followed, first.serving(), anyNews));
+            reached(followed, goal);
+            end();
           }
         });
   }
 
-  private void end(Result result) {
+  private void reached(ShardSet reached, Moment moment) {
+    holdings.learn(moment.vouched().about(reached));
+    caughtUp = caughtUp.union(reached);
+    if (moment.serving()) {
+      withServingPeer = withServingPeer.union(reached);
+    }
+  }
+
+  private void end() {
     talk.close();
-    onEnd.accept(result);
+    onEnd.accept(new Result(caughtUp, withServingPeer, anyNews));
   }
 }

@@ -115,9 +115,10 @@ public final class Replica implements Prover {
   private void begin(Opened opened, long boot) {
     var local = new Local(outside, opened, boot, holdings, history);
     holdings.learn(opened.knowledge().vouchedAt(local.self, opened.end()));
-    // A disk that is known to be old may have been copied file by file, so that its log and its
-    // index are of different moments. Its data is of use, but not what the log says of it.
-    ShardSet doubtful = local.seating().incomplete().intersect(holdings.held());
+    // A disk that is known to be old may have been copied file by file, and a recovery may have
+    // been cut short just after taking a peer's files. The data is of use, but not the log's
+    // claims.
+    ShardSet doubtful = local.seating().blank().intersect(holdings.held());
     holdings.forget(doubtful);
     waitFor("writing to its log");
     local.intake.recordRebuilt(

@@ -29,10 +29,12 @@ final class Responder {
 
   private final Local local;
   private final Clocks clocks;
+  private final Exports exports;
   private final Ports<Return> ports;
 
   Responder(Local local) {
     this.local = local;
+    this.exports = new Exports(local);
     this.clocks = new Clocks(local.settings.clockSlots());
     this.ports =
         new Ports<>(
@@ -74,6 +76,8 @@ final class Responder {
         case Request.Store(List<Change> changes) -> store(changes);
         case Request.Read(List<Key> keys) -> readBodies(keys, new ArrayList<>(), 0);
         case Request.Fetch(List<Key> keys) -> readBodies(keys, new ArrayList<>(), 0);
+        case Request.Export() -> await(exports.open(call.id(), shards.next(0), now()), this::reply);
+        case Request.ReadFile read -> await(exports.read(read), this::reply);
         case Request.Hello() -> reply(new Reply.Done());
         case Request.Follow(LogPosition after, boolean toRecover) ->
             // A version that all three replicas showed counts as settled, so a recovery must not
@@ -81,7 +85,7 @@ final class Responder {
             local.intake.after(
                 toRecover ? local.intake.ticketOfAllShown() : 0, () -> follow(after));
         case Request.Scan(String afterId) ->
-            scan(afterId, new Reply.Scanned(List.of(), ShardSet.EMPTY, local.intake.end()));
+            scan(afterId, new Reply.Scanned(List.of(), ShardSet.EMPTY, now()));
       }
     }
 
@@ -99,6 +103,7 @@ final class Responder {
 
     private void survey(Request.Survey survey) {
       if (survey.intent() == Intent.PUT && local.watermark.isReached()) {
+        local.watermark.measure();
         decline(Obstacle.DISK_FULL);
       } else if (survey.intent() != Intent.READ && isBusy(survey.intent())) {
         decline(Obstacle.BUSY);
@@ -146,14 +151,12 @@ final class Responder {
     private void follow(LogPosition after) {
       History.Page page = local.history.after(after, shards, local.settings.pageSize());
       reply(
-          page == null
-              ? new Reply.Gap()
-              : new Reply.Followed(
-                  page.heads(),
-                  page.reached(),
-                  local.intake.end(),
-                  local.vouched().about(shards),
-                  local.serving().containsAll(shards)));
+          page == null ? new Reply.Gap() : new Reply.Followed(page.heads(), page.reached(), now()));
+    }
+
+    private Reply.Moment now() {
+      return new Reply.Moment(
+          local.intake.end(), local.vouched().about(shards), local.serving().containsAll(shards));
     }
 
     /** Adds the next shard to the page: any part of the first, and the others only whole. */
@@ -165,12 +168,12 @@ final class Responder {
           heads -> {
             if (heads.size() == limit) {
               boolean first = page.finished().isEmpty();
-              reply(first ? new Reply.Scanned(heads, ShardSet.EMPTY, page.logEnd()) : page);
+              reply(first ? new Reply.Scanned(heads, ShardSet.EMPTY, page.moment()) : page);
               return;
             }
             List<Head> all = Stream.concat(page.heads().stream(), heads.stream()).toList();
             var longer =
-                new Reply.Scanned(all, page.finished().union(ShardSet.of(shard)), page.logEnd());
+                new Reply.Scanned(all, page.finished().union(ShardSet.of(shard)), page.moment());
             if (longer.finished().equals(shards) || all.size() >= limit / 2 || !afterId.isEmpty()) {
               reply(longer);
             } else {

@@ -12,14 +12,11 @@ import quillstone.model.cluster.ShardSet;
  * This node's part in the groups.
  *
  * @param groups those that concern it
+ * @param blank where it has a seat, and a copy on which nobody relies
  * @param superseded whether a later process has started under this node's name
  */
 record Seating(
-    List<Group> groups,
-    ShardSet wanted,
-    ShardSet serving,
-    ShardSet incomplete,
-    boolean superseded) {
+    List<Group> groups, ShardSet wanted, ShardSet serving, ShardSet blank, boolean superseded) {
   static Seating of(Groups all, NodeId self, long boot) {
     List<Group> groups = all.list().stream().filter(group -> group.concerns(self)).toList();
     if (!seated(groups, self, seat -> seat.boot() > boot).isEmpty()) {
@@ -29,7 +26,7 @@ record Seating(
         groups,
         groups.stream().map(Group::shards).reduce(ShardSet.EMPTY, ShardSet::union),
         seated(groups, self, Seat::serving),
-        seated(groups, self, seat -> seat.status() == Seat.Status.INCOMPLETE),
+        seated(groups, self, Seat::blank),
         false);
   }
 

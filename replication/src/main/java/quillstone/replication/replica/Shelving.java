@@ -44,7 +44,9 @@ final class Shelving {
     }
     ShardSet missing = ShardSet.EMPTY;
     for (Group group : seating.groups()) {
-      ShardSet absent = group.shards().minus(held);
+      // A former member is only of use for what it still has.
+      boolean former = group.seatOf(local.self) == null && !group.isIncoming(local.self);
+      ShardSet absent = former ? ShardSet.EMPTY : group.shards().minus(held);
       if (absent.isEmpty() || mayStartEmpty(group)) {
         missing = missing.union(absent);
       } else {
@@ -65,12 +67,7 @@ final class Shelving {
    */
   private boolean mayStartEmpty(Group group) {
     Seat seat = group.seatOf(local.self);
-    if (seat == null) {
-      return true;
-    }
-    boolean knownEmpty =
-        seat.status() == Seat.Status.INCOMPLETE || seat.status() == Seat.Status.NEW;
-    return knownEmpty && group.view() > revisionAtLoss;
+    return seat == null || (seat.blank() && group.view() > revisionAtLoss);
   }
 
   private void hold(ShardSet shards) {

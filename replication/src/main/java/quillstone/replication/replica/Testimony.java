@@ -2,9 +2,9 @@ package quillstone.replication.replica;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeSet;
+import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.Seat;
@@ -26,8 +26,9 @@ final class Testimony {
   private final NodeId self;
   private final ShardSet shards;
   private final Seat own;
-  private final TreeSet<NodeId> copied = new TreeSet<>();
-  private final List<Seat> witnesses = new ArrayList<>();
+
+  /** Each node whose whole state was copied, with its seat as it was before that copy began. */
+  private final TreeMap<NodeId, Optional<Seat>> copied = new TreeMap<>();
 
   Testimony(NodeId self, ShardSet shards, Group group) {
     this.self = self;
@@ -35,17 +36,13 @@ final class Testimony {
     this.own = requireNonNull(group.seatOf(self));
   }
 
-  /** Notes a whole copy, and the source's seat, if it has one, as it was before the copy began. */
+  /** Notes a whole copy. The former member has no seat. */
   void copied(NodeId source, @Nullable Seat before) {
-    copied.add(source);
-    if (before != null && before.status() != Status.INCOMPLETE) {
-      witnesses.removeIf(seat -> seat.node().equals(source));
-      witnesses.add(before);
-    }
+    copied.put(source, Optional.ofNullable(before));
   }
 
   boolean hasCopied(NodeId source) {
-    return copied.contains(source);
+    return copied.containsKey(source);
   }
 
   /** The shards that have recovered. */
@@ -53,39 +50,48 @@ final class Testimony {
     if (own.status() == Status.TRUSTED) {
       return shards;
     }
-    if (!oldQuorumIsGone(group)) {
-      return ShardSet.EMPTY;
-    }
     ShardSet witnessed = ShardSet.EMPTY;
-    for (Seat witness : witnesses) {
-      witnessed = witnessed.union(reachingMarkOf(witness, cursors));
+    for (Seat seat : copiedSeats()) {
+      if (seat.status() != Status.INCOMPLETE) {
+        witnessed = witnessed.union(reachingMarkOf(seat, cursors));
+      }
     }
-    if (own.status() == Status.INCOMPLETE) {
-      // A newcomer may be judged on evidence that names the member before it, so it starts clean.
-      return witnessed.intersect(reachingMarkOf(own, cursors));
+    if (own.status() != Status.INCOMPLETE) {
+      return witnessed.union(lastSoundCopy(group, cursors));
     }
-    return witnessed.union(lastSoundCopy(group, cursors));
+    // A newcomer may be judged on evidence that marks the member before it, so it starts clean.
+    witnessed = witnessed.intersect(reachingMarkOf(own, cursors));
+    boolean newcomer = group.leaving() != null && group.leaving().successor().equals(self);
+    return newcomer ? witnessed.intersect(takenOver(cursors)) : witnessed;
   }
 
   /**
-   * A newcomer counts only once it has copied from two of the three old members, who then know its
-   * view. Otherwise the two that do not could go on proving each other fresh.
+   * A newcomer counts only once it has copied from two of the three old members. They then know its
+   * view, so no two are left who could go on proving each other fresh. And it has no sound copy of
+   * its own to set against a witness whose disk is old, so it must reach the marks of both.
    */
-  private boolean oldQuorumIsGone(Group group) {
-    boolean newcomer = group.leaving() != null && group.leaving().successor().equals(self);
-    return !newcomer || copied.size() >= Group.MAJORITY;
+  private ShardSet takenOver(Cursors cursors) {
+    ShardSet taken = copied.size() >= Group.MAJORITY ? shards : ShardSet.EMPTY;
+    for (Seat seat : copiedSeats()) {
+      taken = taken.intersect(reachingMarkOf(seat, cursors));
+    }
+    return taken;
   }
 
   /** With both other members copied and no mark unmet, there is nothing more to be learnt. */
   private ShardSet lastSoundCopy(Group group, Cursors cursors) {
     ShardSet sound = shards;
     for (Seat seat : group.seats()) {
-      if (!seat.node().equals(self) && !copied.contains(seat.node())) {
+      if (!seat.node().equals(self) && !hasCopied(seat.node())) {
         return ShardSet.EMPTY;
       }
       sound = sound.intersect(reachingMarkOf(seat, cursors));
     }
     return sound;
+  }
+
+  private List<Seat> copiedSeats() {
+    return copied.values().stream().flatMap(Optional::stream).toList();
   }
 
   private ShardSet reachingMarkOf(Seat seat, Cursors cursors) {

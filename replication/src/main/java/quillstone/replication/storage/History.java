@@ -23,7 +23,7 @@ public final class History {
 
   private record Part(ShardSet shards, PackedHeads heads) {}
 
-  private record Step(ShardSet rebuilt, List<Part> parts) {
+  private record Step(List<Part> parts) {
     long bytes() {
       return OVERHEAD_BYTES
           + parts.stream().mapToLong(part -> OVERHEAD_BYTES + part.heads.bytes().length).sum();
@@ -32,6 +32,7 @@ public final class History {
 
   private final long limitBytes;
   private final TreeMap<LogPosition, Step> steps = new TreeMap<>();
+  private final TreeMap<LogPosition, ShardSet> rebuilds = new TreeMap<>();
   private long bytes;
 
   public History(long limitBytes) {
@@ -40,27 +41,34 @@ public final class History {
 
   /** Adds the log's next frame, once its changes are searchable. */
   public void add(Frame frame) {
-    if (steps.isEmpty()) {
-      put(frame.previous(), new Step(ShardSet.EMPTY, List.of()));
+    // Any disk's log once began at the start, so that position says nothing of what came before.
+    if (steps.isEmpty() && !frame.previous().equals(LogPosition.START)) {
+      put(frame.previous(), new Step(List.of()));
     }
     if (!frame.position().equals(frame.previous())) {
       List<Part> parts =
           frame.batches().stream()
               .map(batch -> new Part(batch.shards(), PackedHeads.of(batch.changes())))
               .toList();
-      put(frame.position(), new Step(frame.rebuilt(), parts));
+      put(frame.position(), new Step(parts));
+    }
+    if (!frame.rebuilt().isEmpty()) {
+      rebuilds.put(frame.position(), frame.rebuilt());
     }
     while (bytes > limitBytes && steps.size() > 1) {
       bytes -= steps.pollFirstEntry().getValue().bytes();
+      rebuilds.remove(steps.firstKey());
     }
   }
 
   /**
    * What has happened to the shards since the position, or null if the log cannot say. That is so
-   * for a position that was trimmed, and for one from a life that this disk does not remember.
+   * for a position that was trimmed, one from a life that this disk does not remember, and one from
+   * before a shard was rebuilt.
    */
   public @Nullable Page after(LogPosition position, ShardSet shards, int pageSize) {
-    if (!steps.containsKey(position)) {
+    if (!steps.containsKey(position)
+        || rebuilds.tailMap(position, false).values().stream().anyMatch(shards::intersects)) {
       return null;
     }
     var heads = new ArrayList<PackedHeads>();
@@ -70,9 +78,7 @@ public final class History {
       if (work >= pageSize) {
         break;
       }
-      if (entry.getValue().rebuilt.intersects(shards)) {
-        return null;
-      }
+
       for (Part part : entry.getValue().parts) {
         if (part.shards.intersects(shards)) {
           heads.add(part.heads);

@@ -125,6 +125,10 @@ public final class Intake {
     return recent.ticketOf(head.key(), head.version());
   }
 
+  public long ticketOfAllTaken() {
+    return lastTicket;
+  }
+
   /** The ticket that covers everything that the index may already be showing. */
   public long ticketOfAllShown() {
     return durableTicket;
