@@ -1,8 +1,8 @@
 package quillstone.replication.replica;
 
-import quillstone.model.cluster.ShardSet;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Loop;
 import quillstone.replication.message.Scope;
 import quillstone.replication.replica.Conversation.Purpose;
