@@ -12,18 +12,13 @@ import java.util.random.RandomGenerator;
 final class Router {
   static final int NONE = -1;
 
-  static final long MIN_DELAY_NANOS = 20_000_000;
+  static final long MIN_DELAY_NANOS = 50_000_000;
 
   /** Leaves a hedge 150 ms of the 250 ms deadline. */
   static final long MAX_DELAY_NANOS = 100_000_000;
 
   /** How long a coordinator is avoided after a connection to it failed. */
   static final long SHUN_NANOS = 1_000_000_000;
-
-  /** A hedge costs 20 credits and a call earns one, so hedges add at most 5%. */
-  private static final int HEDGE_COST = 20;
-
-  private static final int MAX_CREDITS = 50 * HEDGE_COST;
 
   private static final class Coordinator {
     int outstanding;
@@ -36,7 +31,8 @@ final class Router {
   private final boolean hedging;
   private final RandomGenerator random;
   private final AtomicLong hedges = new AtomicLong();
-  private int credits = MAX_CREDITS;
+  private final HedgeBudget forSlowReads = new HedgeBudget(0.02);
+  private final HedgeBudget forSilence = new HedgeBudget(0.05);
   private double medianNanos = MAX_DELAY_NANOS / 8.0;
 
   Router(int coordinatorCount, boolean hedging, RandomGenerator random) {
@@ -62,7 +58,8 @@ final class Router {
   /** The coordinator for a call's first or next attempt, or {@link #NONE} if all were tried. */
   int pick(BitSet tried, long nowNanos) {
     if (tried.isEmpty()) {
-      credits = Math.min(MAX_CREDITS, credits + 1);
+      forSlowReads.earn(nowNanos);
+      forSilence.earn(nowNanos);
     }
     int responsive = pickResponsive(tried, nowNanos);
     if (responsive != NONE) {
@@ -76,19 +73,18 @@ final class Router {
   }
 
   /**
-   * The coordinator for a hedge, or {@link #NONE}. Leaving a silent coordinator is free, since it
-   * moves load and adds none. Any other hedge draws on the budget.
+   * The coordinator for a hedge, or {@link #NONE}. Reads stranded at a silent coordinator have a
+   * budget that slow reads cannot drain. It need not be large, as new calls avoid that coordinator,
+   * and it cannot be endless, as an overloaded coordinator seems silent too.
    */
   int pickHedge(BitSet tried, long nowNanos) {
     int target = pickResponsive(tried, nowNanos);
     if (target == NONE) {
       return NONE;
     }
-    if (!tried.stream().allMatch(i -> isSilent(coordinators[i], nowNanos))) {
-      if (credits < HEDGE_COST) {
-        return NONE;
-      }
-      credits -= HEDGE_COST;
+    boolean stranded = tried.stream().allMatch(i -> isSilent(coordinators[i], nowNanos));
+    if (!(stranded ? forSilence : forSlowReads).trySpend()) {
+      return NONE;
     }
     hedges.incrementAndGet();
     return target;

@@ -34,21 +34,28 @@ class RouterTest {
   }
 
   @Test
-  void hedgesOfSlowReadsStayWithinFivePercent() {
+  void hedgesOfSlowReadsStayWithinTwoPercent() {
     for (int call = 0; call < 100_000; call++) {
       router.pickHedge(tried(router.pick(new BitSet(), 0)), 0);
     }
 
-    assertThat(router.hedges()).isBetween(5000L, 5050L);
+    assertThat(router.hedges()).isBetween(2000L, 2000L + HedgeBudget.ALLOWANCE);
   }
 
   @Test
-  void leavingASilentCoordinatorNeedsNoBudget() {
+  void slowReadsLeaveABudgetForThoseStrandedAtASilentCoordinator() {
+    for (int call = 0; call < 10_000; call++) {
+      router.pickHedge(tried(router.pick(new BitSet(), 0)), 0);
+    }
     router.sent(0, 0);
 
-    assertThat(
-            IntStream.range(0, 1000).map(_ -> router.pickHedge(tried(0), Router.MAX_DELAY_NANOS)))
-        .containsOnly(1, 2);
+    int[] targets =
+        IntStream.range(0, 1000)
+            .map(_ -> router.pickHedge(tried(0), Router.MAX_DELAY_NANOS))
+            .filter(target -> target != Router.NONE)
+            .toArray();
+
+    assertThat(targets).containsOnly(1, 2).hasSizeBetween(500, 500 + HedgeBudget.ALLOWANCE);
   }
 
   @Test
