@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.model.document.Action;
@@ -46,7 +47,13 @@ class GeneratedDataTest {
           quillstone("cluster", "up", "--dir", folder).expectSuccess();
         }
         for (int i = 0; i < 50; i++) {
-          hits += compare(cluster.http("n" + (1 + i % 6)), queries.plain());
+          hits +=
+              compare(
+                  cluster.http("n" + (1 + i % 6)),
+                  Stream.generate(queries::plain)
+                      .filter(QueryJson::canSpell)
+                      .findFirst()
+                      .orElseThrow());
         }
       }
       assertThat(hits).isGreaterThan(3_000);

@@ -8,6 +8,15 @@ import quillstone.model.search.Query;
 final class QueryJson {
   private QueryJson() {}
 
+  /** A client cannot ask for a phrase with gaps, as the standard analyzer drops no word. */
+  static boolean canSpell(Query query) {
+    return switch (query) {
+      case Query.Phrase phrase -> phrase.positions().getLast() == phrase.terms().size() - 1;
+      case Query.Bool bool -> bool.must().stream().allMatch(QueryJson::canSpell);
+      default -> true;
+    };
+  }
+
   static Map<String, Object> of(Query query) {
     return switch (query) {
       case Query.Term term -> Map.of("term", Map.of(term.field(), term.text()));

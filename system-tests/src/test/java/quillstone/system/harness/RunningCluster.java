@@ -107,7 +107,7 @@ public final class RunningCluster implements AutoCloseable {
     quillstone("cluster", "down", "--dir", folder).expectSuccess();
     for (String node : names()) {
       Files.readAllLines(folder.resolve(node + ".log")).stream()
-          .filter(line -> !line.contains(" INFO ") && !line.contains("incubator"))
+          .filter(line -> !line.matches("(?i).*(INFO|incubator).*"))
           .limit(40)
           .forEach(line -> System.out.println(node + ": " + line));
     }
