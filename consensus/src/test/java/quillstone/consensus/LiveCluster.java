@@ -167,6 +167,13 @@ final class LiveCluster implements AutoCloseable {
     return node(COORDINATOR).client;
   }
 
+  List<ControlClient> joinedClients() {
+    return running.values().stream()
+        .map(node -> node.client)
+        .filter(client -> client.joined().isDone())
+        .toList();
+  }
+
   void drop(BiPredicate<NodeId, NodeId> fromTo) {
     drops = fromTo;
   }

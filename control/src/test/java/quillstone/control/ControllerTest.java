@@ -1,0 +1,265 @@
+package quillstone.control;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static quillstone.control.Fleet.dataNodes;
+import static quillstone.control.Fleet.member;
+import static quillstone.control.Fleet.node;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import quillstone.control.Controllers.Receipt;
+import quillstone.control.shards.Group;
+import quillstone.control.shards.ShardCommand;
+import quillstone.control.status.ClusterStatus;
+import quillstone.control.wire.Reply;
+import quillstone.model.cluster.Member;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.Role;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.freshness.LogPosition;
+import quillstone.model.schema.Archive;
+import quillstone.model.schema.Mapping;
+import quillstone.testkit.world.Boot;
+import quillstone.testkit.world.World;
+
+/** One controller and its nodes, on a simulated network. */
+class ControllerTest {
+  private static final NodeId CONTROLLER = new NodeId("c");
+  private static final long SECOND = SECONDS.toNanos(1);
+  private static final ControlSettings SETTINGS =
+      ControlSettings.DEFAULT.withRepairAfter(Duration.ofSeconds(20));
+  private static final Member FRONT = member(0, 1, Role.COORDINATOR);
+
+  private final World world = new World(1);
+  private final Map<NodeId, ControlClient> clients = new LinkedHashMap<>();
+  private SoloLog log;
+
+  @Test
+  void theClusterIsCreatedOnceEnoughDataNodesAreUp() {
+    startController(6, 12);
+    dataNodes(5, 3).forEach(this::start);
+    world.runFor(3 * SECOND);
+    assertThat(client(1).joined()).isNotDone();
+    assertThat(status(1).waits()).singleElement().asString().contains("6 data nodes", "5 are");
+
+    start(member(6, 3, Role.DATA));
+
+    assertThat(world.await(client(1).joined()).shardMap().copysets()).hasSize(2);
+  }
+
+  @Test
+  void everyNodeLearnsANewAddress() {
+    found(6, 12);
+    var moved = new Member(node(2), "r2", List.of(Role.DATA), "elsewhere:7", "");
+    var seen = new ArrayList<Member>();
+    client(1).watch(world.machine(node(1)).boot().loop(), state -> seen.addAll(state.members()));
+
+    world.machine(node(2)).crash();
+    world.await(start(moved).joined());
+    world.runFor(SECOND);
+
+    assertThat(seen).contains(moved);
+  }
+
+  @Test
+  void aDiskFromAnotherClusterIsRefused() {
+    found(3, 12);
+    world.machine(CONTROLLER).crash();
+    dataNodes(3, 3).forEach(member -> world.machine(member.id()).crash());
+    world.machine(FRONT.id()).crash();
+    startController(3, 12);
+    for (int number = 4; number <= 6; number++) {
+      start(member(number, number, Role.DATA));
+    }
+    world.await(client(4).joined());
+
+    var joined = start(member(1, 1, Role.DATA)).joined();
+    world.runFor(SECOND);
+
+    assertThatThrownBy(joined::join).hasMessageContaining("belongs to cluster");
+    assertThat(status(4).nodes()).hasSize(3);
+  }
+
+  @Test
+  void aReadSeesACommandWhoseNewsWasLost() {
+    found(6, 12);
+    world.fabric().drop(envelope -> envelope.message() instanceof Reply.Update);
+
+    long revision = world.await(boot(1)).state().groups().revision();
+
+    assertThat(client(0).state().groups().revision()).isLessThan(revision);
+    assertThat(world.await(client(0).read(SECOND)).groups().revision()).isEqualTo(revision);
+  }
+
+  @Test
+  void aLateAnswerToAnEarlierReadDoesNotServeALaterOne() {
+    found(6, 12);
+    var late = world.fabric().hold(envelope -> envelope.message() instanceof Reply.Reading);
+    var earlier = client(0).read(SECOND / 100);
+    world.runUntil(earlier::isDone, SECOND);
+    world.fabric().cut(FRONT.id(), CONTROLLER);
+    world.fabric().drop(envelope -> envelope.message() instanceof Reply.Update);
+    world.await(boot(1));
+
+    var later = client(0).read(SECOND);
+    late.lift();
+    world.runUntil(later::isDone, 2 * SECOND);
+
+    assertThat(late.count()).isPositive();
+    assertThatThrownBy(later::join).hasCauseInstanceOf(TimeoutException.class);
+  }
+
+  @Test
+  void commandsSurviveLossAndShareEntries() {
+    found(30, 100);
+    world.fabric().setLoss(0.2);
+    world.fabric().setDuplication(0.2);
+    long before = log.entries();
+
+    var receipts = new ArrayList<CompletableFuture<Receipt>>();
+    for (int i = 0; i < 600; i++) {
+      var report = new ShardCommand.Report(node(1), LogPosition.START);
+      receipts.add(client(i % 30 + 1).submit(report, 60 * SECOND));
+    }
+    receipts.forEach(world::await);
+
+    assertThat(log.entries() - before).isLessThan(60);
+  }
+
+  @Test
+  void aRestartedNodeDoesNotCountAsServingOnItsOldWord() {
+    found(3, 12);
+    serveAll(3);
+    assertThat(status(0).servedBy(3).size()).isEqualTo(12);
+
+    world.machine(node(1)).crash();
+    world.await(start(member(1, 1, Role.DATA)).joined());
+
+    assertThat(status(0).servedBy(3).isEmpty()).isTrue();
+    assertThat(status(0).servedBy(2).size()).isEqualTo(12);
+  }
+
+  @Test
+  void repairBeginsWhenANodeHasStayedAwayAndNotWhenTheControllerHas() {
+    found(6, 12);
+    serveAll(6);
+    world.machine(node(1)).crash();
+    world.machine(CONTROLLER).pauseFor(60 * SECOND);
+    world.runFor(70 * SECOND);
+    assertThat(client(0).state().groups().list()).noneMatch(Group::moving);
+
+    world.runFor(15 * SECOND);
+
+    assertThat(client(4).state().groups().list().getFirst().move())
+        .isEqualTo(new Group.Move(node(1), node(4)));
+  }
+
+  @Test
+  void trustingANodeOverridesOnlyItsShardsThatHaveNoMajority() {
+    found(6, 12);
+    serveAll(6);
+    List.of(1, 2, 4).forEach(number -> world.machine(node(number)).crash());
+    world.runFor(3 * SECOND);
+    var operator = new Operator(client(0));
+    assertThat(status(0).waits()).singleElement().asString().contains("0-5", "override trust");
+
+    assertThat(world.await(operator.trust(node(5))).isEmpty()).isTrue();
+    assertThat(world.await(operator.trust(node(3))).toString()).isEqualTo("0-5");
+  }
+
+  @Test
+  void trafficGrowsNoFasterThanTheNodes() {
+    long small = new ControllerTest().bytesPerNodeWhileAllRestart(30);
+    long large = new ControllerTest().bytesPerNodeWhileAllRestart(300);
+
+    assertThat(large).isLessThan(small * 3 / 2);
+  }
+
+  private long bytesPerNodeWhileAllRestart(int nodes) {
+    found(nodes, nodes * 2);
+    var bytes = new AtomicLong();
+    world
+        .fabric()
+        .watch(
+            envelope -> {
+              if (envelope.message() instanceof Reply reply) {
+                bytes.addAndGet(Reply.PROTOCOL.codec().encode(reply).length);
+              }
+            });
+    for (int number = 1; number <= nodes; number++) {
+      var _ = boot(number);
+      world.runFor(3 * SECOND / nodes);
+    }
+    return bytes.get() / nodes;
+  }
+
+  private void found(int nodes, int shards) {
+    startController(nodes, shards);
+    start(FRONT);
+    dataNodes(nodes, 3).forEach(this::start);
+    clients.values().forEach(client -> world.await(client.joined()));
+    world.runFor(SECOND);
+  }
+
+  private void serveAll(int nodes) {
+    for (int number = 1; number <= nodes; number++) {
+      world.await(boot(number));
+    }
+    for (Group group : world.await(client(0).read(SECOND)).groups().list()) {
+      for (NodeId member : group.members()) {
+        var done =
+            new ShardCommand.Recovered(member, group.view(), group.shards(), LogPosition.START);
+        world.await(client(0).submit(done, SECOND));
+      }
+    }
+    world.runFor(SECOND);
+  }
+
+  private void startController(int dataNodes, int shards) {
+    world.fabric().setThroughCodecs(true);
+    Boot boot = world.machine(CONTROLLER).start();
+    log = new SoloLog(boot.loop());
+    var founding = new Founding(new Archive("archive", shards, Mapping.DEFAULT), dataNodes);
+    Controller.start(
+        boot.loop(), boot.network(), log, founding, SETTINGS, new SimpleMeterRegistry());
+  }
+
+  private ControlClient start(Member member) {
+    Boot boot = world.machine(member.id()).start();
+    var client =
+        ControlClient.start(
+            boot.loop(),
+            boot.network(),
+            boot.disk(),
+            member,
+            List.of(CONTROLLER),
+            SETTINGS,
+            new SimpleMeterRegistry());
+    clients.put(member.id(), client);
+    return client;
+  }
+
+  private CompletableFuture<Receipt> boot(int number) {
+    var boot =
+        new ShardCommand.Boot(node(number), Long.MAX_VALUE, LogPosition.START, ShardSet.EMPTY);
+    return client(number).submit(boot, SECOND);
+  }
+
+  private ClusterStatus status(int number) {
+    return world.await(client(number).status(SECOND));
+  }
+
+  private ControlClient client(int number) {
+    return clients.get(node(number));
+  }
+}

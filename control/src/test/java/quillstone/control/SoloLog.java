@@ -1,0 +1,40 @@
+package quillstone.control;
+
+import static quillstone.testkit.world.Delay.MILLIS;
+
+import quillstone.control.log.Consensus;
+import quillstone.control.log.Position;
+import quillstone.control.log.Standing;
+import quillstone.model.runtime.Loop;
+
+/** The log of a lone controller, whose fsync takes a millisecond. */
+final class SoloLog implements Consensus {
+  private final Loop loop;
+  private Machine machine;
+  private long committed = -1;
+
+  SoloLog(Loop loop) {
+    this.loop = loop;
+  }
+
+  long entries() {
+    return committed + 1;
+  }
+
+  @Override
+  public void start(Machine fed) {
+    machine = fed;
+    propose(new byte[0]);
+  }
+
+  @Override
+  public void propose(byte[] entry) {
+    loop.schedule(MILLIS, () -> machine.apply(new Position(1, ++committed), entry));
+  }
+
+  @Override
+  public Standing standing() {
+    return new Standing(
+        committed < 0 ? Standing.Rank.FOLLOWER : Standing.Rank.LEADER, 1, committed);
+  }
+}

@@ -1,0 +1,131 @@
+package quillstone.control.admission;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.control.Fleet.node;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import quillstone.control.admission.Admission.Log;
+import quillstone.control.log.Memory;
+import quillstone.control.log.Position;
+import quillstone.model.cluster.NodeId;
+import quillstone.testkit.world.Boot;
+import quillstone.testkit.world.World;
+
+class AdmissionTest {
+  private static final long CLUSTER = 7;
+  private static final List<NodeId> CONTROLLERS = List.of(node(1), node(2), node(3));
+  private static final Log EMPTY = new Log(0, 0, Position.START);
+  private static final Log OLD = new Log(CLUSTER, 2, new Position(2, 10));
+  private static final Log CURRENT = new Log(CLUSTER, 4, new Position(3, 20));
+
+  private final World world = new World(1);
+  private final Map<Integer, Log> logs = new HashMap<>();
+
+  @Test
+  void aNewClusterWaitsForAllItsControllers() {
+    Admission first = start(1, EMPTY);
+    start(2, EMPTY);
+    settle();
+    assertThat(first.floor()).isNull();
+
+    start(3, EMPTY);
+    settle();
+
+    assertThat(first.admitted()).isTrue();
+  }
+
+  @Test
+  void anOldDiskVotesAsIfItRememberedAndCountsOnceItHasCaughtUp() {
+    start(1, CURRENT);
+    start(2, OLD);
+    Admission restored = start(3, OLD);
+    settle();
+
+    assertThat(restored.admitted()).isFalse();
+    assertThat(restored.floor().allowsVote(5, OLD.end())).isFalse();
+    assertThat(restored.floor().allowsVote(4, CURRENT.end())).as("a second vote").isFalse();
+    assertThat(restored.floor().allowsVote(5, CURRENT.end())).isTrue();
+    assertThat(restored.floor().allowsLeader(3)).isFalse();
+    logs.put(3, CURRENT);
+    settle();
+    assertThat(restored.admitted()).isTrue();
+  }
+
+  @Test
+  void anEmptyDiskWaitsForEveryOtherControllerUntilOverridden() {
+    start(1, OLD);
+    Admission wiped = start(2, EMPTY);
+    settle();
+    assertThat(wiped.floor()).isNull();
+    assertThat(wiped.waits()).singleElement().asString().contains("empty disk", "[n3]");
+
+    wiped.acceptLoss();
+
+    assertThat(Position.eraOf(wiped.floor().term())).isEqualTo(1);
+    assertThat(wiped.floor().end()).isEqualTo(OLD.end());
+  }
+
+  @Test
+  void wholeDisksGoOnWithAMachineGone() {
+    Admission ahead = start(1, CURRENT);
+    Admission behind = start(2, OLD);
+    settle();
+
+    assertThat(ahead.admitted()).isTrue();
+    assertThat(behind.floor()).isEqualTo(new Floor(4, CURRENT.end()));
+  }
+
+  @Test
+  void aNodesMemoryExposesThreeOldDisks() {
+    List<Admission> all = List.of(start(1, OLD), start(2, OLD), start(3, OLD));
+    world.runFor(SECONDS.toNanos(1) / 4);
+    all.forEach(admission -> admission.witness(new Memory(CLUSTER, CURRENT.end())));
+    settle();
+
+    assertThat(all).noneMatch(admission -> admission.floor().allowsVote(9, OLD.end()));
+    assertThat(all.getFirst().waits()).singleElement().asString().contains("entry 20 of term 3");
+  }
+
+  @Test
+  void anotherClustersControllerOrNodeHoldsNobodyUp() {
+    start(3, new Log(8, 99, new Position(99, 999)));
+    start(2, OLD);
+    Admission own = start(1, OLD);
+    own.witness(new Memory(8, new Position(99, 999)));
+    settle();
+
+    assertThat(own.floor()).isEqualTo(new Floor(2, OLD.end()));
+  }
+
+  @Test
+  void thereIsNoOverrideWhenEveryLogIsLost() {
+    List<Admission> all = List.of(start(1, EMPTY), start(2, EMPTY), start(3, EMPTY));
+    all.forEach(admission -> admission.witness(new Memory(CLUSTER, CURRENT.end())));
+    settle();
+    all.forEach(Admission::acceptLoss);
+
+    assertThat(all).noneMatch(Admission::admitted);
+    assertThat(all.getFirst().waits()).singleElement().asString().contains("restore");
+  }
+
+  private Admission start(int number, Log log) {
+    logs.put(number, log);
+    Boot boot = world.machine(node(number)).start();
+    var admission = new Admission(boot.loop(), boot.network(), CONTROLLERS);
+    boot.loop()
+        .execute(
+            () -> {
+              admission.restart();
+              admission.opened(() -> logs.get(number));
+            });
+    return admission;
+  }
+
+  private void settle() {
+    world.runFor(SECONDS.toNanos(10));
+  }
+}

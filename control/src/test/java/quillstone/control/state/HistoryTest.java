@@ -1,0 +1,119 @@
+package quillstone.control.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.control.Fleet.dataNodes;
+import static quillstone.control.Fleet.member;
+import static quillstone.control.Fleet.node;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import quillstone.control.log.Position;
+import quillstone.control.placement.Layout;
+import quillstone.control.shards.Group;
+import quillstone.control.shards.ShardCommand;
+import quillstone.model.cluster.Member;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.Role;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.freshness.LogPosition;
+import quillstone.model.freshness.Mark;
+import quillstone.model.schema.Archive;
+import quillstone.model.schema.Mapping;
+
+class HistoryTest {
+  private static final int NODES = 7;
+  private static final int SHARDS = 20;
+
+  static LongStream seeds() {
+    return LongStream.range(0, 50);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void deltasFromAnyEarlierPositionGiveEachNodeAllThatConcernsIt(long seed) {
+    var random = new SplittableRandom(seed);
+    List<Member> data = dataNodes(NODES, 3);
+    var members = new ArrayList<>(data);
+    members.add(member(0, 1, Role.COORDINATOR));
+    var archive = new Archive("archive", SHARDS, Mapping.DEFAULT);
+    Ledger ledger =
+        Ledger.of(new Command.Found(1, archive, members, Layout.place(SHARDS, data, 1)));
+    var history = new History(new Position(1, 1), ledger);
+    Map<Member, ClusterState> copies = new LinkedHashMap<>();
+    for (Member member : members) {
+      copies.put(member, ClusterState.of(history.since(Position.START, member)));
+    }
+
+    for (int index = 2; index < 300; index++) {
+      ledger = ledger.apply(anyCommand(ledger, random, index)).ledger();
+      if (random.nextInt(50) == 0) {
+        history = new History(new Position(1, index), ledger);
+      } else {
+        history.advance(new Position(1, index), ledger);
+      }
+      Member member = members.get(random.nextInt(members.size()));
+      ClusterState before = copies.get(member);
+      var _ = before.shardMap();
+      long since = Math.max(1, before.position().index() - random.nextInt(3));
+      ClusterState after = before.with(history.since(new Position(1, since), member));
+      copies.put(member, after);
+      check(after, ledger, member);
+    }
+  }
+
+  private static void check(ClusterState copy, Ledger ledger, Member member) {
+    assertThat(copy.shardMap().members())
+        .isEqualTo(ledger.roster().values().stream().map(Ledger.Enrolment::member).toList());
+    assertThat(copy.shardMap().revision()).isEqualTo(ledger.groups().revision());
+    assertThat(copy.shardMap().copysets()).isEqualTo(ledger.groups().copysets());
+    assertThat(needed(copy.groups().list(), member))
+        .isEqualTo(needed(ledger.groups().list(), member));
+  }
+
+  private static List<Group> needed(List<Group> groups, Member member) {
+    return groups.stream()
+        .filter(group -> member.has(Role.COORDINATOR) || group.concerns(member.id()))
+        .toList();
+  }
+
+  private static Command anyCommand(Ledger ledger, SplittableRandom random, int index) {
+    List<Group> groups = ledger.groups().list();
+    Group group = groups.get(random.nextInt(groups.size()));
+    ShardSet some = group.shards().filter(shard -> shard % 3 != index % 4);
+    List<NodeId> seated = group.members();
+    NodeId member = seated.get(random.nextInt(3));
+    NodeId anyNode = node(random.nextInt(NODES) + 1);
+    var position = new LogPosition(1, index);
+    return switch (random.nextInt(12)) {
+      case 0 -> new Command.Register(member(100 + random.nextInt(3), index, Role.COORDINATOR));
+      case 1 -> new Command.Forget(node(100 + random.nextInt(3)));
+      case 2 -> on(new ShardCommand.Boot(anyNode, Long.MAX_VALUE, LogPosition.START, some));
+      case 3, 4 -> on(new ShardCommand.BeginMove(some, member, anyNode));
+      case 5 -> on(new ShardCommand.CancelMove(some));
+      case 6, 7 -> {
+        NodeId to = group.move() == null ? anyNode : group.move().to();
+        var log = ledger.shards().logs().get(to);
+        yield on(new ShardCommand.TakeSeat(to, log == null ? 0 : log.boot(), group.view(), some));
+      }
+      case 8 -> {
+        var mark =
+            new Mark(
+                group.shards(), seated.get(0), seated.get(1), position, seated.get(2), position);
+        yield on(
+            new ShardCommand.AddMarks(List.of(new ShardCommand.MarkInView(group.view(), mark))));
+      }
+      default ->
+          on(new ShardCommand.Recovered(member, group.view(), group.shards(), LogPosition.START));
+    };
+  }
+
+  private static Command on(ShardCommand command) {
+    return new Command.OnShards(command);
+  }
+}
