@@ -29,6 +29,7 @@
     <module>bench</module>
     <module>cli</module>
     <module>simulation</module>
+    <module>microbench</module>
     <module>system-tests</module>
   </modules>
 

@@ -27,7 +27,7 @@ final class Survey {
 
   /** Without a scoring text, all matches would tie and no bound could pass over any. */
   boolean accepts(Query query) {
-    return visit(query, true, 0) && leaves <= MAX_LEAVES && scoresText;
+    return visit(query, true, 0) && leaves <= MAX_LEAVES && (scoresText || leaves == 0);
   }
 
   Lookup[] lookups() {
@@ -58,7 +58,8 @@ final class Survey {
           tie >= 0 && tie <= 1 && visit(clauses, scoring, depth);
       case Query.Boost(Query inner, float boost) ->
           isModerate(boost) && visit(inner, scoring && boost > 0, depth + 1);
-      case Query.ConstantScore(Query inner) -> !scoring && visit(inner, false, depth + 1);
+      case Query.ConstantScore(Query inner) ->
+          (!scoring || inner instanceof Query.Term) && visit(inner, false, depth + 1);
       case Query.MatchNone _ -> true;
       case Query.Wildcard _, Query.Ids _, Query.Exists _, Query.MatchAll _ -> false;
     };
