@@ -16,7 +16,6 @@ import quillstone.postings.rank.Match;
 /** Runs fresh queries on both engines. Their statistics are gathered beforehand, untimed. */
 record Comparison(
     PlainShards plain, DerivedShards derived, QueryMix mix, int threads, Executor pool) {
-  private static final IntConsumer NOTHING = _ -> {};
 
   /** Fails unless both give the same scores to the last bit. Only valid before any write. */
   void checkAgreement(int queries, int shards) {
@@ -29,7 +28,7 @@ record Comparison(
             throw new IllegalStateException("the engines disagree on " + task.search().query());
           }
         };
-    var _ = Timings.measure(queries, threads, pool, check, NOTHING);
+    var _ = Timings.measure(queries, threads, pool, check, _ -> {});
   }
 
   /**
@@ -47,7 +46,7 @@ record Comparison(
         shards,
         Timings.measure(queries, threads, pool, i -> derived.rank(tasks.get(i), wanted), write),
         Timings.measure(
-            luceneQueries, threads, pool, i -> plain.topScores(tasks.get(i), shards), NOTHING));
+            luceneQueries, threads, pool, i -> plain.topScores(tasks.get(i), shards), _ -> {}));
   }
 
   private List<TextQuery> draw(int queries) {
