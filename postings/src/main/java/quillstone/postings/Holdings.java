@@ -46,7 +46,7 @@ final class Holdings {
     this.fields = fields;
     this.settings = settings;
     totals = Totals.none(fields.size());
-    tail = new Tail(fields.mapping(), settings);
+    tail = new Tail(fields, settings);
   }
 
   /** All but the growing tail. */
@@ -79,7 +79,7 @@ final class Holdings {
       return false;
     }
     segments.add(tail.freeze(totals));
-    tail = new Tail(fields.mapping(), settings);
+    tail = new Tail(fields, settings);
     rearranged();
     return true;
   }

@@ -71,7 +71,8 @@ public final class PostingsSnapshot {
       return null;
     }
     try {
-      return work.apply(new Scope(at.segments, at.dead, all && at.onlyComplete ? null : shards));
+      Scope scope = Scope.all(at.segments, at.dead);
+      return work.apply(all && at.onlyComplete ? scope : scope.only(shards));
     } catch (IllegalStateException e) {
       // Counting references would cost every search two contended writes for each segment, to
       // serve the rare one that outlasts its grace. That one finds its memory closed instead.

@@ -1,10 +1,11 @@
 package quillstone.postings;
 
 import quillstone.model.cluster.ShardSet;
-import quillstone.model.schema.Mapping;
 import quillstone.postings.analysis.AnalyzedDocument;
 import quillstone.postings.recent.RecentIndex;
+import quillstone.postings.row.FieldNumbers;
 import quillstone.postings.segment.Keys;
+import quillstone.postings.segment.TailNumbers;
 import quillstone.postings.segment.TailSegment;
 import quillstone.postings.segment.Totals;
 import quillstone.postings.segment.Word;
@@ -13,21 +14,23 @@ import quillstone.postings.segment.Word;
 final class Tail {
   private final RecentIndex index;
   private final Keys keys;
+  private final TailNumbers numbers;
   private final DeadDocuments dead;
   private final int maxDocuments;
   private final long maxTokens;
   private long tokens;
 
-  Tail(Mapping mapping, PostingsSettings settings) {
+  Tail(FieldNumbers fields, PostingsSettings settings) {
     maxDocuments = settings.tailDocuments();
     maxTokens = settings.tokensFor(maxDocuments);
-    index = new RecentIndex(mapping);
+    index = new RecentIndex(fields.mapping());
     keys = new Keys(maxDocuments);
+    numbers = new TailNumbers(fields, maxDocuments);
     dead = new DeadDocuments(maxDocuments);
   }
 
   void add(Word key, AnalyzedDocument document) {
-    index.add(document);
+    numbers.set(index.add(document), document.row());
     keys.add(key);
     tokens += document.row().length;
   }
@@ -51,6 +54,7 @@ final class Tail {
   /** The documents so far. Deaths still show in the result, and further documents do not. */
   HeldSegment freeze(Totals others) {
     return new HeldSegment(
-        new TailSegment(index.contents(), keys.snapshot(), index.bytesUsed(), others), dead);
+        new TailSegment(index.contents(), keys.snapshot(), numbers, index.bytesUsed(), others),
+        dead);
   }
 }

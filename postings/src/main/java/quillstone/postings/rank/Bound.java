@@ -20,6 +20,9 @@ abstract sealed class Bound permits Leaf, Group {
   /** About how many documents match in all segments, for putting the most selective part first. */
   abstract long cost();
 
+  /** Loads what {@link #fill} is likely to read, and returns some of it. */
+  abstract int touch(int segment, Batch batch);
+
   /** Writes the bound of each document of the batch to one column, and may spoil those after it. */
   abstract void fill(int segment, Batch batch, int[][] columns, int column);
 }

@@ -44,6 +44,15 @@ final class Group extends Bound {
   }
 
   @Override
+  int touch(int segment, Batch batch) {
+    int sum = 0;
+    for (Bound child : children) {
+      sum += child.touch(segment, batch);
+    }
+    return sum;
+  }
+
+  @Override
   void fill(int segment, Batch batch, int[][] columns, int column) {
     Arrays.fill(columns[column], 0, batch.size, op.start);
     for (Bound child : children) {

@@ -41,6 +41,12 @@ final class Leaf extends Bound {
   }
 
   @Override
+  int touch(int segment, Batch batch) {
+    Postings found = postings[segment];
+    return found == null ? 0 : found.touch(batch);
+  }
+
+  @Override
   void fill(int segment, Batch batch, int[][] columns, int column) {
     Postings found = postings[segment];
     if (found == null) {

@@ -1,5 +1,6 @@
 package quillstone.postings.rank;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import quillstone.postings.segment.Postings;
 import quillstone.postings.segment.Segment;
@@ -17,13 +18,15 @@ final class Lookup {
 
   /** Looks up all words in all segments, with their cache misses overlapped. */
   static void resolve(Lookup[] lookups, Segment[] segments, Workspace workspace) {
-    for (int step = 0; step < 2; step++) {
+    int[] hashes = new int[lookups.length];
+    Arrays.setAll(hashes, i -> lookups[i].word.hash());
+    int touched = 0;
+    for (int step = 0; step < Segment.TOUCH_STEPS; step++) {
       for (Segment segment : segments) {
-        for (Lookup lookup : lookups) {
-          workspace.touched += segment.touchWord(lookup.word, step);
-        }
+        touched += segment.touchWords(hashes, step);
       }
     }
+    workspace.touched += touched;
     for (int segment = 0; segment < segments.length; segment++) {
       for (Lookup lookup : lookups) {
         lookup.bySegment[segment] = segments[segment].find(lookup.word);

@@ -12,8 +12,8 @@ import quillstone.postings.segment.Postings;
  *
  * <p>For those documents the bound is flat: the driver, joined with its siblings on the way to the
  * root. Rivals under a {@link Op#BEST} are left out, for a document where one of them wins has its
- * chance in that rival's passes. The siblings are applied one at a time to a batch of the driver's
- * postings, and after each the batch drops what can no longer reach the bar.
+ * chance in that rival's passes. The siblings are applied one at a time to a wave of the driver's
+ * postings, and after each the wave drops what can no longer reach the bar.
  */
 final class Pass {
   private record Step(Op op, Bound bound, long cost) {}
@@ -27,6 +27,9 @@ final class Pass {
   private final Verifier verifier;
   private final Workspace workspace;
   private final List<Step> steps = new ArrayList<>();
+
+  /** For each segment, the most that the driver, or the phrase that it is in, can earn. */
+  private final int[] maxima;
 
   /** For each segment, the most that the steps can add. */
   private final int[] additions;
@@ -45,6 +48,8 @@ final class Pass {
       }
     }
     steps.sort(ORDER);
+    Group parent = driver.parent;
+    maxima = (parent != null && parent.op == Op.LEAST ? parent : driver).maxima();
     additions = new int[scope.segments().length];
     for (Step step : steps) {
       if (step.op != Op.LEAST) {
@@ -55,46 +60,54 @@ final class Pass {
 
   /** Returns false if it stopped because the search was abandoned. */
   boolean run(BooleanSupplier abandoned) {
-    Group parent = driver.parent;
-    int[] maxima = (parent != null && parent.op == Op.LEAST ? parent : driver).maxima();
-    for (int segment = 0; segment < maxima.length; segment++) {
-      Postings postings = driver.postings(segment);
-      if (postings != null && maxima[segment] + additions[segment] >= verifier.bar()) {
-        scan(segment, postings, maxima[segment]);
-        if (verifier.isDueToPoll() && abandoned.getAsBoolean()) {
-          return false;
+    workspace.wave.clear();
+    for (int first = 0; first < maxima.length; first += Wave.MAX_BATCHES) {
+      int end = Math.min(maxima.length, first + Wave.MAX_BATCHES);
+      int touched = 0;
+      for (int segment = first; segment < end; segment++) {
+        Postings postings = driver.postings(segment);
+        touched += postings != null && mayReachBar(segment) ? postings.touchStart() : 0;
+      }
+      workspace.touched += touched;
+      for (int segment = first; segment < end; segment++) {
+        Postings postings = driver.postings(segment);
+        if (postings != null && mayReachBar(segment)) {
+          scan(segment, postings);
+          if (verifier.isDueToPoll() && abandoned.getAsBoolean()) {
+            return false;
+          }
         }
       }
     }
+    finishWave();
     return true;
   }
 
-  private void scan(int segment, Postings postings, int maximum) {
-    Batch batch = workspace.batch;
-    int end = scope.rewind(postings, segment);
-    for (boolean more = true; more && maximum + additions[segment] >= verifier.bar(); ) {
+  private boolean mayReachBar(int segment) {
+    return maxima[segment] + additions[segment] >= verifier.bar();
+  }
+
+  private void scan(int segment, Postings postings) {
+    Wave wave = workspace.wave;
+    postings.rewind(scope.from(segment));
+    for (boolean more = true; more && mayReachBar(segment); ) {
+      Batch batch = wave.next();
       int minImpact = driver.impactFor(verifier.bar() - additions[segment], segment);
-      more = postings.scan(end, minImpact, batch);
+      more = scope.scan(segment, postings, minImpact, batch);
       driver.toUnits(segment, batch.values, batch.size);
-      scope.restrict(batch, segment);
-      narrow(segment, batch);
-      verifier.nominate(segment, batch);
+      wave.add(segment, additions[segment]);
+      if (wave.isFull()) {
+        finishWave();
+      }
     }
   }
 
-  private void narrow(int segment, Batch batch) {
-    int remaining = additions[segment];
-    for (int i = 0; i < steps.size() && batch.size > 0; i++) {
-      Step step = steps.get(i);
-      int maximum = step.bound.maxima()[segment];
-      if (maximum < 0) {
-        continue; // Had the step been required, the segment would have been skipped.
-      }
-      step.bound.fill(segment, batch, workspace.columns, 0);
-      step.op.join(batch.values, workspace.columns[0], batch.size);
-      remaining -= step.op == Op.ALL || step.op == Op.OPTIONAL ? maximum : 0;
-      batch.keepAtLeast(Math.max(0, verifier.bar() - remaining));
+  private void finishWave() {
+    Wave wave = workspace.wave;
+    for (int i = 0; i < steps.size() && !wave.isEmpty(); i++) {
+      wave.narrow(steps.get(i).op, steps.get(i).bound, verifier.bar());
     }
+    wave.drainTo(verifier);
   }
 
   /** Opens up groups that mean the same as their children one by one, to drop documents sooner. */

@@ -31,7 +31,7 @@ public final class Ranker {
         new ScorerCompiler(fields, task.statistics(), survey).compile(task.search().query(), 1);
     var bounds = new BoundCompiler(scorer, segments);
     var top = new TopMatches(task.search().limit(), task.floor());
-    var verifier = new Verifier(segments, scorer, bounds, top, workspace);
+    var verifier = new Verifier(scope, scorer, bounds, top, workspace);
     // Any order would be right. This one spends little before the bar is high, and once the rarest
     // word of a conjunction is spent, the passes of the others have nothing to do.
     List<Leaf> drivers = bounds.drivers();

@@ -1,24 +1,52 @@
 package quillstone.postings.rank;
 
+import java.util.Arrays;
 import org.apache.lucene.util.Bits;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
 import quillstone.postings.segment.Batch;
-import quillstone.postings.segment.Keys;
 import quillstone.postings.segment.Postings;
 import quillstone.postings.segment.Segment;
+import quillstone.postings.segment.ShardMask;
 import quillstone.postings.segment.Word;
 
-/**
- * The documents that one search is over: the live ones of some shards in some segments.
- *
- * @param dead for each segment, the documents that have been replaced or removed
- * @param shards null if no live document is of a shard that is not wanted
- * @param lastShard the highest of those shards
- */
-public record Scope(Segment[] segments, Bits[] dead, @Nullable ShardSet shards, int lastShard) {
-  public Scope(Segment[] segments, Bits[] dead, @Nullable ShardSet shards) {
-    this(segments, dead, shards, shards == null ? -1 : shards.stream().max().orElseThrow());
+/** The documents that one search is over: the live ones of some shards in some segments. */
+public final class Scope {
+  private final Segment[] segments;
+  private final Bits[] dead;
+
+  /** Null for a segment all of whose documents are wanted. */
+  private final @Nullable ShardMask[] masks;
+
+  private Scope(Segment[] segments, Bits[] dead, @Nullable ShardMask[] masks) {
+    this.segments = segments;
+    this.dead = dead;
+    this.masks = masks;
+  }
+
+  /**
+   * Every live document.
+   *
+   * @param dead for each segment, the documents that have been replaced or removed
+   */
+  public static Scope all(Segment[] segments, Bits[] dead) {
+    return new Scope(segments, dead, new ShardMask[segments.length]);
+  }
+
+  /** Only these shards. A segment that has none of them then costs nothing. */
+  public Scope only(ShardSet shards) {
+
+    var kept = new Scope(segments.clone(), dead.clone(), masks.clone());
+    int count = 0;
+    for (int segment = 0; segment < segments.length; segment++) {
+      ShardMask mask = segments[segment].mask(shards);
+      if (mask.from() < mask.to()) {
+        kept.segments[count] = segments[segment];
+        kept.dead[count] = dead[segment];
+        kept.masks[count++] = mask;
+      }
+    }
+    return new Scope(Arrays.copyOf(kept.segments, count), kept.dead, kept.masks);
   }
 
   /** How many of the documents hold the word. */
@@ -27,36 +55,42 @@ public record Scope(Segment[] segments, Bits[] dead, @Nullable ShardSet shards, 
     long count = 0;
     for (int segment = 0; segment < segments.length; segment++) {
       Postings postings = segments[segment].find(word);
-      if (postings != null) {
-        int end = rewind(postings, segment);
-        for (boolean more = true; more; count += batch.size) {
-          more = postings.scan(end, 1, batch);
-          restrict(batch, segment);
+      if (postings == null) {
+        continue;
+      }
+      postings.rewind(from(segment));
+      for (boolean more = true; more; ) {
+        more = scan(segment, postings, 1, batch);
+        for (int i = 0; i < batch.size; i++) {
+          count += isDead(segment, batch.documents[i]) ? 0 : 1;
         }
       }
     }
     return count;
   }
 
-  /** Starts a scan of the wanted shards' part of a segment, and returns where that part ends. */
-  int rewind(Postings postings, int segment) {
-    Segment documents = segments[segment];
-    postings.rewind(shards == null ? 0 : documents.startOf(shards.next(0)));
-    return shards == null ? documents.size() : documents.endOf(lastShard);
+  Segment[] segments() {
+    return segments;
   }
 
-  /** Drops the documents that are dead or of other shards. Values must not be negative. */
-  void restrict(Batch batch, int segment) {
-    if (shards != null) {
-      Keys keys = segments[segment].keys();
-      for (int i = 0; i < batch.size; i++) {
-        batch.values[i] |= shards.contains(keys.shard(batch.documents[i])) ? 0 : -1;
-      }
+  /** Where a scan of the segment starts. */
+  int from(int segment) {
+    ShardMask mask = masks[segment];
+    return mask == null ? 0 : mask.from();
+  }
+
+  /** Like {@link Postings#scan}, for the wanted shards. Dead documents stay in. */
+  boolean scan(int segment, Postings postings, int minImpact, Batch batch) {
+    ShardMask mask = masks[segment];
+    if (mask == null) {
+      return postings.scan(segments[segment].size(), minImpact, batch);
     }
-    Bits gone = dead[segment];
-    for (int i = 0; i < batch.size; i++) {
-      batch.values[i] |= gone.get(batch.documents[i]) ? -1 : 0;
-    }
-    batch.keepAtLeast(0);
+    boolean more = postings.scan(mask.to(), minImpact, batch);
+    mask.restrict(batch);
+    return more;
+  }
+
+  boolean isDead(int segment, int document) {
+    return dead[segment].get(document);
   }
 }

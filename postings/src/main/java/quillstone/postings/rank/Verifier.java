@@ -20,6 +20,7 @@ final class Verifier {
   /** About a tenth of a millisecond's work. */
   private static final int SCORED_PER_POLL = 512;
 
+  private final Scope scope;
   private final Segment[] segments;
   private final Scorer scorer;
   private final BoundCompiler bounds;
@@ -34,13 +35,9 @@ final class Verifier {
   private int bar;
   private int work;
 
-  Verifier(
-      Segment[] segments,
-      Scorer scorer,
-      BoundCompiler bounds,
-      TopMatches top,
-      Workspace workspace) {
-    this.segments = segments;
+  Verifier(Scope scope, Scorer scorer, BoundCompiler bounds, TopMatches top, Workspace workspace) {
+    this.scope = scope;
+    segments = scope.segments();
     this.scorer = scorer;
     this.bounds = bounds;
     this.top = top;
@@ -73,9 +70,10 @@ final class Verifier {
 
   void flush() {
     for (int count; (count = takeBest()) > 0; work += count) {
-      for (int step = 0; step < 2; step++) {
+      for (int step = 0; step < Segment.TOUCH_STEPS; step++) {
         for (int i = 0; i < count; i++) {
-          workspace.touched += segments[addresses[i] >>> 16].touchRow(addresses[i] & 0xFFFF, step);
+          workspace.touched +=
+              segments[addresses[i] >>> 16].touchDocument(addresses[i] & 0xFFFF, step);
         }
       }
       for (int i = 0; i < count; i++) {
@@ -90,7 +88,7 @@ final class Verifier {
     int count = 0;
     while (count < ROWS_AT_ONCE && waiting.size() > 0 && -(waiting.top() >> 32) >= bar) {
       int address = (int) waiting.pop();
-      if (scored.add(address)) {
+      if (!scope.isDead(address >>> 16, address & 0xFFFF) && scored.add(address)) {
         addresses[count++] = address;
       }
     }

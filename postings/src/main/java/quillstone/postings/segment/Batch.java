@@ -5,6 +5,9 @@ public final class Batch {
   /** Enough to spread the cost of a virtual call and a cache miss, and small enough for L1. */
   static final int TARGET = 256;
 
+  /** The misses of a probe of this many overlap well enough with one another. */
+  static final int OVERLAPPING = 24;
+
   /** A scan stops after the vector that reaches the target, and no vector has over 64 lanes. */
   public static final int CAPACITY = TARGET + Long.SIZE;
 

@@ -73,6 +73,15 @@ final class DensePostings implements Postings.OfTerm {
     }
   }
 
+  @Override
+  public int touch(Batch batch) {
+    int sum = 0;
+    for (int i = 0; i < batch.size && batch.size < Batch.OVERLAPPING; i++) {
+      sum += impactOf(batch.documents[i]);
+    }
+    return sum;
+  }
+
   private int impactOf(int document) {
     return Byte.toUnsignedInt(memory.get(JAVA_BYTE, start + document));
   }

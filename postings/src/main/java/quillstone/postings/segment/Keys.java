@@ -44,6 +44,15 @@ public final class Keys {
     return keys.textOf(document, new BytesRef());
   }
 
+  /** See {@link Segment#touchDocument}. */
+  int touch(int document, int step) {
+    if (step == 0) {
+      return keys.fieldOf(document);
+    }
+    BytesRef id = id(document);
+    return id.length == 0 ? 0 : id.bytes[id.offset];
+  }
+
   Word key(int document) {
     return new Word(shard(document), id(document), keys.hashOf(document));
   }

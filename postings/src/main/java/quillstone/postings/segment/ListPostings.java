@@ -13,12 +13,22 @@ import jdk.incubator.vector.VectorSpecies;
 final class ListPostings implements Postings.OfTerm {
   private static final VectorSpecies<Integer> INTS = IntVector.SPECIES_PREFERRED;
   private static final int LANES = INTS.length();
+  private static final int ENTRIES_PER_LINE = 16;
+
+  /** The hardware prefetcher takes over in a longer scan. */
+  private static final int TOUCHED_AT_START = 16 * ENTRIES_PER_LINE;
+
+  /** About how far a guess is off in a list of a thousand entries. */
+  private static final int SPREAD = ENTRIES_PER_LINE;
 
   private final MemorySegment memory;
   private final long start;
   private final int count;
   private final int maxImpact;
-  private final int segmentSize;
+
+  /** Entries for each 65,536 documents, rounded down. */
+  private final int density;
+
   private final int term;
   private final int signature;
   private int next;
@@ -28,20 +38,20 @@ final class ListPostings implements Postings.OfTerm {
       long start,
       int count,
       int maxImpact,
-      int segmentSize,
+      int density,
       int term,
       int signature) {
     this.memory = memory;
     this.start = start;
     this.count = count;
     this.maxImpact = maxImpact;
-    this.segmentSize = segmentSize;
+    this.density = density;
     this.term = term;
     this.signature = signature;
   }
 
   ListPostings having(int bits) {
-    return new ListPostings(memory, start, count, maxImpact, segmentSize, term, bits);
+    return new ListPostings(memory, start, count, maxImpact, density, term, bits);
   }
 
   @Override
@@ -111,6 +121,43 @@ final class ListPostings implements Postings.OfTerm {
     }
   }
 
+  @Override
+  public int touchStart() {
+    return touch(0, TOUCHED_AT_START);
+  }
+
+  @Override
+  public int touch(Batch batch) {
+    int first = guess(batch.documents[0]) - SPREAD;
+    int last = guess(batch.documents[batch.size - 1]) + SPREAD;
+    if (last - first <= 3 * SPREAD * batch.size) {
+      return touch(first, last);
+    }
+    int sum = 0;
+    for (int i = 0; i < batch.size; i++) {
+      int at = guess(batch.documents[i]);
+      sum +=
+          entryAt(Math.max(0, at - SPREAD))
+              + entryAt(at)
+              + entryAt(Math.min(count - 1, at + SPREAD));
+    }
+    return sum;
+  }
+
+  private int touch(int first, int last) {
+    int sum = 0;
+    int end = Math.min(count - 1, last);
+    for (int at = Math.max(0, first); at < end; at += ENTRIES_PER_LINE) {
+      sum += entryAt(at);
+    }
+    return sum + entryAt(end);
+  }
+
+  /** How many entries so many documents have, were they spread evenly. Never all of them. */
+  private int guess(int documents) {
+    return (int) (((long) documents * density) >> 16);
+  }
+
   /**
    * An index, not before {@code from}, whose vector holds the first entry at or past the document,
    * if there is one. Documents are spread about evenly, so a guess lands within a few cache lines,
@@ -119,7 +166,7 @@ final class ListPostings implements Postings.OfTerm {
   private int near(int document, int from) {
     int at = from;
     if (at + 2 * LANES < count) {
-      int ahead = (int) ((long) (document - documentAt(at)) * count / segmentSize);
+      int ahead = guess(document - documentAt(at));
       if (ahead > 2 * LANES) {
         at = Math.min(count - 1, at + ahead);
         while (at > from && documentAt(at) > document) {

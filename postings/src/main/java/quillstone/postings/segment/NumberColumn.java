@@ -108,6 +108,15 @@ final class NumberColumn {
     }
 
     @Override
+    public int touch(Batch batch) {
+      int sum = 0;
+      for (int i = 0; i < batch.size && batch.size < Batch.OVERLAPPING; i++) {
+        sum += steps[batch.documents[i]];
+      }
+      return sum;
+    }
+
+    @Override
     public void probe(Batch batch, int[] impacts) {
       for (int i = 0; i < batch.size; i++) {
         int step = Short.toUnsignedInt(steps[batch.documents[i]]);

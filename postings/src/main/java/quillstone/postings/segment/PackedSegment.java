@@ -3,6 +3,7 @@ package quillstone.postings.segment;
 import java.lang.foreign.Arena;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.ShardSet;
 import quillstone.postings.row.FieldNumbers;
 import quillstone.postings.row.Row;
 import quillstone.postings.row.TermDictionary;
@@ -14,6 +15,8 @@ import quillstone.postings.row.TermDictionary;
 public final class PackedSegment implements Segment, AutoCloseable {
   private final Arena arena = Arena.ofShared();
   private final Keys keys;
+  private final int firstShard;
+  private final int[] shardStarts;
   private final Totals totals;
   private final Impacts[] impacts;
   private final Pairs pairs;
@@ -24,6 +27,14 @@ public final class PackedSegment implements Segment, AutoCloseable {
   PackedSegment(
       FieldNumbers fields, Keys keys, TermDictionary dictionary, short[][] rows, Totals others) {
     this.keys = keys;
+    firstShard = rows.length == 0 ? 0 : keys.shard(0);
+    shardStarts = new int[rows.length == 0 ? 1 : keys.shard(rows.length - 1) - firstShard + 2];
+    for (int document = 0; document < rows.length; document++) {
+      shardStarts[keys.shard(document) - firstShard + 1]++;
+    }
+    for (int i = 1; i < shardStarts.length; i++) {
+      shardStarts[i] += shardStarts[i - 1];
+    }
     totals = Totals.of(rows, fields.size());
     impacts = Impacts.forFields(fields.mapping(), totals, others);
     pairs = new Pairs(totals);
@@ -96,22 +107,8 @@ public final class PackedSegment implements Segment, AutoCloseable {
   }
 
   @Override
-  public int startOf(int shard) {
-    int low = 0;
-    for (int high = size(); low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (keys.shard(middle) < shard) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
-  }
-
-  @Override
-  public int endOf(int shard) {
-    return startOf(shard + 1);
+  public ShardMask mask(ShardSet shards) {
+    return ShardMask.Ordered.of(shards, firstShard, shardStarts);
   }
 
   @Override
@@ -120,13 +117,13 @@ public final class PackedSegment implements Segment, AutoCloseable {
   }
 
   @Override
-  public int touchWord(Word word, int step) {
-    return terms.touch(word, step);
+  public int touchWords(int[] hashes, int step) {
+    return step == 0 ? terms.touchSlots(hashes) : terms.touchRecords(hashes);
   }
 
   @Override
-  public int touchRow(int document, int step) {
-    return rows.touch(document, step);
+  public int touchDocument(int document, int step) {
+    return rows.touch(document, step) + keys.touch(document, step);
   }
 
   public boolean isOpen() {

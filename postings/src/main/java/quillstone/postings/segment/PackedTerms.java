@@ -112,17 +112,26 @@ final class PackedTerms {
     return header == 0 ? null : list(record + PAIR_HEADER_BYTES, header, TermDictionary.ABSENT);
   }
 
-  int touch(Word word, int step) {
-    int at = home(word.hash());
-    if (step == 0) {
-      return (int) slotAt(at);
+  int touchSlots(int[] hashes) {
+    int sum = 0;
+    for (int hash : hashes) {
+      sum += (int) slotAt(home(hash));
     }
-    long slot = slotAt(at);
-    while (slot != 0 && (int) (slot >>> 32) != word.hash()) {
-      at = after(at);
-      slot = slotAt(at);
+    return sum;
+  }
+
+  /** Takes two cache lines of each record, which is all of a rare term's. */
+  int touchRecords(int[] hashes) {
+    int sum = 0;
+    for (int hash : hashes) {
+      int at = home(hash);
+      while (slotAt(at) != 0 && (int) (slotAt(at) >>> 32) != hash) {
+        at = after(at);
+      }
+      long record = 4L * (int) slotAt(at);
+      sum += memory.get(JAVA_BYTE, record) + memory.get(JAVA_BYTE, record + 63);
     }
-    return memory.get(JAVA_INT, 4L * (int) slot);
+    return sum;
   }
 
   int copyTerm(int term, TermDictionary into, BytesRef scratch) {
@@ -140,7 +149,9 @@ final class PackedTerms {
 
   private ListPostings list(long start, int header, int term) {
     int maxImpact = Entries.impact(Entries.impactBits(header & 0xFF));
-    return new ListPostings(memory, start, header >>> 8, maxImpact, size, term, 0);
+    int count = header >>> 8;
+    return new ListPostings(
+        memory, start, count, maxImpact, (int) (((long) count << 16) / size), term, 0);
   }
 
   private void describe(long record, int term, int field, BytesRef text) {

@@ -22,6 +22,16 @@ public interface Postings {
   /** Writes the impact of each document of the batch, or 0 for one that is not here. */
   void probe(Batch batch, int[] impacts);
 
+  /** Loads the start of a scan, and returns some of it. See {@link Segment#touchWords}. */
+  default int touchStart() {
+    return 0;
+  }
+
+  /** Loads what a probe of the batch is likely to read, and returns some of it. */
+  default int touch(Batch batch) {
+    return 0;
+  }
+
   /** The postings of one term. For these, a document that is here does hold the term. */
   interface OfTerm extends Postings {
     /** The term's number in the segment's rows. */

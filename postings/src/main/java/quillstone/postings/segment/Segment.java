@@ -1,11 +1,14 @@
 package quillstone.postings.segment;
 
 import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.ShardSet;
 
 /** Documents that can be searched. Immutable and thread-safe. It knows nothing of deletions. */
 public sealed interface Segment extends Rows permits PackedSegment, TailSegment {
   /** A list entry has 16 bits for its document. */
   int MAX_DOCUMENTS = 1 << 16;
+
+  int TOUCH_STEPS = 2;
 
   /** The word's postings, or null if no document holds it. */
   Postings.@Nullable OfTerm find(Word word);
@@ -26,20 +29,18 @@ public sealed interface Segment extends Rows permits PackedSegment, TailSegment 
 
   Totals totals();
 
-  /** No document of this shard or a higher one comes before the one returned. */
-  int startOf(int shard);
-
-  /** No document of this shard or a lower one comes at or after the one returned. */
-  int endOf(int shard);
+  ShardMask mask(ShardSet shards);
 
   long bytesUsed();
 
   /**
-   * Loads the memory that {@link #find} will read at this step, 0 or 1, and returns some of it.
-   * Java has no prefetch instruction, but the misses of a tight loop of loads overlap just as well.
+   * Loads the memory that {@link #find} will read for words with these hashes, and returns some of
+   * it. Java has no prefetch instruction, but the misses of a tight loop of loads overlap as well.
+   *
+   * @param step below {@link #TOUCH_STEPS}. Each step follows the pointers that the last loaded.
    */
-  int touchWord(Word word, int step);
+  int touchWords(int[] hashes, int step);
 
-  /** Like {@link #touchWord}, for {@link #read}. */
-  int touchRow(int document, int step);
+  /** Like {@link #touchWords}, for a document's row and id. */
+  int touchDocument(int document, int step);
 }

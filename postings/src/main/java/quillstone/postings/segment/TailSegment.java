@@ -3,13 +3,14 @@ package quillstone.postings.segment;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.SmallFloat;
 import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.ShardSet;
 import quillstone.postings.recent.RecentSnapshot;
 import quillstone.postings.row.Row;
 import quillstone.postings.row.TermDictionary;
 
 /**
- * The newest documents, searched straight from a growing index. It has no dense terms, signatures
- * or columns, and works impacts out as it goes. That is cheap only because a tail is kept short.
+ * The newest documents, searched straight from a growing index. It has no dense terms or
+ * signatures, and works impacts out as it goes. That is cheap only because a tail is kept short.
  */
 public final class TailSegment implements Segment {
   /** A longer list is not scanned for its greatest impact. */
@@ -17,6 +18,7 @@ public final class TailSegment implements Segment {
 
   private final RecentSnapshot recent;
   private final Keys keys;
+  private final TailNumbers numbers;
   private final long bytesUsed;
   private final Totals totals;
   private final Impacts[] impacts;
@@ -24,7 +26,9 @@ public final class TailSegment implements Segment {
   /**
    * @param others the totals of the node's other documents
    */
-  public TailSegment(RecentSnapshot recent, Keys keys, long bytesUsed, Totals others) {
+  public TailSegment(
+      RecentSnapshot recent, Keys keys, TailNumbers numbers, long bytesUsed, Totals others) {
+    this.numbers = numbers;
     this.recent = recent;
     this.keys = keys;
     this.bytesUsed = bytesUsed;
@@ -69,7 +73,7 @@ public final class TailSegment implements Segment {
 
   @Override
   public Postings range(int field, long min, long max) {
-    return new Range(field, min, max);
+    return numbers.between(field, min, max, size());
   }
 
   @Override
@@ -83,13 +87,8 @@ public final class TailSegment implements Segment {
   }
 
   @Override
-  public int startOf(int shard) {
-    return 0;
-  }
-
-  @Override
-  public int endOf(int shard) {
-    return size();
+  public ShardMask mask(ShardSet shards) {
+    return new ShardMask.Unordered(keys, shards);
   }
 
   @Override
@@ -98,13 +97,13 @@ public final class TailSegment implements Segment {
   }
 
   @Override
-  public int touchWord(Word word, int step) {
+  public int touchWords(int[] hashes, int step) {
     return 0;
   }
 
   @Override
-  public int touchRow(int document, int step) {
-    return recent.row(document).length;
+  public int touchDocument(int document, int step) {
+    return recent.row(document).length + keys.touch(document, step);
   }
 
   private final class Holders implements Postings.OfTerm {
@@ -177,57 +176,6 @@ public final class TailSegment implements Segment {
       }
       int length = SmallFloat.byte4ToInt(recent.norm(field, holders.document(index)));
       return impacts[field].of(holders.frequency(index), length);
-    }
-  }
-
-  private final class Range implements Postings {
-    private final Row row = new Row();
-    private final int field;
-    private final long min;
-    private final long max;
-    private int next;
-
-    Range(int field, long min, long max) {
-      this.field = field;
-      this.min = min;
-      this.max = max;
-    }
-
-    @Override
-    public int cost() {
-      return size();
-    }
-
-    @Override
-    public int maxImpact() {
-      return Impacts.MAX;
-    }
-
-    @Override
-    public void rewind(int from) {
-      next = from;
-    }
-
-    @Override
-    public boolean scan(int to, int minImpact, Batch batch) {
-      batch.size = 0;
-      for (; next < to && batch.hasRoom(); next++) {
-        if (holds(next)) {
-          batch.add(next, Impacts.MAX);
-        }
-      }
-      return next < to;
-    }
-
-    @Override
-    public void probe(Batch batch, int[] found) {
-      for (int i = 0; i < batch.size; i++) {
-        found[i] = holds(batch.documents[i]) ? Impacts.MAX : 0;
-      }
-    }
-
-    private boolean holds(int document) {
-      return read(document, row).hasNumberIn(field, min, max);
     }
   }
 }
