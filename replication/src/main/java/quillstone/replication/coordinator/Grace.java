@@ -37,7 +37,7 @@ final class Grace {
         });
   }
 
-  /** The node has stored something before its write was acknowledged without it. */
+  /** The node has stored something, if perhaps too late. */
   void keptUp(NodeId node) {
     missesInARow.remove(node);
   }

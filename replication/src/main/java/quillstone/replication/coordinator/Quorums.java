@@ -60,7 +60,9 @@ final class Quorums {
 
   /** Starts the operation, or starts it again if it has written nothing. */
   void survey(Operation operation) {
-    Objects.requireNonNull(surveys.get(operation.intent())).add(operation);
+    // Deletes travel with puts, unless that has failed once: they may use room that puts may not.
+    boolean withPuts = operation.intent() == Intent.REMOVE && operation.surveys() == 0;
+    Objects.requireNonNull(surveys.get(withPuts ? Intent.PUT : operation.intent())).add(operation);
   }
 
   void store(Storing.Item item) {

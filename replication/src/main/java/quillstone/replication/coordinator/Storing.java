@@ -16,7 +16,6 @@ import quillstone.model.freshness.Mark;
 import quillstone.model.runtime.Loop;
 import quillstone.replication.coordinator.Batcher.Batch;
 import quillstone.replication.message.Exchanges;
-import quillstone.replication.message.Exchanges.Exchange;
 import quillstone.replication.message.Reply;
 import quillstone.replication.message.Request;
 
@@ -40,7 +39,7 @@ final class Storing implements Exchanges.Listener {
   private final Batch<Item> batch;
   private final long startNanos;
   private final TreeMap<NodeId, LogPosition> stored = new TreeMap<>();
-  private @Nullable Exchange exchange;
+
   private Loop.@Nullable Timer graceTimer;
   private boolean ended;
 
@@ -58,7 +57,7 @@ final class Storing implements Exchanges.Listener {
         operation.giveUp();
       }
     }
-    exchange = quorums.exchanges.open(batch.group().members(), batch.scope(), this::request, this);
+    var _ = quorums.exchanges.open(batch.group().members(), batch.scope(), this::request, this);
   }
 
   private @Nullable Request request() {
@@ -72,7 +71,7 @@ final class Storing implements Exchanges.Listener {
         }
       }
     }
-    return changes.isEmpty() ? null : new Request.Store(changes);
+    return ended || changes.isEmpty() ? null : new Request.Store(changes);
   }
 
   @Override
@@ -94,8 +93,9 @@ final class Storing implements Exchanges.Listener {
   /** Replies of the old view count for nothing: one may be from a disk that was since wiped. */
   @Override
   public void onViewEnded() {
-    end();
-    batch.items().forEach(quorums::store);
+    if (end()) {
+      batch.items().forEach(quorums::store);
+    }
   }
 
   private void mark(NodeId missing) {
@@ -111,24 +111,23 @@ final class Storing implements Exchanges.Listener {
             second.getValue());
     quorums.marker.commit(
         new MarkInView(batch.scope().view(), mark),
-        () -> exchange != null && exchange.isOpen(),
+        () -> !ended && !batch.items().stream().allMatch(item -> item.operation.isDone()),
         this::settled);
   }
 
   private void settled() {
-    if (!ended) {
-      end();
+    if (end()) {
       batch.items().forEach(item -> item.onSettled.run());
     }
   }
 
-  private void end() {
-    ended = true;
-    if (exchange != null) {
-      exchange.close();
-    }
+  /** True the first time. The exchange stays open a little, to hear that the third is alive. */
+  private boolean end() {
     if (graceTimer != null) {
       graceTimer.cancel();
     }
+    boolean first = !ended;
+    ended = true;
+    return first;
   }
 }

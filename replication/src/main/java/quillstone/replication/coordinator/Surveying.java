@@ -1,5 +1,6 @@
 package quillstone.replication.coordinator;
 
+import static java.util.Comparator.naturalOrder;
 import static quillstone.control.shards.Group.MAJORITY;
 import static quillstone.control.shards.Group.REPLICAS;
 
@@ -59,7 +60,7 @@ final class Surveying {
     this.quorums = quorums;
     this.batch = batch;
     this.keys = batch.items().stream().map(Operation::key).toList();
-    this.intent = batch.items().getFirst().intent();
+    this.intent = batch.items().stream().map(Operation::intent).max(naturalOrder()).orElseThrow();
     this.startNanos = quorums.loop.nanos();
   }
 
@@ -95,7 +96,7 @@ final class Surveying {
         quorums.exchanges.open(
             batch.group().members(),
             batch.scope(),
-            () -> batch.items().stream().allMatch(Operation::isDone) ? null : request,
+            () -> waiting.stream().allMatch(i -> batch.items().get(i).isDone()) ? null : request,
             listener));
   }
 
@@ -129,9 +130,13 @@ final class Surveying {
     if (replies.size() >= MAJORITY || replies.size() + full + busy < MAJORITY) {
       return;
     }
-    for (Operation operation : batch.items()) {
+    for (int i : List.copyOf(waiting)) {
+      Operation operation = batch.items().get(i);
       operation.blockedBy(full > 0 ? Reason.DISK_FULL : Reason.OVERLOADED);
-      if (full >= MAJORITY || operation.deadline().hasSpent(BUSY_UNTIL)) {
+      if (operation.intent() != intent) {
+        waiting.remove(Integer.valueOf(i));
+        quorums.survey(operation);
+      } else if (full >= MAJORITY || operation.deadline().hasSpent(BUSY_UNTIL)) {
         operation.giveUp();
       }
     }

@@ -13,7 +13,7 @@ public sealed interface Request {
   /** Part of a copy. A replica that has not recovered answers too, or a cold start would hang. */
   sealed interface FromPeer extends Request {}
 
-  /** Why versions are being read. A replica short of room turns away what would need it. */
+  /** Why versions are being read, in order of the room that it will take. */
   enum Intent {
     READ,
     REMOVE,

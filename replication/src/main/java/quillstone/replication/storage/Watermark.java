@@ -8,7 +8,7 @@ import quillstone.model.runtime.Loop;
 /** Whether the disk is down to the reserve that is kept for deletes and for catching up. */
 public final class Watermark {
   private static final Logger LOG = LoggerFactory.getLogger(Watermark.class);
-  private static final long MAX_RESERVE_BYTES = 20L << 30;
+  private static final long MAX_RESERVE_BYTES = 5L << 30;
 
   private final Loop loop;
   private final Disk disk;
