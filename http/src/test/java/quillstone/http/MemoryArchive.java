@@ -71,12 +71,13 @@ final class MemoryArchive implements Documents, Searches {
   @Override
   public synchronized CompletableFuture<Answer> search(
       Search search, boolean fresh, long deadline) {
-    lastSearch = WIRE.decode(WIRE.encode(search));
+
     lastFresh = fresh;
     lastDeadlineNanos = deadline;
     if (forcedAnswer != null) {
       return forcedAnswer;
     }
+    lastSearch = WIRE.decode(WIRE.encode(search));
     ShardSet covered = ShardSet.range(0, archive.shardCount()).minus(missing);
     var visible = changes.values().stream().filter(c -> covered.contains(c.key().shard())).toList();
     return completedFuture(

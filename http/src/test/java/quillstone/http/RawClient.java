@@ -58,16 +58,22 @@ final class RawClient implements AutoCloseable {
   }
 
   void send(String line, byte[] body, String... headers) throws IOException {
-    sendHead(line, body.length, headers);
-    write(body);
+    var request = new ByteArrayOutputStream();
+    request.writeBytes(head(line, body.length, headers));
+    request.writeBytes(body);
+    write(request.toByteArray());
   }
 
   void sendHead(String line, long length, String... headers) throws IOException {
+    write(head(line, length, headers));
+  }
+
+  private static byte[] head(String line, long length, String... headers) {
     var head = new StringBuilder(line + " HTTP/1.1\r\nHost: here\r\n");
     for (String header : headers) {
       head.append(header).append("\r\n");
     }
-    write(head + "Content-Length: " + length + "\r\n\r\n");
+    return (head + "Content-Length: " + length + "\r\n\r\n").getBytes(UTF_8);
   }
 
   void write(String text) throws IOException {

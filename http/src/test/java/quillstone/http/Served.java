@@ -51,6 +51,14 @@ final class Served implements AutoCloseable {
     return served;
   }
 
+  long loopThreadId() {
+    return threads
+        .group()
+        .submit(() -> Thread.currentThread().threadId())
+        .syncUninterruptibly()
+        .getNow();
+  }
+
   RawClient connect() throws IOException {
     return new RawClient(server.port());
   }

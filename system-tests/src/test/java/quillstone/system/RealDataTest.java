@@ -1,19 +1,13 @@
 package quillstone.system;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static quillstone.system.harness.Program.quillstone;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
-import java.util.zip.GZIPInputStream;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.TextField;
@@ -28,7 +22,7 @@ import org.apache.lucene.store.ByteBuffersDirectory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.system.harness.Http;
-import quillstone.system.harness.Program;
+import quillstone.system.harness.RealText;
 import quillstone.system.harness.RunningCluster;
 
 /**
@@ -36,18 +30,12 @@ import quillstone.system.harness.RunningCluster;
  * touches.
  */
 class RealDataTest {
-  private static final Path DATA = Program.HOME.resolveSibling("shared/data");
-
   private final StandardAnalyzer analyzer = new StandardAnalyzer();
 
   @Test
   void theTopTwentyEqualsThatOfOnePlainLuceneIndex(@TempDir Path folder) throws IOException {
-    assumeTrue(Files.isDirectory(DATA), "the sample of real documents is not at " + DATA);
-    List<Path> files;
-    try (var all = Files.list(DATA)) {
-      files = all.filter(file -> file.toString().endsWith(".ndjson.gz")).sorted().toList();
-    }
-    List<JsonNode> documents = read(files);
+    List<Path> files = RealText.files();
+    List<JsonNode> documents = RealText.documents();
     var lucene = new IndexSearcher(index(documents));
 
     try (var cluster = new RunningCluster(folder, 6, 1000)) {
@@ -57,7 +45,7 @@ class RealDataTest {
       assertThat(loaded).contains("11,300 loaded");
 
       List<Http> coordinators = cluster.names().stream().map(cluster::http).toList();
-      List<String> queries = queries();
+      List<String> queries = RealText.queries();
       assertThat(queries).hasSizeGreaterThan(10_000);
       queries.parallelStream()
           .forEach(
@@ -66,15 +54,6 @@ class RealDataTest {
                       .as(query)
                       .isEqualTo(theirs(lucene, documents, query)));
     }
-  }
-
-  /** All but the fuzzy queries, which Quillstone lacks. */
-  private static List<String> queries() throws IOException {
-    var queries =
-        new ArrayList<>(Files.readAllLines(DATA.resolve("queries-search-benchmark-game.txt")));
-    queries.addAll(Files.readAllLines(DATA.resolve("queries-luceneutil.txt")));
-    queries.removeIf(query -> query.matches(".*[^\"]~.*"));
-    return queries;
   }
 
   private static List<String> ours(Http api, String query) {
@@ -100,20 +79,6 @@ class RealDataTest {
     } catch (IOException | ParseException e) {
       throw new AssertionError(query, e);
     }
-  }
-
-  /** In order of id, so that Lucene's own tie break is by id. */
-  private static List<JsonNode> read(List<Path> files) throws IOException {
-    var documents = new ArrayList<JsonNode>();
-    for (Path file : files) {
-      try (var in = new GZIPInputStream(Files.newInputStream(file))) {
-        for (String line : new String(in.readAllBytes(), UTF_8).lines().toList()) {
-          documents.add(Http.JSON.readTree(line));
-        }
-      }
-    }
-    documents.sort(Comparator.comparing(document -> document.get("id").asText()));
-    return documents;
   }
 
   private DirectoryReader index(List<JsonNode> documents) throws IOException {

@@ -1,6 +1,7 @@
 package quillstone.http.input;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import quillstone.http.server.ApiException;
@@ -18,6 +19,9 @@ public record SourceChoice(boolean wanted, List<String> includes, List<String> e
   public SourceChoice {
     if (includes.size() + excludes.size() > MAX_PATHS) {
       throw ApiException.badRequest("[_source] may name at most " + MAX_PATHS + " paths");
+    }
+    if (!Collections.disjoint(includes, excludes)) {
+      throw ApiException.badRequest("[_source] cannot both include and exclude one path");
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.apache.lucene.queryparser.classic.ParseException;
 import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
@@ -163,6 +164,16 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
       clauses.add(new BooleanClause(MatchAllDocsQuery.INSTANCE, BooleanClause.Occur.FILTER));
     }
     return super.getBooleanQuery(clauses);
+  }
+
+  /** Lucene joins a run of words with its neighbours only if it sees its own term queries. */
+  @Override
+  protected void addMultiTermClauses(List<BooleanClause> clauses, @Nullable Query words) {
+    if (words instanceof BooleanQuery run) {
+      clauses.addAll(run.clauses());
+    } else {
+      super.addMultiTermClauses(clauses, words);
+    }
   }
 
   private @Nullable Query exists(String name) {

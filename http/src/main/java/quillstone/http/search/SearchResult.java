@@ -61,7 +61,9 @@ record SearchResult(String index, SearchRequest request, Answer.Found found, lon
     }
     List<Hit> best = found.ranked().hits();
     json.writeFieldName("max_score");
-    writeScore(json, best.isEmpty() || isSorted() ? Float.NaN : best.getFirst().score());
+    writeScore(
+        json,
+        best.isEmpty() || !request.sorting().bestFirst() ? Float.NaN : best.getFirst().score());
     json.writeArrayFieldStart("hits");
     for (Hit hit : page()) {
       writeHit(json, hit);

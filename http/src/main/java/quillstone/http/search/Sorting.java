@@ -57,6 +57,11 @@ record Sorting(Mapping mapping, List<SortKey> keys, @Nullable List<Value> after)
     return new Sorting(mapping, keys, null).startingAfter(body.nodes("search_after"));
   }
 
+  /** Whether the first hit has the highest score. */
+  boolean bestFirst() {
+    return keys.isEmpty() || keys.getFirst().equals(BY_SCORE.getFirst());
+  }
+
   /** Writes a hit's {@code sort} field. */
   void writeValues(JsonGenerator json, List<Value> values) throws IOException {
     json.writeArrayFieldStart("sort");

@@ -1,0 +1,109 @@
+package quillstone.system.compatibility;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quillstone.system.harness.Http;
+import quillstone.system.harness.Program;
+import quillstone.system.harness.RealText;
+
+/**
+ * Sends the same requests to OpenSearch with one shard and to us with 16, and compares the replies.
+ * docs/api.md gives the command.
+ */
+class OpenSearchComparisonTest {
+  private static final Path REQUESTS =
+      Program.HOME.resolve("system-tests/src/test/resources/comparison-requests.txt");
+  private static final String SEARCH = "POST /@/_search?";
+
+  /** So that both give 20 hits and an exact count, on fresh statistics and with time to spare. */
+  private static final String ALIKE =
+      "search_type=dfs_query_then_fetch&timeout=1m&track_total_hits=true&size=20&_source=title";
+
+  @Test
+  void everyDifferenceIsDeliberate(@TempDir Path folder) throws IOException {
+    var lines = new ArrayList<>(realQueries());
+    lines.addAll(Files.readAllLines(REQUESTS));
+    lines.removeIf(line -> line.isBlank() || line.startsWith("#"));
+    var surprises = new ArrayList<String>();
+    try (var both = new SideBySide(folder, 16, 1)) {
+      both.load(documents());
+      for (String line : lines) {
+        boolean deliberate = line.startsWith("!");
+        String request = deliberate ? line.substring(1) : line;
+        List<String> differences =
+            Differences.between(send(both.theirs, request), send(both.ours, request));
+        if (differences.isEmpty() == deliberate) {
+          surprises.add(line + "\n    " + (deliberate ? "is now alike" : differences.getFirst()));
+        }
+      }
+    }
+    surprises.forEach(System.out::println);
+    System.out.printf("%d requests, %d surprises%n", lines.size(), surprises.size());
+    assertThat(surprises.size()).isZero();
+  }
+
+  /** See the head of the file of requests for the forms of a line. */
+  private static Http.Reply send(Http engine, String line) {
+    String request = line.replace('\'', '"').replace("\\n", "\n");
+    if (request.startsWith("{")) {
+      request = SEARCH + ALIKE + " {\"query\":" + request + "}";
+    } else if (request.startsWith("\"")) {
+      request = SEARCH + "timeout=1m&track_total_hits=true {" + request + "}";
+    }
+    String[] parts = (request + " ").split(" ", 3);
+    String body = parts[2].substring(0, Math.max(0, parts[2].length() - 1));
+    return engine.send(
+        parts[0], parts[1].replace("@", SideBySide.INDEX), body.replace("@", SideBySide.INDEX));
+  }
+
+  /** Every third real query as a query string, and a tenth of those in the other forms too. */
+  private static List<String> realQueries() throws IOException {
+    List<String> texts =
+        RealText.queries().stream().filter(text -> !text.matches(".*['@].*")).toList();
+    var lines = new ArrayList<String>();
+    for (int i = 0; i < texts.size(); i += 3) {
+      ObjectNode options = Http.JSON.createObjectNode().put("query", texts.get(i));
+      options.putArray("fields").add("title^2").add("body");
+      for (String type :
+          i % 10 == 0
+              ? List.of("query_string", "simple_query_string", "multi_match")
+              : List.of("query_string")) {
+        lines.add("{\"" + type + "\":" + options + "}");
+      }
+    }
+    return lines;
+  }
+
+  /** A fifth of the real documents in order of id, with seeded values for the other fields. */
+  private static List<ObjectNode> documents() throws IOException {
+    var random = new Random(1);
+    var documents = new ArrayList<ObjectNode>();
+    for (var real : RealText.documents()) {
+      if (random.nextInt(5) == 0) {
+        ObjectNode document = real.deepCopy();
+        if (random.nextInt(10) > 0) {
+          document.put("pages", random.nextInt(200) - 20);
+          document.putArray("tags").add("t" + random.nextInt(5)).add("t" + random.nextInt(40));
+          document.putArray("notes").add("first note").add("second remark " + random.nextInt(9));
+          document
+              .putObject("court")
+              .put("fee", random.nextInt(400) / 8.0)
+              .put("name", "c" + random.nextInt(3));
+        }
+        documents.add(document);
+      }
+    }
+    documents.sort(Comparator.comparing(document -> document.get("id").asText()));
+    return documents;
+  }
+}
