@@ -32,6 +32,9 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   private final String quoteSuffix;
   private final DateMath dates;
 
+  /** The query of the clause being read, if that is several words with no operator between. */
+  private @Nullable Query run;
+
   private QueryString(
       Context context, @Nullable String defaultField, List<String> specs, Values options) {
     super(defaultField, null);
@@ -102,7 +105,9 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
           ? getRangeQuery(name, value, null, included, true)
           : getRangeQuery(name, null, value, true, included);
     }
-    return best(fieldsOf(name), each -> context.text().words(each, text, all, dates));
+    Query words = best(fieldsOf(name), each -> context.text().words(each, text, all, dates));
+    run = text.contains(" ") ? words : null;
+    return words;
   }
 
   @Override
@@ -166,14 +171,15 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     return super.getBooleanQuery(clauses);
   }
 
-  /** Lucene joins a run of words with its neighbours only if it sees its own term queries. */
+  /** As in OpenSearch, each word of a run in one field counts for minimum_should_match. */
   @Override
-  protected void addMultiTermClauses(List<BooleanClause> clauses, @Nullable Query words) {
-    if (words instanceof BooleanQuery run) {
-      clauses.addAll(run.clauses());
+  protected void addClause(List<BooleanClause> clauses, int conj, int mods, @Nullable Query query) {
+    if (query instanceof BooleanQuery words && words.equals(run) && conj == 0 && mods == 0) {
+      clauses.addAll(words.clauses());
     } else {
-      super.addMultiTermClauses(clauses, words);
+      super.addClause(clauses, conj, mods, query);
     }
+    run = null;
   }
 
   private @Nullable Query exists(String name) {

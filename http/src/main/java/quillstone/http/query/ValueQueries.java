@@ -45,7 +45,7 @@ final class ValueQueries {
     if (field.equals(Fields.ID)) {
       return ids(values);
     }
-    if (isText(field)) {
+    if (field.type().isTextual()) {
       return values.isEmpty() ? NONE : new Query.Terms(field.name(), bounded(values));
     }
     return Queries.anyOf(values.stream().map(value -> term(field, value, dates)).toList());
@@ -71,7 +71,7 @@ final class ValueQueries {
   }
 
   static Query range(Field field, Bound from, Bound to, DateMath dates) {
-    if (isText(field)) {
+    if (field.type().isTextual()) {
       throw ApiException.badRequest(
           "[range] on the text or keyword field [" + field.name() + "] is not supported");
     }
@@ -97,7 +97,7 @@ final class ValueQueries {
   }
 
   static Query wildcard(Field field, String pattern) {
-    if (!isText(field) || field.equals(Fields.ID)) {
+    if (!field.type().isTextual() || field.equals(Fields.ID)) {
       throw new InvalidValueException("prefixes and wildcards need a text or keyword field");
     }
     if (pattern.equals("*")) {
@@ -114,10 +114,6 @@ final class ValueQueries {
               .formatted(MAX_PATTERN_CHARS, MAX_WILDCARDS_IN_PATTERN));
     }
     return new Query.Wildcard(field.name(), pattern);
-  }
-
-  private static boolean isText(Field field) {
-    return field.type() == Mapping.Type.TEXT || field.type() == Mapping.Type.KEYWORD;
   }
 
   /** The last indexed value that is not above the text, or the first that is not below it. */

@@ -30,10 +30,11 @@ final class Highlights {
       for (String pattern : patterns.otherKeys()) {
         Highlight own = settings(patterns.object(pattern), shared);
         for (Mapping.Field field : mapping.fields()) {
-          if (field.type() == Mapping.Type.TEXT && Glob.matches(pattern, field.name())) {
+          if (field.type().isTextual() && Glob.matches(pattern, field.name())) {
             byField.put(field.name(), of(field.name(), own));
           } else if (pattern.equals(field.name())) {
-            throw ApiException.badRequest("cannot highlight [" + pattern + "]: it is not text");
+            throw ApiException.badRequest(
+                "cannot highlight [" + pattern + "]: it is no text or keyword");
           }
         }
       }

@@ -22,7 +22,12 @@ public record Mapping(List<Field> fields, float k1, float b) {
     KEYWORD,
     DATE,
     LONG,
-    DOUBLE
+    DOUBLE;
+
+    /** Whether values are terms, rather than numbers. */
+    public boolean isTextual() {
+      return this == TEXT || this == KEYWORD;
+    }
   }
 
   /** How text is cut into terms. */
