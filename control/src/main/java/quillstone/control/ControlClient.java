@@ -61,6 +61,7 @@ public final class ControlClient implements Controllers {
     inspections = new Inspections(loop, link, settings.retryNanos());
     readTimes = meters.timer("quillstone.control.reads");
     submitTimes = meters.timer("quillstone.control.commands");
+    meters.gauge("quillstone.control.marks", copy, LocalCopy::markCount);
   }
 
   /** Starts to join. The disk is a folder for this client alone. */

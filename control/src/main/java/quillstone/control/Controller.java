@@ -1,8 +1,11 @@
 package quillstone.control;
 
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import quillstone.control.log.Consensus;
 import quillstone.control.log.Position;
 import quillstone.control.log.Standing;
@@ -25,6 +28,7 @@ import quillstone.model.runtime.Network;
  * while it leads, it turns commands into entries and looks after placement. Owned by its loop.
  */
 public final class Controller {
+  private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
   private static final String NO_LEADER = "a controller has no leader: it needs a majority of them";
 
   private final Loop loop;
@@ -37,6 +41,7 @@ public final class Controller {
   private final Publisher publisher;
   private final Proposals proposals;
   private final Caretaker caretaker;
+  private final Counter termsLed;
 
   /** The last term in which this controller took up the lead. */
   private long ledTerm = -1;
@@ -55,6 +60,7 @@ public final class Controller {
     this.consensus = consensus;
     this.settings = settings;
     attendance = new Attendance(settings);
+    termsLed = meters.counter("quillstone.control.terms.led");
     publisher = new Publisher(replies, attendance);
     proposals = new Proposals(loop, self, consensus, settings, meters);
     caretaker = new Caretaker(loop, founding, settings, attendance, proposals::add);
@@ -158,6 +164,8 @@ public final class Controller {
     boolean leading = standing.rank() == Standing.Rank.LEADER;
     if (leading && ledTerm != standing.term()) {
       ledTerm = standing.term();
+      termsLed.increment();
+      LOG.info("{} leads the controllers in term {}", self, ledTerm);
       proposals.startTerm();
       attendance.alive().forEach(member -> publisher.update(member.id(), true));
     }

@@ -39,6 +39,11 @@ public final class LocalCopy {
     return memory;
   }
 
+  /** How many seats are marked. Any thread may call it. */
+  public int markCount() {
+    return state == null ? 0 : state().groups().marks().size();
+  }
+
   public boolean listsSelf() {
     return state != null && state().members().contains(self);
   }

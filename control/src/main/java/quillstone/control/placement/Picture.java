@@ -22,13 +22,21 @@ final class Picture {
   private final Map<NodeId, Integer> moves = new HashMap<>();
   private final Set<NodeId> receivers = new HashSet<>();
 
-  Picture(List<Group> groups) {
+  /** A move that waits for an absent node occupies nobody, or it could hold up its own repair. */
+  Picture(List<Group> groups, Census census) {
     for (Group group : groups) {
       add(futureMembers(group), group.shards().size());
-      if (group.move() != null) {
-        occupy(group.members(), group.move().to());
-      } else if (group.leaving() != null) {
-        occupy(group.members(), group.leaving().successor());
+      Group.Move move = group.move();
+      Group.Handover handover = group.leaving();
+      if (move != null) {
+        if (census.isAlive(move.to()) && group.seats().stream().anyMatch(census::serves)) {
+          occupy(group.members(), move.to());
+        }
+      } else if (handover != null && census.isAlive(handover.successor())) {
+        List<NodeId> before = replaced(group.members(), handover.successor(), handover.former());
+        if (before.stream().filter(census::isAlive).count() >= Group.MAJORITY) {
+          occupy(group.members(), handover.successor());
+        }
       }
     }
   }

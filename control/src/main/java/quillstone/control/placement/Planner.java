@@ -57,7 +57,7 @@ public final class Planner {
     this.ledger = ledger;
     this.settings = settings;
     this.census = new Census(ledger, silentNanos, settings);
-    this.picture = new Picture(ledger.groups().list());
+    this.picture = new Picture(ledger.groups().list(), census);
   }
 
   public static Plan plan(

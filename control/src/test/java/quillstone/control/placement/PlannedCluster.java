@@ -58,6 +58,12 @@ final class PlannedCluster {
     return applied.outcome();
   }
 
+  /** Takes a move as far as the newcomer's taking its seat. */
+  void seat(ShardSet shards, NodeId from, NodeId to) {
+    apply(new Command.OnShards(new ShardCommand.BeginMove(shards, from, to)));
+    ledger.groups().list().stream().filter(group -> group.isIncoming(to)).forEach(this::takeStep);
+  }
+
   Planner.Plan plan() {
     return Planner.plan(ledger, node -> silentNanos.getOrDefault(node, 0L), SETTINGS);
   }
@@ -127,6 +133,9 @@ final class PlannedCluster {
 
   private void recover(Group group) {
     for (Seat seat : group.seats()) {
+      if (silentNanos.containsKey(seat.node())) {
+        continue;
+      }
       apply(
           new Command.OnShards(
               new ShardCommand.Recovered(

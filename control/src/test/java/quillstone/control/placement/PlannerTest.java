@@ -19,6 +19,7 @@ import quillstone.control.shards.ShardOutcome;
 import quillstone.control.state.Command;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.Role;
+import quillstone.model.cluster.ShardSet;
 
 class PlannerTest {
   @Test
@@ -123,6 +124,20 @@ class PlannerTest {
     cluster.settle();
 
     assertThat(cluster.fewestRacks()).isEqualTo(3);
+  }
+
+  @Test
+  void aNewcomerThatDiesBeforeItCountsIsReplaced() {
+    var cluster = new PlannedCluster(100, dataNodes(3, 3));
+    cluster.add(member(4, 1, Role.DATA));
+    for (int shard = 0; shard < 3; shard++) {
+      cluster.seat(ShardSet.of(shard), node(1), node(4));
+    }
+    cluster.lose(node(4));
+
+    cluster.settle();
+
+    assertThat(cluster.load(node(1))).isEqualTo(100);
   }
 
   @Test

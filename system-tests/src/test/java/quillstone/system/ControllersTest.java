@@ -1,0 +1,134 @@
+package quillstone.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static quillstone.system.harness.Program.quillstone;
+import static quillstone.system.harness.RunningCluster.PATIENCE;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.apache.lucene.util.IOUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quillstone.system.harness.RunningCluster;
+
+/** Faults of the controllers n1 to n3, which also hold replicas, so that writes need marks. */
+class ControllersTest {
+  private RunningCluster cluster;
+  private Clerk clerk;
+
+  @BeforeEach
+  void start(@TempDir Path folder) {
+    cluster = new RunningCluster(folder, 6, 100);
+    clerk = new Clerk(cluster.http("n4"));
+    clerk.awaitRounds(100);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    try {
+      clerk.close();
+    } finally {
+      cluster.close();
+    }
+  }
+
+  @Test
+  void noFaultOfTheLeaderRefusesAWriteOrSpoilsAnAnswer() throws IOException {
+    String paused = leader();
+    cluster.pause(paused);
+    awaitWorkWithout(paused);
+    cluster.resume(paused);
+    cluster.awaitGreen(paused);
+
+    for (String fault :
+        List.of(
+            "{\"kind\": \"disk_stall\"}",
+            "{\"kind\": \"cut\", \"peers\": [\"n1\", \"n2\", \"n3\", \"n4\", \"n5\", \"n6\"]}")) {
+      String struck = leader();
+      assertThat(cluster.http(struck).post("/_faults", fault).status()).isEqualTo(200);
+      awaitWorkWithout(struck);
+      cluster.http(struck).send("DELETE", "/_faults", "");
+      cluster.awaitGreen(struck);
+    }
+
+    String wiped = leader();
+    cluster.kill(wiped);
+    awaitWorkWithout(wiped);
+    IOUtils.rm(cluster.data(wiped));
+    cluster.start(wiped);
+    cluster.awaitGreen(wiped);
+    clerk.stopAndCheck(cluster.http(wiped));
+  }
+
+  @Test
+  void theClusterStartsColdWithTheLeadersMachineGone() {
+    clerk.close();
+    String gone = leader();
+    cluster.names().forEach(cluster::kill);
+
+    cluster.names().stream().filter(node -> !node.equals(gone)).forEach(cluster::launch);
+
+    await()
+        .atMost(PATIENCE)
+        .ignoreExceptions()
+        .until(() -> cluster.http("n4").get("/_cluster/health").text().contains("yellow"));
+    clerk.stopAndCheck(cluster.http("n4"));
+    assertThat(cluster.http("n4").put("later", "later").status()).isEqualTo(201);
+  }
+
+  @Test
+  void anEmptyControllerWaitsVisiblyUntilTheOperatorAcceptsTheLoss() throws IOException {
+    clerk.close();
+    cluster.names().forEach(cluster::kill);
+    IOUtils.rm(cluster.data("n2").resolve("raft"));
+    List.of("n2", "n3", "n4", "n5", "n6").forEach(cluster::launch);
+    await()
+        .atMost(PATIENCE)
+        .until(
+            () ->
+                quillstone("status", "--dir", cluster.folder())
+                    .output()
+                    .contains("override accept-loss"));
+    assertThat(cluster.http("n4").get("/").status()).isEqualTo(503);
+
+    await()
+        .atMost(PATIENCE)
+        .until(
+            () -> {
+              quillstone("override", "accept-loss", "--dir", cluster.folder()).expectSuccess();
+              return cluster.http("n4").get("/").status() == 200;
+            });
+
+    cluster.start("n1");
+    cluster.awaitGreen("n1");
+    clerk.stopAndCheck(cluster.http("n1"));
+    assertThat(cluster.http("n1").put("later", "later").status()).isEqualTo(201);
+  }
+
+  private void awaitWorkWithout(String former) {
+    await().atMost(PATIENCE).until(() -> !leader().equals(former));
+    clerk.awaitRounds(50);
+  }
+
+  private String leader() {
+    return await()
+        .atMost(PATIENCE)
+        .until(
+            () ->
+                cluster
+                    .http("n4")
+                    .get("/_cat/nodes?format=json")
+                    .json()
+                    .valueStream()
+                    .filter(row -> row.get("cluster_manager").asText().equals("*"))
+                    .map(row -> row.get("name").asText())
+                    .findFirst()
+                    .orElse(null),
+            Objects::nonNull);
+  }
+}
