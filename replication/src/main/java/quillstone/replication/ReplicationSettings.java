@@ -60,4 +60,25 @@ public record ReplicationSettings(
           /* reportNanos= */ SECONDS.toNanos(2),
           /* moveBytesPerSecond= */ 40L * MIB,
           /* reserveShare= */ 0.05);
+
+  /** With no time to wait for the controllers, every proof is by a peer. */
+  public ReplicationSettings withEvidenceNanos(long nanos) {
+    return new ReplicationSettings(
+        batchBytes,
+        pageSize,
+        lingerNanos,
+        graceNanos,
+        coordinatorBytes,
+        nanos,
+        clockSlots,
+        intakeBytes,
+        recentChanges,
+        historyBytes,
+        checkpointBytes,
+        checkpointNanos,
+        followNanos,
+        reportNanos,
+        moveBytesPerSecond,
+        reserveShare);
+  }
 }
