@@ -44,7 +44,7 @@ public final class SearchRelay {
               order.wantsShortList(),
               new Upstream(order));
       order.onCancel(() -> dispatcher.cancel(gather));
-      dispatcher.submit(gather);
+      dispatcher.departures().add(gather);
     }
   }
 

@@ -20,6 +20,7 @@ final class Attempt {
   private ShardSet declined = ShardSet.EMPTY;
   private long declinedNanos;
   private long answeredAfterNanos = -1;
+  private int probes;
   private boolean lost;
   private boolean late;
 
@@ -80,6 +81,24 @@ final class Attempt {
     return lost;
   }
 
+  /** Whether it may still be waiting its turn at a live peer. */
+  boolean isQueued() {
+    return !pending.isEmpty() && !isLost() && !peer.hasReached(id);
+  }
+
+  void markLost() {
+    lost = true;
+  }
+
+  /** How often the peer has been asked whether it has the errand. */
+  int probes() {
+    return probes;
+  }
+
+  void probed() {
+    probes++;
+  }
+
   boolean isLate() {
     return late;
   }
@@ -91,12 +110,14 @@ final class Attempt {
   void answered(ShardSet shards, long nowNanos) {
     pending = pending.minus(shards);
     answeredAfterNanos = ageNanos(nowNanos);
+    peer.answered(id);
   }
 
   void declined(ShardSet shards, long nowNanos) {
     pending = pending.minus(shards);
     declined = declined.union(shards);
     declinedNanos = nowNanos;
+    peer.declined(shards, nowNanos);
   }
 
   void close() {

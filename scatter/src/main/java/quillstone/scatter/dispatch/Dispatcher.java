@@ -2,7 +2,6 @@ package quillstone.scatter.dispatch;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +9,6 @@ import java.util.function.Supplier;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardMap;
 import quillstone.model.cluster.ShardSet;
-import quillstone.model.freshness.Evidence;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 import quillstone.scatter.Tuning;
@@ -42,14 +40,13 @@ public final class Dispatcher {
   private final Router router;
   private final Errands errands;
   private final HedgePolicy hedges;
-  private final Counter hedgesRefused;
-  private List<Gather> submitted = new ArrayList<>();
+  private final Reviewer reviewer;
+  private final Departures departures;
   private final List<Gather> running = new ArrayList<>();
   private Loop.Timer tick = () -> {};
   private long tickDueNanos;
   private long graceEndsNanos;
   private long tidiedNanos;
-  private int widest = 1;
   private double paceNanos;
 
   private Dispatcher(
@@ -62,13 +59,12 @@ public final class Dispatcher {
     this.level = level;
     this.loop = loop;
     post = new Post(level, network);
-    peers =
-        new Peers(
-            post, tuning.routing().silenceNanos(), meters.counter("quillstone.search.silences"));
+    peers = new Peers(post, tuning.routing().silenceNanos(), meters);
     router = new Router(level, network.self(), loop, maps, peers, tuning);
     errands = new Errands(level, loop, post, router, meters);
     hedges = new HedgePolicy(tuning.hedging());
-    hedgesRefused = meters.counter("quillstone.search.hedges.refused");
+    reviewer = new Reviewer(router, errands, hedges, meters);
+    departures = new Departures(loop, this::launch);
     tickDueNanos = loop.nanos();
     graceEndsNanos = tickDueNanos;
     tidiedNanos = tickDueNanos;
@@ -97,55 +93,35 @@ public final class Dispatcher {
     return router.width();
   }
 
-  /** How long the quick shards of a task have taken of late. */
+  /** How long peers have taken of late to begin answering. */
   public double paceNanos() {
     return paceNanos;
   }
 
-  /** Gathers submitted in one turn of the loop share a route, and one message to each peer. */
-  public void submit(Gather gather) {
-    if (submitted.isEmpty()) {
-      loop.execute(this::launch);
-    }
-    submitted.add(gather);
+  /** Where gathers are handed in. */
+  public Departures departures() {
+    return departures;
   }
 
   public void cancel(Gather gather) {
     end(gather, false);
   }
 
-  private void launch() {
-    List<Gather> gathers = submitted;
-    submitted = new ArrayList<>();
-    int from = 0;
-    for (int to = 1; to <= gathers.size(); to++) {
-      Evidence evidence = gathers.get(from).evidence();
-      if (to == gathers.size() || !gathers.get(to).evidence().equals(evidence)) {
-        launch(gathers.subList(from, to), evidence);
-        from = to;
-      }
-    }
-    post.sendUrgent();
-    if (tickDueNanos - loop.nanos() > TICK_NANOS) {
-      tickAfter(TICK_NANOS);
-    }
-  }
-
-  private void launch(List<Gather> gathers, Evidence evidence) {
+  /** The gathers share one route, and so one message to each peer. */
+  private void launch(List<Gather> gathers) {
     long nowNanos = loop.nanos();
     ShardSet all = ShardSet.unionOf(gathers, Gather::missing);
-    List<Router.Leg> legs = router.route(all, evidence, _ -> ShardSet.EMPTY);
+    List<Router.Leg> legs = router.route(all, gathers.getLast().evidence(), _ -> ShardSet.EMPTY);
     boolean gaps = !ShardSet.unionOf(legs, Router.Leg::shards).equals(all);
     for (Gather gather : gathers) {
-      if (gather.isOver() || gather.size() == 0 || gather.remainingNanos(nowNanos) <= 0) {
+      if (gather.isOver() || gather.size() == 0 || gather.remainingNanos(nowNanos) < TICK_NANOS) {
         end(gather, true);
         continue;
       }
       gather.start(nowNanos);
       gather.setUnplaced(gaps);
       running.add(gather);
-      widest = Math.max(widest, gather.size());
-      hedges.earn(gather.size(), widest);
+      hedges.earn(gather);
       boolean whole = gather.missing().equals(all);
       for (Router.Leg leg : legs) {
         if (whole) {
@@ -155,6 +131,10 @@ public final class Dispatcher {
           errands.open(gather, share, Reason.FIRST, nowNanos);
         }
       }
+    }
+    post.sendUrgent();
+    if (tickDueNanos - nowNanos > TICK_NANOS) {
+      tickAfter(TICK_NANOS);
     }
   }
 
@@ -167,8 +147,8 @@ public final class Dispatcher {
     peer.heard(reply.warmthPercent(), nowNanos);
     long quickestNanos = Long.MAX_VALUE;
     for (Reply.Piece piece : reply.pieces()) {
-      Attempt attempt = errands.find(piece.errand());
-      if (attempt == null || !attempt.peer().equals(peer)) {
+      Attempt attempt = errands.find(piece.errand(), peer);
+      if (attempt == null) {
         continue;
       }
       if (piece.part() != null && !attempt.hasAnswered()) {
@@ -178,6 +158,12 @@ public final class Dispatcher {
         }
       }
       take(attempt, piece, nowNanos);
+    }
+    for (long unknown : reply.unknown()) {
+      Attempt attempt = errands.find(unknown, peer);
+      if (attempt != null) {
+        attempt.markLost();
+      }
     }
     if (quickestNanos != Long.MAX_VALUE) {
       peer.answeredIn(quickestNanos, nowNanos);
@@ -190,7 +176,6 @@ public final class Dispatcher {
     Gather gather = attempt.gather();
     if (attempt.pending().intersects(piece.declined())) {
       attempt.declined(piece.declined(), nowNanos);
-      attempt.peer().declined(piece.declined(), nowNanos);
       gather.setUnplaced(true);
     }
     Part part = piece.part();
@@ -198,14 +183,12 @@ public final class Dispatcher {
       attempt.answered(part.shards(), nowNanos);
       gather.offer(part, attempt);
     }
-    if (gather.missing().isEmpty()) {
-      end(gather, true);
-      return;
-    }
     if (attempt.pending().isEmpty()) {
       errands.close(attempt);
     }
-    if (gather.hasUnplaced()) {
+    if (gather.missing().isEmpty()) {
+      end(gather, true);
+    } else if (gather.hasUnplaced()) {
       review(gather, nowNanos);
     }
   }
@@ -225,15 +208,15 @@ public final class Dispatcher {
     if (judging) {
       peers.watch(hedges.delayNanos() / 2, nowNanos);
     }
+    running.removeIf(Gather::isOver);
     for (Gather gather : running) {
       gather.noteLaggards(nowNanos);
       if (gather.remainingNanos(nowNanos) < TICK_NANOS) {
         end(gather, true);
-      } else if (judging) {
+      } else if (judging && !gather.isOver()) {
         review(gather, nowNanos);
       }
     }
-    running.removeIf(Gather::isOver);
     if (nowNanos - tidiedNanos >= IDLE_TICK_NANOS) {
       tidiedNanos = nowNanos;
       peers.forgetUnused(nowNanos);
@@ -245,66 +228,13 @@ public final class Dispatcher {
     tickAfter(running.isEmpty() ? IDLE_TICK_NANOS : TICK_NANOS);
   }
 
-  /** Reroutes the shards that are in nobody's hands, and hedges those that are late. */
   private void review(Gather gather, long nowNanos) {
-    if (gather.isOver() || !needsReview(gather, nowNanos)) {
-      return;
-    }
-    ShardSet unplaced = gather.missing();
-    ShardSet late = gather.missing();
-    for (Attempt attempt : gather.attempts()) {
-      if (!attempt.pending().intersects(gather.missing())) {
-        errands.close(attempt);
-      } else if (!attempt.isLost()) {
-        unplaced = unplaced.minus(attempt.pending());
-        late = attempt.isLate() ? late : late.minus(attempt.pending());
-      }
-    }
-    ShardSet stranded = ask(gather, unplaced, Reason.REROUTE, nowNanos);
-    ShardSet exhausted = ask(gather, late.minus(unplaced), Reason.HEDGE, nowNanos);
-    gather.setUnplaced(!stranded.isEmpty());
-    if (stranded.union(exhausted).equals(gather.missing())) {
-      gather.stall();
-    }
-    // A relay hands such shards back at once, so that only the coordinator waits for them.
-    if (stranded.equals(gather.missing())
-        && (level == Level.RELAY || !router.mayRecover(stranded, gather::refusedForGoodBy))) {
+    // A relay hands stranded shards back at once, so that only the coordinator waits for them.
+    if (reviewer.review(gather, nowNanos) == Reviewer.Prospect.STRANDED
+        && (level == Level.RELAY
+            || !router.mayRecover(gather.missing(), gather::refusedForGoodBy))) {
       end(gather, true);
     }
-  }
-
-  private boolean needsReview(Gather gather, long nowNanos) {
-    boolean needed = gather.hasUnplaced();
-    for (Attempt attempt : gather.attempts()) {
-      if (attempt.pending().isEmpty()) {
-        continue;
-      }
-      if (!attempt.isLate() && attempt.ageNanos(nowNanos) > hedges.patienceNanos(gather, attempt)) {
-        attempt.markLate();
-        if (attempt.isFirst() && !attempt.hasAnswered() && !attempt.isLost()) {
-          hedges.observe(true);
-        }
-      }
-      needed |= attempt.isLate() || attempt.isLost();
-    }
-    return needed;
-  }
-
-  /** Returns the shards for which there is nobody to ask. */
-  private ShardSet ask(Gather gather, ShardSet shards, Reason reason, long nowNanos) {
-    if (shards.isEmpty()) {
-      return shards;
-    }
-    List<Router.Leg> legs =
-        router.route(shards, gather.evidence(), peer -> gather.barredFrom(peer, nowNanos));
-    for (Router.Leg leg : legs) {
-      if (reason == Reason.REROUTE || hedges.tryTake(leg.shards().size(), gather, widest)) {
-        errands.open(gather, leg, reason, nowNanos);
-      } else {
-        hedgesRefused.increment();
-      }
-    }
-    return shards.minus(ShardSet.unionOf(legs, Router.Leg::shards));
   }
 
   private void end(Gather gather, boolean wanted) {

@@ -58,8 +58,14 @@ final class Errands {
                 attempt.id(), gather.parcel(), leg.shards(), shortList, remainingMicros));
   }
 
-  @Nullable Attempt find(long id) {
-    return open.get(id);
+  @Nullable Attempt find(long id, Peer peer) {
+    Attempt attempt = open.get(id);
+    return attempt != null && attempt.peer().equals(peer) ? attempt : null;
+  }
+
+  void probe(Attempt attempt) {
+    attempt.probed();
+    post.to(attempt.peer()).probe(attempt.id());
   }
 
   /** Cancels whatever the peer has not yet reported on. It does nothing the second time. */

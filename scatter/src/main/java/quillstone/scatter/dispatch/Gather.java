@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.function.Function;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.Evidence;
 import quillstone.scatter.message.Parcel;
@@ -17,7 +18,7 @@ public final class Gather {
     /** No two parts share a shard. */
     void found(Part part);
 
-    /** Every replica of what is missing has been tried, so the wait says nothing about load. */
+    /** Every replica of what is missing is down or has passed it over, so no queue is to blame. */
     void stalled();
 
     /**
@@ -159,12 +160,22 @@ public final class Gather {
   }
 
   ShardSet refusedForGoodBy(Peer peer) {
+    return twice(peer, Attempt::declined);
+  }
+
+  /** The shards that the peer has had two chances at. */
+  ShardSet wornOutAt(Peer peer) {
+    return twice(peer, attempt -> attempt.pending().union(attempt.declined()));
+  }
+
+  private ShardSet twice(Peer peer, Function<Attempt, ShardSet> shardsOf) {
     ShardSet once = ShardSet.EMPTY;
     ShardSet twice = ShardSet.EMPTY;
     for (Attempt attempt : attempts) {
-      if (attempt.peer().equals(peer) && !attempt.declined().isEmpty()) {
-        twice = twice.union(once.intersect(attempt.declined()));
-        once = once.union(attempt.declined());
+      if (attempt.peer().equals(peer)) {
+        ShardSet shards = shardsOf.apply(attempt);
+        twice = twice.union(once.intersect(shards));
+        once = once.union(shards);
       }
     }
     return twice;

@@ -24,6 +24,9 @@ final class HedgePolicy {
   private double delayNanos;
   private double savedTasks;
 
+  /** The shards of a whole task. */
+  private int widest = 1;
+
   HedgePolicy(Tuning.Hedging tuning) {
     this.tuning = tuning;
     this.delayNanos = tuning.delay().maxNanos();
@@ -49,10 +52,16 @@ final class HedgePolicy {
       // A relay that has begun to answer hedges for itself.
       return Math.max(paced, attempt.hasAnswered() ? 3 * tuning.delay().maxNanos() : delayNanos());
     }
-    boolean straggles = attempt.hasAnswered() || !attempt.isFirst();
-    return straggles && isSmall(attempt.pending().size(), gather)
-        ? Math.max(paced, attempt.answeredAfterNanos()) + STRAGGLER_NANOS
-        : Math.max(paced, delayNanos());
+    if (isSmall(attempt.pending().size(), gather)) {
+      // A few shards left behind by their own node, or by an earlier hedge, need no long wait.
+      if (attempt.hasAnswered()) {
+        return attempt.answeredAfterNanos() + STRAGGLER_NANOS;
+      }
+      if (!attempt.isFirst()) {
+        return gather.paceNanos() + STRAGGLER_NANOS;
+      }
+    }
+    return Math.max(paced, delayNanos());
   }
 
   /** Moves the delay towards its share. The clamp keeps a sick node from switching hedges off. */
@@ -61,13 +70,13 @@ final class HedgePolicy {
     delayNanos = tuning.delay().clamp(delayNanos * factor);
   }
 
-  /** Adds to the budget for a task that covers this many shards. */
-  void earn(int shards, int widest) {
-    savedTasks = Math.min(SAVED_TASKS, savedTasks + tuning.budget() * shards / widest);
+  void earn(Gather gather) {
+    widest = Math.max(widest, gather.size());
+    savedTasks = Math.min(SAVED_TASKS, savedTasks + tuning.budget() * gather.size() / widest);
   }
 
   /** Large hedges leave half the budget alone, so that they never starve the small ones. */
-  boolean tryTake(int shards, Gather gather, int widest) {
+  boolean tryTake(int shards, Gather gather) {
     double cost = (double) shards / widest;
     double reserve = isSmall(shards, gather) ? 0 : SAVED_TASKS / 2.0;
     if (savedTasks - cost < reserve) {
@@ -77,7 +86,7 @@ final class HedgePolicy {
     return true;
   }
 
-  private static boolean isSmall(int shards, Gather gather) {
+  static boolean isSmall(int shards, Gather gather) {
     return shards <= Math.max(1, SMALL_SHARE * gather.size()) && shards < gather.size();
   }
 }

@@ -13,6 +13,7 @@ final class Outbox {
   private final Target target;
   private final List<Request.Batch> batches = new ArrayList<>();
   private final LongArrayList cancels = new LongArrayList();
+  private final LongArrayList probes = new LongArrayList();
   private boolean ping;
 
   Outbox(Target target) {
@@ -24,10 +25,10 @@ final class Outbox {
   }
 
   boolean isEmpty() {
-    return !isUrgent() && cancels.isEmpty();
+    return !isUrgent() && cancels.isEmpty() && probes.isEmpty();
   }
 
-  /** Cancels alone can wait a little for company. */
+  /** Cancels and probes can wait a little for company. */
   boolean isUrgent() {
     return ping || !batches.isEmpty();
   }
@@ -43,6 +44,10 @@ final class Outbox {
     cancels.add(errand);
   }
 
+  void probe(long errand) {
+    probes.add(errand);
+  }
+
   void ping() {
     ping = true;
   }
@@ -53,9 +58,10 @@ final class Outbox {
       ShardSet shards = ShardSet.unionOf(batch.errands(), Request.Errand::shards);
       narrowed.add(new Request.Batch(batch.evidence().about(shards), batch.errands()));
     }
-    var request = new Request(sender, narrowed, cancels.toArray(), ping);
+    var request = new Request(sender, narrowed, cancels.toArray(), probes.toArray(), ping);
     batches.clear();
     cancels.clear();
+    probes.clear();
     ping = false;
     return request;
   }

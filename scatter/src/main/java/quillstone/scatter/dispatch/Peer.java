@@ -34,6 +34,7 @@ final class Peer {
   private boolean pinged;
   private long pingedNanos;
   private long usedNanos;
+  private long latestAnswered = -1;
   private double latencyNanos;
   private long latencyAtNanos;
   private ShardSet declined = ShardSet.EMPTY;
@@ -93,13 +94,17 @@ final class Peer {
     return nowNanos - declinedNanos < DECLINE_MEMORY_NANOS ? declined : ShardSet.EMPTY;
   }
 
-  /** The peer's claim to the next batch, in proportion to that of others. */
+  /**
+   * The peer's claim to the next batch, in proportion to that of others. Open attempts count most,
+   * because they are known at once. Latency comes late, but also shows what others have sent.
+   */
   double weight(long nowNanos) {
     double remembered = latencyNanos / (1 + (nowNanos - latencyAtNanos) / LATENCY_HALF_LIFE_NANOS);
     double expected =
         isAwaited() ? Math.max(remembered, (double) quietNanos(nowNanos)) : remembered;
     double delay = 1 + expected / LATENCY_GRAIN_NANOS;
-    return warmthPercent / (delay * delay);
+    double backlog = 1 + openAttempts * 100.0 / warmthPercent;
+    return warmthPercent / (delay * backlog * backlog * backlog * backlog);
   }
 
   void considered(long nowNanos) {
@@ -127,6 +132,15 @@ final class Peer {
     owesReply = false;
     pinged = false;
     quietSinceNanos = nowNanos;
+  }
+
+  void answered(long errand) {
+    latestAnswered = Math.max(latestAnswered, errand);
+  }
+
+  /** Whether the peer has answered this errand or a later one. Ids rise, and queues keep order. */
+  boolean hasReached(long errand) {
+    return latestAnswered >= errand;
   }
 
   void answeredIn(long nanos, long nowNanos) {

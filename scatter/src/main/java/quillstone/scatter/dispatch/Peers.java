@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -28,10 +29,10 @@ final class Peers {
   private final long silenceNanos;
   private final Counter silences;
 
-  Peers(Post post, long silenceNanos, Counter silences) {
+  Peers(Post post, long silenceNanos, MeterRegistry meters) {
     this.post = post;
     this.silenceNanos = silenceNanos;
-    this.silences = silences;
+    this.silences = meters.counter("quillstone.search.silences");
   }
 
   Peer consider(Layout.Source source, long nowNanos) {

@@ -14,8 +14,11 @@ import org.jspecify.annotations.Nullable;
  * is overtaken at once, and so sheds nothing.
  */
 final class Admission {
-  /** The share of its time that a query may expect to take. The rest is for the unlucky. */
-  private static final double TARGET_SHARE = 0.4;
+  /** The share of its time that a query may expect to take after a hiccup, which will pass. */
+  private static final double LENIENT_SHARE = 0.7;
+
+  /** The same in lasting overload, where every query waits that long and some wait twice. */
+  private static final double STRICT_SHARE = 0.4;
 
   private static final double STANDING_SHARE = 0.1;
   private static final double RATE_MEMORY_NANOS = MILLISECONDS.toNanos(500);
@@ -60,10 +63,10 @@ final class Admission {
   private final ArrayDeque<Ticket> standing = new ArrayDeque<>();
   private int inFlight;
 
-  /** Queries finished in time, each fading with its age. */
+  // Recent queries that finished in time or were refused, each fading with its age.
   private double finished;
-
-  private long finishedAtNanos;
+  private double refused;
+  private long fadedNanos;
 
   /**
    * So many in flight are never refused, which covers rates too low to measure. It shrinks on a
@@ -71,15 +74,21 @@ final class Admission {
    */
   private double allowance = MAX_ALLOWANCE;
 
+  Admission(long nowNanos) {
+    fadedNanos = nowNanos;
+  }
+
   @Nullable Ticket admit(long arrivedNanos, long deadlineNanos, long nowNanos) {
     double timeoutNanos = (double) (deadlineNanos - arrivedNanos);
-    double drainable = fadedTo(nowNanos) / RATE_MEMORY_NANOS * timeoutNanos;
+    fade(nowNanos);
+    double drainable = finished / RATE_MEMORY_NANOS * timeoutNanos;
+    double share = Math.max(STRICT_SHARE, LENIENT_SHARE - refused / (finished + 1));
     Ticket oldest = standing.peekFirst();
     boolean queued =
         oldest != null && nowNanos - oldest.arrivedNanos > STANDING_SHARE * timeoutNanos;
-    double limit =
-        queued ? TARGET_SHARE * drainable : Math.max(drainable, BURST_PER_NANO * timeoutNanos);
+    double limit = queued ? share * drainable : Math.max(drainable, BURST_PER_NANO * timeoutNanos);
     if (inFlight >= Math.clamp(limit, allowance, MAX_IN_FLIGHT)) {
+      refused++;
       return null;
     }
     var ticket = new Ticket(arrivedNanos, deadlineNanos);
@@ -92,11 +101,12 @@ final class Admission {
     double usedShare =
         (nowNanos - ticket.arrivedNanos) / (double) (ticket.deadlineNanos - ticket.arrivedNanos);
     if (usedShare < 0.95) {
-      finished = fadedTo(nowNanos) + 1;
+      fade(nowNanos);
+      finished++;
     }
-    if (usedShare < TARGET_SHARE) {
+    if (usedShare < STRICT_SHARE) {
       allowance = Math.min(MAX_ALLOWANCE, allowance + 1 / allowance);
-    } else if (usedShare > 2 * TARGET_SHARE && !ticket.overtaken) {
+    } else if (usedShare > 2 * STRICT_SHARE && !ticket.overtaken) {
       allowance = Math.max(MIN_ALLOWANCE, allowance * 0.8);
     }
     while (!ticket.overtaken) {
@@ -104,11 +114,10 @@ final class Admission {
     }
   }
 
-  private double fadedTo(long nowNanos) {
-    if (finished > 0) {
-      finished *= StrictMath.exp((finishedAtNanos - nowNanos) / RATE_MEMORY_NANOS);
-    }
-    finishedAtNanos = nowNanos;
-    return finished;
+  private void fade(long nowNanos) {
+    double kept = StrictMath.exp((fadedNanos - nowNanos) / RATE_MEMORY_NANOS);
+    finished *= kept;
+    refused *= kept;
+    fadedNanos = nowNanos;
   }
 }

@@ -149,8 +149,10 @@ final class Inquiry {
               noteLaggards(ended);
               then.accept(ended);
             });
-    context.dispatcher.submit(
-        new Gather(new Parcel(task), over, evidence, cutoffNanos, shortLists, round));
+    context
+        .dispatcher
+        .departures()
+        .add(new Gather(new Parcel(task), over, evidence, cutoffNanos, shortLists, round));
   }
 
   private void finish(Part part) {

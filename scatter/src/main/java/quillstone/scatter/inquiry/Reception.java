@@ -1,5 +1,7 @@
 package quillstone.scatter.inquiry;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +21,9 @@ public final class Reception {
    */
   private static final long WINDOW_NANOS_PER_LEAF = 100_000;
 
+  /** About how long evidence takes when all is well. */
+  private static final long EVIDENCE_NANOS = MILLISECONDS.toNanos(3);
+
   private static final Answer OVERLOADED =
       new Answer.Overloaded("more searches are waiting than the cluster can finish in time");
 
@@ -26,7 +31,7 @@ public final class Reception {
   private final Dispatcher dispatcher;
   private final EvidenceSource evidenceSource;
   private final Tuning.Span window;
-  private final Admission admission = new Admission();
+  private final Admission admission;
   private final Surveyor surveyor;
   private final Inquiry.Context context;
   private List<Inquiry> batch = new ArrayList<>();
@@ -42,6 +47,7 @@ public final class Reception {
     this.dispatcher = dispatcher;
     this.evidenceSource = evidenceSource;
     this.window = tuning.window();
+    this.admission = new Admission(loop.nanos());
     this.surveyor = new Surveyor(loop, dispatcher, meters);
     this.context = new Inquiry.Context(loop, dispatcher, new TextPolicy(), new Outcomes(meters));
     this.nextBatchNanos = loop.nanos();
@@ -65,6 +71,7 @@ public final class Reception {
       // A window follows each batch rather than precedes it, so a lone query never waits.
       if (nextBatchNanos - nowNanos > 0) {
         loop.schedule(nextBatchNanos - nowNanos, this::closeBatch);
+        dispatcher.departures().expectBatch(nextBatchNanos + EVIDENCE_NANOS);
       } else {
         loop.execute(this::closeBatch);
       }
@@ -83,7 +90,7 @@ public final class Reception {
     // evidence could lack the mark of a write that was acknowledged before one of them.
     CompletableFuture<Evidence> gathering = evidenceSource.gather();
     if (gathering.state() == CompletableFuture.State.SUCCESS) {
-      surveyor.prepare(inquiries, gathering.resultNow());
+      send(inquiries, gathering.resultNow());
       return;
     }
     // Asking a peer is always a valid proof, so a query with little time need not wait for marks.
@@ -95,11 +102,20 @@ public final class Reception {
     }
     Loop.Timer patience = loop.schedule(soonestNanos / 2, fallBack);
     loop.when(gathering, evidence::complete, _ -> fallBack.run());
-    var _ =
-        evidence.thenAccept(
-            gathered -> {
-              patience.cancel();
-              loop.execute(() -> surveyor.prepare(inquiries, gathered));
-            });
+    loop.when(
+        evidence,
+        gathered -> {
+          patience.cancel();
+          send(inquiries, gathered);
+        },
+        _ -> {});
+  }
+
+  private void send(List<Inquiry> inquiries, Evidence evidence) {
+    surveyor.prepare(inquiries, evidence);
+    dispatcher.departures().leave();
+    if (batch.isEmpty()) {
+      dispatcher.departures().expectBatch(loop.nanos());
+    }
   }
 }

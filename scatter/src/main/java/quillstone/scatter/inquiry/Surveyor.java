@@ -116,7 +116,9 @@ final class Surveyor {
               survey.waiters.forEach(waiter -> resume(waiter, ended, evidence));
             });
     long cutoffNanos = nowNanos + (long) (survey.remainingNanos * SURVEY_SHARE);
-    dispatcher.submit(new Gather(new Parcel(task), all, evidence, cutoffNanos, false, round));
+    dispatcher
+        .departures()
+        .add(new Gather(new Parcel(task), all, evidence, cutoffNanos, false, round));
   }
 
   /**

@@ -8,9 +8,11 @@ import quillstone.model.freshness.Evidence;
  * All that one sender has for one node at the moment.
  *
  * @param cancels the ids of errands that are no longer wanted
+ * @param probes the ids of errands that the sender still waits for
  * @param ping whether to reply at once, even with nothing to say
  */
-public record Request(Level from, List<Batch> batches, long[] cancels, boolean ping) {
+public record Request(
+    Level from, List<Batch> batches, long[] cancels, long[] probes, boolean ping) {
   /** Errands whose queries all arrived before the evidence was gathered. */
   public record Batch(Evidence evidence, List<Errand> errands) {}
 

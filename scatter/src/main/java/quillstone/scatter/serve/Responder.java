@@ -1,5 +1,6 @@
 package quillstone.scatter.serve;
 
+import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,7 +26,9 @@ public final class Responder {
   /** After about this many tasks the JVM has compiled the hot path. */
   private static final int TASKS_TO_WARM = 2_000;
 
-  private record Key(NodeId node, Level level, long errand) {}
+  private record Sender(NodeId node, Level level) {}
+
+  private record Key(Sender sender, long errand) {}
 
   private final Level level;
   private final Loop loop;
@@ -48,49 +51,58 @@ public final class Responder {
   }
 
   private void receive(NodeId from, Request request) {
-    if (request.ping()) {
-      reply(from, request.from(), List.of());
-    }
+    var sender = new Sender(from, request.from());
     for (long id : request.cancels()) {
-      Order order = open.get(new Key(from, request.from(), id));
+      Order order = open.get(new Key(sender, id));
       if (order != null) {
         order.cancel();
       }
     }
-    for (Request.Batch batch : request.batches()) {
-      accept(from, request.from(), batch);
+    var unknown = new LongArrayList();
+    for (long id : request.probes()) {
+      if (!open.containsKey(new Key(sender, id))) {
+        unknown.add(id);
+      }
+    }
+    if (request.ping() || !unknown.isEmpty()) {
+      reply(sender, List.of(), unknown.toArray());
+    }
+    if (!request.batches().isEmpty()) {
+      accept(sender, request.batches());
     }
   }
 
-  private void accept(NodeId from, Level sender, Request.Batch batch) {
+  private void accept(Sender sender, List<Request.Batch> batches) {
     var shipment =
         new Shipment(
             loop,
-            pieces -> reply(from, sender, pieces),
+            pieces -> reply(sender, pieces, new long[0]),
             order -> {
-              open.remove(new Key(from, sender, order.id()));
+              open.remove(new Key(sender, order.id()));
               finished++;
             });
     long nowNanos = loop.nanos();
-    var orders = new ArrayList<Order>(batch.errands().size());
-    for (Request.Errand errand : batch.errands()) {
-      var order = new Order(errand, nowNanos, shipment);
-      boolean duplicate = open.putIfAbsent(new Key(from, sender, errand.id()), order) != null;
-      if (!duplicate) {
-        shipment.add(order);
-        orders.add(order);
+    for (Request.Batch batch : batches) {
+      var orders = new ArrayList<Order>(batch.errands().size());
+      for (Request.Errand errand : batch.errands()) {
+        var order = new Order(errand, nowNanos, shipment);
+        boolean duplicate = open.putIfAbsent(new Key(sender, errand.id()), order) != null;
+        if (!duplicate) {
+          shipment.add(order);
+          orders.add(order);
+        }
       }
-    }
-    if (open.size() > MAX_OPEN) {
-      orders.forEach(order -> order.decline(order.shards()));
-    } else if (!orders.isEmpty()) {
-      worker.work(batch.evidence(), orders);
+      if (open.size() > MAX_OPEN) {
+        orders.forEach(order -> order.decline(order.shards()));
+      } else if (!orders.isEmpty()) {
+        worker.work(batch.evidence(), orders);
+      }
     }
   }
 
-  private void reply(NodeId to, Level sender, List<Reply.Piece> pieces) {
+  private void reply(Sender to, List<Reply.Piece> pieces, long[] unknown) {
     int warmthPercent = Math.clamp(100 * finished / TASKS_TO_WARM, 10, 100);
-    (sender == Level.RELAY ? relays : coordinators)
-        .send(to, new Reply(level, warmthPercent, pieces));
+    (to.level == Level.RELAY ? relays : coordinators)
+        .send(to.node, new Reply(level, warmthPercent, pieces, unknown));
   }
 }

@@ -54,7 +54,7 @@ final class Shipment {
       shipAfter(0);
     } else if (linger == null) {
       // In proportion to the wait so far: it adds little to it, and a long batch takes few replies.
-      shipAfter(Math.clamp((loop.nanos() - arrivedNanos) / 2, MIN_LINGER_NANOS, MAX_LINGER_NANOS));
+      shipAfter(Math.clamp((loop.nanos() - arrivedNanos) / 4, MIN_LINGER_NANOS, MAX_LINGER_NANOS));
     }
   }
 

@@ -1,0 +1,67 @@
+package quillstone.scatter.dispatch;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.runtime.Loop;
+
+/**
+ * Gathers that are about to leave. Those handed in during one turn of the loop leave together. The
+ * later rounds of earlier queries wait for a batch that is nearly due, and so cost no message.
+ */
+public final class Departures {
+  /** A gather with less time than this waits for nothing. */
+  private static final long HURRY_NANOS = MILLISECONDS.toNanos(120);
+
+  private final Loop loop;
+  private final Consumer<List<Gather>> launch;
+  private List<Gather> waiting = new ArrayList<>();
+  private long batchDueNanos;
+  private boolean leaving;
+  private Loop.@Nullable Timer hold;
+
+  Departures(Loop loop, Consumer<List<Gather>> launch) {
+    this.loop = loop;
+    this.launch = launch;
+    this.batchDueNanos = loop.nanos();
+  }
+
+  /** A batch will be handed in by this time. */
+  public void expectBatch(long dueNanos) {
+    batchDueNanos = dueNanos;
+  }
+
+  public void add(Gather gather) {
+    waiting.add(gather);
+    long nowNanos = loop.nanos();
+    if (batchDueNanos - nowNanos <= 0 || gather.remainingNanos(nowNanos) < HURRY_NANOS) {
+      leave();
+    } else if (hold == null) {
+      hold = loop.schedule(batchDueNanos - nowNanos, this::leave);
+    }
+  }
+
+  /** Sends off all that is waiting, at the end of this turn of the loop. */
+  public void leave() {
+    if (!leaving) {
+      leaving = true;
+      loop.execute(this::depart);
+    }
+  }
+
+  private void depart() {
+    leaving = false;
+    if (hold != null) {
+      hold.cancel();
+      hold = null;
+    }
+    List<Gather> gathers = waiting;
+    waiting = new ArrayList<>();
+    if (!gathers.isEmpty()) {
+      launch.accept(gathers);
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package quillstone.scatter.dispatch;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+import java.util.function.Function;
+import quillstone.model.cluster.ShardSet;
+import quillstone.scatter.dispatch.Attempt.Reason;
+
+/** Reroutes a gather's shards that are in nobody's hands, and hedges those that are late. */
+final class Reviewer {
+  /** What is left to do about a gather. */
+  enum Prospect {
+    UNDER_WAY,
+    /** Every missing shard has only replicas that are silent or have declined. */
+    STRANDED
+  }
+
+  /** An errand or its reply can be lost while its peer lives. This often, the peer is asked. */
+  private static final long PROBE_NANOS = MILLISECONDS.toNanos(40);
+
+  private final Router router;
+  private final Errands errands;
+  private final HedgePolicy hedges;
+  private final Counter hedgesRefused;
+
+  Reviewer(Router router, Errands errands, HedgePolicy hedges, MeterRegistry meters) {
+    this.router = router;
+    this.errands = errands;
+    this.hedges = hedges;
+    this.hedgesRefused = meters.counter("quillstone.search.hedges.refused");
+  }
+
+  Prospect review(Gather gather, long nowNanos) {
+    if (!inspectAttempts(gather, nowNanos) && !gather.hasUnplaced()) {
+      return Prospect.UNDER_WAY;
+    }
+    ShardSet unplaced = gather.missing();
+    ShardSet late = gather.missing();
+    for (Attempt attempt : gather.attempts()) {
+      if (!attempt.pending().intersects(gather.missing())) {
+        errands.close(attempt);
+      } else if (!attempt.isLost()) {
+        unplaced = unplaced.minus(attempt.pending());
+        late = attempt.isLate() ? late : late.minus(attempt.pending());
+      }
+    }
+    Function<Peer, ShardSet> barred = peer -> gather.barredFrom(peer, nowNanos);
+    ShardSet stranded = ask(gather, unplaced, Reason.REROUTE, barred, nowNanos);
+    ShardSet exhausted = ask(gather, late.minus(unplaced), Reason.HEDGE, barred, nowNanos);
+    gather.setUnplaced(!stranded.isEmpty());
+    if (stranded.union(exhausted).equals(gather.missing())
+        && gather.attempts().stream().noneMatch(Attempt::isQueued)) {
+      gather.stall();
+      // If one search in 100 is slow, one query in 1,000 has a shard that is slow on all three.
+      if (HedgePolicy.isSmall(exhausted.size(), gather)) {
+        ask(gather, exhausted, Reason.HEDGE, gather::wornOutAt, nowNanos);
+      }
+    }
+    return stranded.equals(gather.missing()) ? Prospect.STRANDED : Prospect.UNDER_WAY;
+  }
+
+  /** Returns whether any attempt is late or lost. */
+  private boolean inspectAttempts(Gather gather, long nowNanos) {
+    boolean troubled = false;
+    for (Attempt attempt : gather.attempts()) {
+      if (attempt.pending().isEmpty()) {
+        continue;
+      }
+      if (attempt.isLost()) {
+        troubled = true;
+        continue;
+      }
+      long ageNanos = attempt.ageNanos(nowNanos);
+      if (!attempt.isLate() && ageNanos > hedges.patienceNanos(gather, attempt)) {
+        attempt.markLate();
+        if (attempt.isFirst() && !attempt.hasAnswered()) {
+          hedges.observe(true);
+        }
+      }
+      if (ageNanos > (attempt.probes() + 1) * PROBE_NANOS) {
+        errands.probe(attempt);
+      }
+      troubled |= attempt.isLate();
+    }
+    return troubled;
+  }
+
+  /** Returns the shards for which there is nobody to ask. */
+  private ShardSet ask(
+      Gather gather,
+      ShardSet shards,
+      Reason reason,
+      Function<Peer, ShardSet> barred,
+      long nowNanos) {
+    if (shards.isEmpty()) {
+      return shards;
+    }
+    List<Router.Leg> legs = router.route(shards, gather.evidence(), barred);
+    for (Router.Leg leg : legs) {
+      if (reason == Reason.REROUTE || hedges.tryTake(leg.shards().size(), gather)) {
+        errands.open(gather, leg, reason, nowNanos);
+      } else {
+        hedgesRefused.increment();
+      }
+    }
+    return shards.minus(ShardSet.unionOf(legs, Router.Leg::shards));
+  }
+}

@@ -1,0 +1,76 @@
+package quillstone.scatter.load;
+
+import static quillstone.testkit.world.Delay.MICROS;
+
+import java.util.function.LongConsumer;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.runtime.Loop;
+import quillstone.model.runtime.Network;
+import quillstone.model.runtime.Protocol;
+import quillstone.scatter.message.Reply;
+import quillstone.scatter.message.Request;
+
+/** A node's network, on which one thread pays for each message sent and received, in turn. */
+final class CostlyNetwork implements Network {
+  /** A system call and a wake-up. */
+  private static final long MESSAGE_NANOS = 20 * MICROS;
+
+  /** Coding one errand or piece, and the bookkeeping and merging that go with it. */
+  private static final long ITEM_NANOS = 2 * MICROS;
+
+  private final Network network;
+  private final Loop thread;
+  private final LongConsumer processor;
+  private long freeAtNanos;
+  private long messages;
+
+  /** The processor is told of all the time that messages take from it. */
+  CostlyNetwork(Network network, Loop thread, LongConsumer processor) {
+    this.network = network;
+    this.thread = thread;
+    this.processor = processor;
+    this.freeAtNanos = thread.nanos();
+  }
+
+  long messagesSent() {
+    return messages;
+  }
+
+  @Override
+  public NodeId self() {
+    return network.self();
+  }
+
+  @Override
+  public <M> Port<M> port(Protocol<M> protocol) {
+    Port<M> port = network.port(protocol);
+    return (to, message) -> {
+      messages++;
+      inTurn(message, () -> port.send(to, message));
+    };
+  }
+
+  @Override
+  public <M> void listen(Protocol<M> protocol, Loop loop, Receiver<M> receiver) {
+    network.listen(
+        protocol, loop, (from, message) -> inTurn(message, () -> receiver.receive(from, message)));
+  }
+
+  private void inTurn(Object message, Runnable action) {
+    long costNanos = MESSAGE_NANOS + ITEM_NANOS * items(message);
+    processor.accept(costNanos);
+    freeAtNanos = Math.max(freeAtNanos, thread.nanos()) + costNanos;
+    thread.schedule(freeAtNanos - thread.nanos(), action);
+  }
+
+  private static int items(Object message) {
+    if (message instanceof Reply reply) {
+      return reply.pieces().size();
+    }
+    int errands = 0;
+    for (Request.Batch batch : ((Request) message).batches()) {
+      errands += batch.errands().size();
+    }
+    return errands;
+  }
+}

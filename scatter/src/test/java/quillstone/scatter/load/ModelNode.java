@@ -1,0 +1,166 @@
+package quillstone.scatter.load;
+
+import static quillstone.testkit.world.Delay.MICROS;
+import static quillstone.testkit.world.Delay.MILLIS;
+import static quillstone.testkit.world.Delay.SECONDS;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.freshness.Evidence;
+import quillstone.model.freshness.Prover;
+import quillstone.model.runtime.Loop;
+import quillstone.model.search.Finding;
+import quillstone.model.search.Query;
+import quillstone.model.search.Statistics;
+import quillstone.model.search.Task;
+import quillstone.model.store.ShardSearcher;
+
+/**
+ * A data node's processors as a queue, and its freshness as a switch.
+ *
+ * <p>A ranking finds one match in each shard, so an answer's total shows any shard counted twice or
+ * not at all. A query's cost is the boost on it. Like the real index, the node sets aside a job
+ * that has used up its first time slice, and lets it have only idle time.
+ */
+final class ModelNode implements ShardSearcher, Prover {
+  /** What a stale replica adds to the total. */
+  private static final long STALE_MATCHES = 1_000_000;
+
+  private static final long JOB_NANOS = 10 * MICROS;
+  private static final long TERM_NANOS = 2 * MICROS;
+
+  /** A job that is this many times dearer than the average is set aside. */
+  private static final double SLICE_COST = 20;
+
+  /** Jobs that finish within this time are reported together, to save simulation steps. */
+  private static final long GRAIN_NANOS = 300 * MICROS;
+
+  private record Queued(Job job, long extraMatches) {}
+
+  private final Loop loop;
+  private final Shape shape;
+  private final ArrayDeque<Queued> queue = new ArrayDeque<>();
+  private int idleCores;
+  private long owedNanos;
+  private long owedAtNanos;
+  private double slowShare;
+  private boolean lagging;
+
+  ModelNode(Loop loop, Shape shape) {
+    this.loop = loop;
+    this.shape = shape;
+    this.idleCores = shape.cores();
+    this.owedAtNanos = loop.nanos();
+  }
+
+  void setSlowShare(double share) {
+    slowShare = share;
+  }
+
+  void setLagging(boolean lagging) {
+    this.lagging = lagging;
+  }
+
+  /** Takes processor time away from searching, unless a core is idle. */
+  void charge(long nanos) {
+    settle();
+    owedNanos += nanos;
+  }
+
+  /** Gives no marks to route by, and declines only when patience has run out: the hardest case. */
+  @Override
+  public void prove(ShardSet shards, Evidence evidence, long patienceNanos, Verdict verdict) {
+    if (lagging) {
+      loop.schedule(patienceNanos, () -> verdict.unproven(shards));
+    } else {
+      verdict.fresh(shards);
+    }
+  }
+
+  @Override
+  public void search(List<? extends Job> jobs) {
+    jobs.forEach(job -> queue.addLast(new Queued(job, lagging ? STALE_MATCHES : 0)));
+    while (idleCores > 0 && !queue.isEmpty()) {
+      runOnIdleCore();
+    }
+  }
+
+  private void settle() {
+    owedNanos = Math.max(0, owedNanos - idleCores * (loop.nanos() - owedAtNanos));
+    owedAtNanos = loop.nanos();
+  }
+
+  private void runOnIdleCore() {
+    settle();
+    idleCores--;
+    long busyNanos = owedNanos;
+    owedNanos = 0;
+    var done = new ArrayList<Queued>();
+    while (busyNanos < GRAIN_NANOS && !queue.isEmpty()) {
+      Queued next = queue.removeFirst();
+      busyNanos += next.job.abandoned() ? 0 : costNanos(next.job);
+      done.add(next);
+    }
+    loop.schedule(
+        busyNanos,
+        () -> {
+          done.forEach(each -> report(each.job, each.extraMatches));
+          settle();
+          idleCores++;
+          search(List.of());
+        });
+  }
+
+  private long costNanos(Job job) {
+    if (job.task() instanceof Task.Measure(List<Query.Term> terms)) {
+      return JOB_NANOS + TERM_NANOS * terms.size();
+    }
+    double cost = Math.min(SLICE_COST, cost(job)) * loop.random().nextDouble(0.7, 1.3);
+    return JOB_NANOS + (long) (cost * job.shards().size() * shape.shardNanos());
+  }
+
+  private static double cost(Job job) {
+    return job.task() instanceof Task.Rank rank ? ((Query.Boost) rank.search().query()).boost() : 0;
+  }
+
+  private void report(Job job, long extraMatches) {
+    if (job.abandoned()) {
+      job.decline(job.shards());
+    } else if (cost(job) > SLICE_COST) {
+      loop.schedule(300 * MILLIS, () -> job.decline(job.shards()));
+    } else {
+      ShardSet slow = drawSlow(job.shards());
+      answer(job, job.shards().minus(slow), extraMatches);
+      if (!slow.isEmpty()) {
+        loop.schedule(SECONDS, () -> answer(job, slow, extraMatches));
+      }
+    }
+  }
+
+  private ShardSet drawSlow(ShardSet shards) {
+    if (slowShare == 0) {
+      return ShardSet.EMPTY;
+    }
+    var slow = new BitSet();
+    for (int shard = shards.next(0); shard >= 0; shard = shards.next(shard + 1)) {
+      if (loop.random().nextDouble() < slowShare) {
+        slow.set(shard);
+      }
+    }
+    return ShardSet.copyOf(slow);
+  }
+
+  private static void answer(Job job, ShardSet shards, long extraMatches) {
+    int count = shards.size();
+    var totals = new Statistics.Field(20_000L * count, 5_000_000L * count);
+    job.answer(
+        shards,
+        job.task() instanceof Task.Rank
+            ? new Finding.Ranked(List.of(), count + extraMatches, true, List.of())
+            : new Finding.Measured(new Statistics(Map.of("body", totals), Map.of())));
+  }
+}

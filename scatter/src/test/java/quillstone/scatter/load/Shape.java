@@ -1,0 +1,51 @@
+package quillstone.scatter.load;
+
+import static quillstone.testkit.world.Delay.MICROS;
+
+import quillstone.model.cluster.ShardMap;
+import quillstone.scatter.Maps;
+import quillstone.scatter.Tuning;
+
+/**
+ * A cluster to simulate. It always has 1,000 shards of 3 replicas.
+ *
+ * @param shardNanos the processor time of an average search of one shard
+ */
+record Shape(
+    int nodes,
+    int racks,
+    int coordinators,
+    int cores,
+    long shardNanos,
+    int copysetsPerNode,
+    Tuning tuning) {
+  static final int SHARDS = 1_000;
+
+  /** Two cores a node, and ten racks once there are enough nodes. */
+  static Shape of(int nodes, long shardMicros) {
+    int coordinators = Math.clamp(nodes / 12, 3, 24);
+    return new Shape(
+        nodes, Math.min(10, nodes), coordinators, 2, shardMicros * MICROS, 1, Tuning.DEFAULT);
+  }
+
+  Shape with(Tuning other) {
+    return new Shape(nodes, racks, coordinators, cores, shardNanos, copysetsPerNode, other);
+  }
+
+  Shape withCopysetsPerNode(int count) {
+    return new Shape(nodes, racks, coordinators, cores, shardNanos, count, tuning);
+  }
+
+  Shape withRacks(int count) {
+    return new Shape(nodes, count, coordinators, cores, shardNanos, copysetsPerNode, tuning);
+  }
+
+  ShardMap map() {
+    return Maps.of(nodes, racks, coordinators, SHARDS, copysetsPerNode);
+  }
+
+  /** Queries a second if the processors did nothing but search shards. */
+  double ceiling() {
+    return 1e9 * nodes * cores / SHARDS / shardNanos;
+  }
+}
