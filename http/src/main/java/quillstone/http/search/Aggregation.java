@@ -1,5 +1,7 @@
 package quillstone.http.search;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -7,7 +9,6 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.input.Options;
 import quillstone.http.server.ApiException;
-import quillstone.http.server.Response;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Facet;
 import quillstone.model.search.Value;
@@ -25,8 +26,11 @@ sealed interface Aggregation permits TermsAggregation, DateHistogram {
   /** What the shards must count: nothing, if the mapping lacks the field. */
   Optional<Facet> facet();
 
-  /** Chooses the buckets, which may fail, and returns what writes the aggregation's fields. */
-  Response.JsonWriter present(Map<Value, Long> counts);
+  /** How many buckets {@link #write} will go through. Throws if they are too many. */
+  long weigh(Map<Value, Long> counts);
+
+  /** Chooses the buckets, and writes the aggregation's fields. */
+  void write(JsonGenerator json, Map<Value, Long> counts) throws IOException;
 
   static List<Aggregation> parseAll(Mapping mapping, Options body) {
     Options all = body.object(body.node("aggs") == null ? "aggregations" : "aggs");

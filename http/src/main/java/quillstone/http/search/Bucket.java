@@ -18,8 +18,12 @@ record Bucket(Value key, long count) {
   static final Comparator<Bucket> BY_KEY = (a, b) -> HitOrder.compareValue(a.key, b.key, false);
   static final Comparator<Bucket> BY_COUNT = Comparator.comparingLong(Bucket::count);
 
-  static List<Bucket> listOf(Map<Value, Long> counts) {
-    return counts.entrySet().stream().map(e -> new Bucket(e.getKey(), e.getValue())).toList();
+  static List<Bucket> ranked(Map<Value, Long> counts, long minCount, Comparator<Bucket> order) {
+    return counts.entrySet().stream()
+        .map(entry -> new Bucket(entry.getKey(), entry.getValue()))
+        .filter(bucket -> bucket.count >= minCount)
+        .sorted(order)
+        .toList();
   }
 
   /** Reads an aggregation's {@code order}. Ties go to the lower key. */

@@ -1,20 +1,21 @@
 package quillstone.http.search;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.Period;
 import java.time.ZoneOffset;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.input.Options;
 import quillstone.http.query.DateFormat;
 import quillstone.http.server.ApiException;
-import quillstone.http.server.Response;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Facet;
 import quillstone.model.search.Value;
@@ -46,13 +47,25 @@ record DateHistogram(
   }
 
   @Override
-  public Response.JsonWriter present(Map<Value, Long> counts) {
-    List<Bucket> buckets =
-        Bucket.listOf(minCount == 0 ? withGapsFilled(counts) : counts).stream()
-            .filter(bucket -> bucket.count() >= minCount)
-            .sorted(order)
-            .toList();
-    return json -> Bucket.writeAll(json, buckets, Mapping.Type.DATE, dates);
+  public long weigh(Map<Value, Long> counts) {
+    long buckets = minCount > 0 ? counts.size() : starts(counts).limit(MAX_BUCKETS + 1).count();
+    if (buckets > MAX_BUCKETS) {
+      throw new ApiException(
+          400,
+          "too_many_buckets_exception",
+          "[%s] has over %d buckets: use a longer interval or [min_doc_count] 1"
+              .formatted(name, MAX_BUCKETS));
+    }
+    return buckets;
+  }
+
+  @Override
+  public void write(JsonGenerator json, Map<Value, Long> counts) throws IOException {
+    var filled = new HashMap<>(counts);
+    if (minCount == 0) {
+      starts(counts).forEach(start -> filled.putIfAbsent(new Value.Numeric(start), 0L));
+    }
+    Bucket.writeAll(json, Bucket.ranked(filled, minCount, order), Mapping.Type.DATE, dates);
   }
 
   private static Facet facetOf(String field, Options options) {
@@ -81,23 +94,13 @@ record DateHistogram(
     };
   }
 
-  private Map<Value, Long> withGapsFilled(Map<Value, Long> counts) {
+  /** The start of every bucket from the first that has a match to the last. */
+  private LongStream starts(Map<Value, Long> counts) {
     LongSummaryStatistics keys =
         counts.keySet().stream()
             .mapToLong(key -> ((Value.Numeric) key).value())
             .summaryStatistics();
-    var filled = new HashMap<>(counts);
-    for (long start = keys.getMin(); start < keys.getMax(); start = next(start)) {
-      filled.putIfAbsent(new Value.Numeric(start), 0L);
-      if (filled.size() > MAX_BUCKETS) {
-        throw new ApiException(
-            400,
-            "too_many_buckets_exception",
-            "[%s] has over %d buckets: use a longer interval or [min_doc_count] 1"
-                .formatted(name, MAX_BUCKETS));
-      }
-    }
-    return filled;
+    return LongStream.iterate(keys.getMin(), start -> start <= keys.getMax(), this::next);
   }
 
   private long next(long startMillis) {

@@ -22,7 +22,7 @@ record SearchParser(Mapping mapping) {
   static final String POLICY_PARAMETERS =
       "timeout search_type allow_partial_search_results preference request_cache"
           + " max_concurrent_shard_requests pre_filter_shard_size batched_reduce_size"
-          + " ccs_minimize_roundtrips";
+          + " ccs_minimize_roundtrips ignore_unavailable allow_no_indices expand_wildcards";
 
   static final String PARAMETERS =
       "from size sort track_total_hits typed_keys version " + SourceChoice.PARAMETERS;

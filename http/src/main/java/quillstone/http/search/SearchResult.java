@@ -27,15 +27,14 @@ record SearchResult(String index, SearchRequest request, Answer.Found found, lon
   private static final SerializableString VERSION = new SerializedString("_version");
   private static final SerializableString SCORE = new SerializedString("_score");
 
-  /** Chooses the aggregations' buckets, and may throw if there are too many. */
+  /** Throws if an aggregation has too many buckets. */
   Result toResult() {
-    var aggregations = new ArrayList<Response.JsonWriter>();
+    var counts = new ArrayList<Map<Value, Long>>();
     Iterator<Map<Value, Long>> facets = found.ranked().facets().iterator();
     long bytes = 0;
     for (Aggregation aggregation : request.aggregations()) {
-      Map<Value, Long> counts = aggregation.facet().isPresent() ? facets.next() : Map.of();
-      aggregations.add(aggregation.present(counts));
-      bytes += (long) BUCKET_BYTES * counts.size();
+      counts.add(aggregation.facet().isPresent() ? facets.next() : Map.of());
+      bytes += BUCKET_BYTES * aggregation.weigh(counts.getLast());
     }
     for (Hit hit : page()) {
       bytes += HIT_FRAME_BYTES + hit.id().length() + hit.source().length;
@@ -43,7 +42,7 @@ record SearchResult(String index, SearchRequest request, Answer.Found found, lon
         bytes += fragments.stream().mapToLong(String::length).sum();
       }
     }
-    return new Result(200, bytes, json -> write(json, aggregations));
+    return new Result(200, bytes, json -> write(json, counts));
   }
 
   private List<Hit> page() {
@@ -51,8 +50,7 @@ record SearchResult(String index, SearchRequest request, Answer.Found found, lon
     return hits.subList(Math.min(request.from(), hits.size()), hits.size());
   }
 
-  private void write(JsonGenerator json, List<Response.JsonWriter> aggregations)
-      throws IOException {
+  private void write(JsonGenerator json, List<Map<Value, Long>> counts) throws IOException {
     json.writeNumberField("took", Duration.ofNanos(System.nanoTime() - arrivalNanos).toMillis());
     CoverageFields.write(json, found.coverage());
     json.writeObjectFieldStart("hits");
@@ -70,8 +68,8 @@ record SearchResult(String index, SearchRequest request, Answer.Found found, lon
     }
     json.writeEndArray();
     json.writeEndObject();
-    if (!aggregations.isEmpty()) {
-      writeAggregations(json, aggregations);
+    if (!counts.isEmpty()) {
+      writeAggregations(json, counts);
     }
   }
 
@@ -116,14 +114,14 @@ record SearchResult(String index, SearchRequest request, Answer.Found found, lon
     json.writeEndObject();
   }
 
-  private void writeAggregations(JsonGenerator json, List<Response.JsonWriter> writers)
+  private void writeAggregations(JsonGenerator json, List<Map<Value, Long>> counts)
       throws IOException {
     json.writeObjectFieldStart("aggregations");
-    for (int i = 0; i < writers.size(); i++) {
+    for (int i = 0; i < counts.size(); i++) {
       Aggregation aggregation = request.aggregations().get(i);
       String prefix = request.typedKeys() ? aggregation.typeName() + "#" : "";
       json.writeObjectFieldStart(prefix + aggregation.name());
-      writers.get(i).write(json);
+      aggregation.write(json, counts.get(i));
       json.writeEndObject();
     }
     json.writeEndObject();

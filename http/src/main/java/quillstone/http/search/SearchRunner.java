@@ -24,7 +24,7 @@ record SearchRunner(Searches searches, int shardCount) {
    */
   private static final int MARGIN_DIVISOR = 10;
 
-  /** Sorting thousands of buckets is too slow for an event loop. */
+  /** Going through thousands of buckets is too slow for an event loop. */
   private static final Executor FOR_FACETS = Thread::startVirtualThread;
 
   /** Runs the search, and turns what was found into a result on a thread that has time for it. */

@@ -1,5 +1,7 @@
 package quillstone.http.search;
 
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -7,7 +9,6 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.input.Options;
 import quillstone.http.query.DateFormat;
-import quillstone.http.server.Response;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Facet;
 import quillstone.model.search.Value;
@@ -47,15 +48,17 @@ record TermsAggregation(
   }
 
   @Override
-  public Response.JsonWriter present(Map<Value, Long> counts) {
-    List<Bucket> ranked =
-        Bucket.listOf(counts).stream().filter(b -> b.count() >= minCount).sorted(order).toList();
+  public long weigh(Map<Value, Long> counts) {
+    return counts.size();
+  }
+
+  @Override
+  public void write(JsonGenerator json, Map<Value, Long> counts) throws IOException {
+    List<Bucket> ranked = Bucket.ranked(counts, minCount, order);
     int shown = Math.min(size, ranked.size());
-    long others = ranked.stream().skip(shown).mapToLong(Bucket::count).sum();
-    return json -> {
-      json.writeNumberField("doc_count_error_upper_bound", 0);
-      json.writeNumberField("sum_other_doc_count", others);
-      Bucket.writeAll(json, ranked.subList(0, shown), type, dates);
-    };
+    json.writeNumberField("doc_count_error_upper_bound", 0);
+    json.writeNumberField(
+        "sum_other_doc_count", ranked.stream().skip(shown).mapToLong(Bucket::count).sum());
+    Bucket.writeAll(json, ranked.subList(0, shown), type, dates);
   }
 }

@@ -8,7 +8,8 @@ import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -62,11 +63,14 @@ public final class SourceParser {
 
   /** Throws {@link InvalidValueException} unless the source can be stored and indexed. */
   public void validate(byte[] source) {
-    try {
-      // Sources are copied raw into responses, and Jackson lets some malformed UTF-8 through.
-      var _ = UTF_8.newDecoder().decode(ByteBuffer.wrap(source));
-    } catch (CharacterCodingException e) {
-      throw new InvalidValueException("the document is not valid UTF-8");
+    // Sources are copied raw into responses, and Jackson lets some malformed UTF-8 through.
+    CharsetDecoder decoder = UTF_8.newDecoder();
+    ByteBuffer bytes = ByteBuffer.wrap(source);
+    CharBuffer scratch = CharBuffer.allocate(1024);
+    while (bytes.hasRemaining()) {
+      if (decoder.decode(bytes, scratch.clear(), true).isError()) {
+        throw new InvalidValueException("the document is not valid UTF-8");
+      }
     }
     parse(source, DISCARD);
   }
