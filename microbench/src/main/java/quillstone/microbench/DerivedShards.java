@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.LeafReader;
-import org.apache.lucene.util.BytesRef;
 import quillstone.bench.workload.Corpus;
 import quillstone.bench.workload.Share;
 import quillstone.bench.workload.WriteMix;
@@ -23,10 +22,14 @@ import quillstone.postings.analysis.AnalyzedDocument;
 import quillstone.postings.analysis.DocumentAnalyzer;
 import quillstone.postings.load.StoredDocuments;
 import quillstone.postings.rank.Match;
+import quillstone.postings.segment.Label;
 
 /** The derived index, loaded from the plain shards and then given the standard writes. */
 final class DerivedShards implements AutoCloseable {
   private static final int DELETED = -1;
+
+  /** About the size of the version and title that a node keeps with each document. */
+  private static final byte[] PAYLOAD = new byte[100];
 
   final CpuClock loading = new CpuClock();
   final CpuClock analyzing = new CpuClock();
@@ -80,7 +83,7 @@ final class DerivedShards implements AutoCloseable {
       revisions.put(number, old + 1);
       byte[] source = layout.corpus().source(number, old + 1);
       AnalyzedDocument document = analyzing.get(() -> analyzer.analyze(source));
-      applying.run(() -> publishAfter(() -> postings.put(key, document, old != DELETED)));
+      applying.run(() -> publishAfter(() -> postings.put(key, document, old != DELETED, PAYLOAD)));
     }
   }
 
@@ -100,9 +103,8 @@ final class DerivedShards implements AutoCloseable {
 
   private StoredDocuments stored(int shard, LeafReader reader) {
     return new StoredDocuments(
-        shard,
         reader,
         _ -> true,
-        document -> new BytesRef(Corpus.id((long) document * layout.shards() + shard)));
+        document -> Label.of(layout.key((long) document * layout.shards() + shard), PAYLOAD));
   }
 }

@@ -1,10 +1,11 @@
 package quillstone.postings;
 
+import java.util.function.IntFunction;
 import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.FixedBitSet;
 import quillstone.model.cluster.ShardSet;
 import quillstone.postings.segment.Keys;
-import quillstone.postings.segment.Word;
+import quillstone.postings.segment.Label;
 
 /** The dead documents of one segment. A set that has been shared is copied, at most 8 KB. */
 final class DeadDocuments {
@@ -45,13 +46,15 @@ final class DeadDocuments {
   }
 
   /** Returns whether a live document had the key. */
-  boolean kill(Keys keys, Word key) {
-    int document = keys.find(key);
-    return document != Keys.ABSENT && kill(document);
+  boolean kill(Keys keys, IntFunction<Label> labels, Label key) {
+    int found =
+        keys.find(
+            key.keyHash(), document -> !contains(document) && labels.apply(document).hasKeyOf(key));
+    return found != Keys.ABSENT && kill(found);
   }
 
-  void kill(Keys keys, ShardSet shards) {
-    for (int document = 0; document < keys.size(); document++) {
+  void kill(Keys keys, int size, ShardSet shards) {
+    for (int document = 0; document < size; document++) {
       if (shards.contains(keys.shard(document))) {
         kill(document);
       }

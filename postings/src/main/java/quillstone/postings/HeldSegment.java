@@ -1,5 +1,7 @@
 package quillstone.postings;
 
+import quillstone.model.cluster.ShardSet;
+import quillstone.postings.segment.Label;
 import quillstone.postings.segment.Segment;
 import quillstone.postings.segment.TailSegment;
 
@@ -22,6 +24,15 @@ final class HeldSegment {
 
   DeadDocuments dead() {
     return dead;
+  }
+
+  /** Returns whether a live document had the key. */
+  boolean kill(Label key) {
+    return dead.kill(segment.keys(), segment::label, key);
+  }
+
+  void kill(ShardSet shards) {
+    dead.kill(segment.keys(), segment.size(), shards);
   }
 
   int live() {

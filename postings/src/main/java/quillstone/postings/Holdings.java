@@ -7,12 +7,13 @@ import java.util.Set;
 import org.apache.lucene.util.Bits;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Key;
 import quillstone.postings.analysis.AnalyzedDocument;
 import quillstone.postings.row.FieldNumbers;
+import quillstone.postings.segment.Label;
 import quillstone.postings.segment.PackedSegment;
 import quillstone.postings.segment.Segment;
 import quillstone.postings.segment.Totals;
-import quillstone.postings.segment.Word;
 
 /**
  * Which documents are where, and which are alive. The lock of {@link NodePostings} guards it.
@@ -23,13 +24,15 @@ import quillstone.postings.segment.Word;
 final class Holdings {
   /** Shards on their way in, and those of their keys that have changed since they were read. */
   static final class Load {
-    private final Set<Word> superseded = new HashSet<>();
+    private final Set<Key> superseded = new HashSet<>();
     private ShardSet shards;
 
     private Load(ShardSet shards) {
       this.shards = shards;
     }
   }
+
+  private static final byte[] NO_PAYLOAD = {};
 
   private final FieldNumbers fields;
   private final PostingsSettings settings;
@@ -69,12 +72,12 @@ final class Holdings {
   }
 
   /** Adds a document whose key has no live one. Returns whether that filled the tail. */
-  boolean add(Word key, AnalyzedDocument document) {
-    if (!complete.contains(key.field()) && !shards().contains(key.field())) {
+  boolean add(Key key, AnalyzedDocument document, byte[] payload) {
+    if (!complete.contains(key.shard()) && !shards().contains(key.shard())) {
       return false;
     }
     current = null;
-    tail.add(key, document);
+    tail.add(Label.of(key, payload), document);
     if (!tail.isFull()) {
       return false;
     }
@@ -84,16 +87,17 @@ final class Holdings {
     return true;
   }
 
-  void kill(Word key) {
+  void kill(Key key) {
     current = null;
     for (Load load : loads) {
-      if (load.shards.contains(key.field())) {
+      if (load.shards.contains(key.shard())) {
         load.superseded.add(key);
       }
     }
-    boolean found = tail.kill(key);
+    Label label = Label.of(key, NO_PAYLOAD);
+    boolean found = tail.kill(label);
     for (int i = segments.size() - 1; i >= 0 && !found; i--) {
-      found = segments.get(i).dead().kill(segments.get(i).segment().keys(), key);
+      found = segments.get(i).kill(label);
     }
   }
 
@@ -120,12 +124,10 @@ final class Holdings {
   }
 
   void addLoaded(Load load, PackedSegment segment) {
-    var dead = new DeadDocuments(segment.size());
-    for (Word key : load.superseded) {
-      dead.kill(segment.keys(), key);
-    }
-    dead.kill(segment.keys(), ShardSet.range(0, ShardSet.MAX_SHARDS).minus(load.shards));
-    segments.add(new HeldSegment(segment, dead));
+    var held = new HeldSegment(segment, new DeadDocuments(segment.size()));
+    load.superseded.forEach(key -> held.kill(Label.of(key, NO_PAYLOAD)));
+    held.kill(ShardSet.range(0, ShardSet.MAX_SHARDS).minus(load.shards));
+    segments.add(held);
     rearranged();
   }
 
@@ -160,7 +162,7 @@ final class Holdings {
       complete = complete.minus(gone);
       loads.forEach(load -> load.shards = load.shards.minus(gone));
       tail.kill(gone);
-      segments.forEach(held -> held.dead().kill(held.segment().keys(), gone));
+      segments.forEach(held -> held.kill(gone));
     }
   }
 

@@ -21,7 +21,6 @@ import quillstone.postings.row.FieldNumbers;
 import quillstone.postings.segment.PackedSegment;
 import quillstone.postings.segment.Packing;
 import quillstone.postings.segment.Totals;
-import quillstone.postings.segment.Word;
 
 /**
  * Keeps the derived index in step with a node's shards. Thread-safe. The caller decides which
@@ -89,19 +88,20 @@ public final class NodePostings implements AutoCloseable {
    *
    * @param replaces whether the id has a live document. Looking for none would cost a cache miss in
    *     every segment.
+   * @param payload comes back with every match of the document
    */
-  public synchronized void put(Key key, AnalyzedDocument document, boolean replaces) {
-    Word word = Word.of(key.shard(), key.id());
+  public synchronized void put(
+      Key key, AnalyzedDocument document, boolean replaces, byte[] payload) {
     if (replaces) {
-      holdings.kill(word);
+      holdings.kill(key);
     }
-    if (holdings.add(word, document)) {
+    if (holdings.add(key, document, payload)) {
       startMerges();
     }
   }
 
   public synchronized void remove(Key key) {
-    holdings.kill(Word.of(key.shard(), key.id()));
+    holdings.kill(key);
   }
 
   /** Waits while packing is far behind. Call it before a batch of puts, holding no other lock. */

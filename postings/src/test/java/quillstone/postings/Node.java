@@ -1,5 +1,6 @@
 package quillstone.postings;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -58,7 +59,11 @@ final class Node implements AutoCloseable {
       if (change.version().isAbove(old.version())) {
         greatest.put(change.key(), change);
         if (change.action() == Action.PUT) {
-          postings.put(change.key(), analyzer.analyze(change.body()), old.action() == Action.PUT);
+          postings.put(
+              change.key(),
+              analyzer.analyze(change.body()),
+              old.action() == Action.PUT,
+              payload(change));
         } else {
           postings.remove(change.key());
         }
@@ -82,17 +87,28 @@ final class Node implements AutoCloseable {
     return task(query, limit, bruteForce.statistics(query, documents(ALL)));
   }
 
-  List<Match> expected(Task.Rank task, Collection<Change> documents) {
-    return bruteForce.rank(task, documents).hits().stream()
-        .map(hit -> new Match(hit.shard(), hit.id(), hit.score()))
-        .toList();
+  static byte[] payload(Change change) {
+    return Long.toString(change.version().number()).getBytes(UTF_8);
+  }
+
+  /** Holds shards, ids, scores and versions against brute force over these documents. */
+  void assertRight(List<Match> matches, Task.Rank task, Collection<Change> documents) {
+    assertThat(matches)
+        .as("%s", task)
+        .map(
+            m ->
+                List.of(m.shard(), m.id(), m.score(), Long.valueOf(new String(m.payload(), UTF_8))))
+        .isEqualTo(
+            bruteForce.rank(task, documents).hits().stream()
+                .map(hit -> List.of(hit.shard(), hit.id(), hit.score(), hit.version()))
+                .toList());
   }
 
   /** Checks the task against brute force. Returns the matches, or null if it was declined. */
   List<Match> check(Task.Rank task, ShardSet shards) {
     List<Match> matches = postings.snapshot().rank(task, shards, () -> false);
     if (matches != null) {
-      assertThat(matches).as("%s on %s", task, shards).isEqualTo(expected(task, documents(shards)));
+      assertRight(matches, task, documents(shards));
     }
     return matches;
   }

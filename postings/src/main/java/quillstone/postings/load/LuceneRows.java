@@ -18,15 +18,14 @@ import quillstone.postings.row.FieldNumbers;
 import quillstone.postings.row.Row;
 import quillstone.postings.row.RowWriter;
 import quillstone.postings.row.TermDictionary;
-import quillstone.postings.segment.Keys;
+import quillstone.postings.segment.Label;
 import quillstone.postings.segment.Rows;
-import quillstone.postings.segment.Word;
 
 /** The live documents of some portions, recovered by putting every posting back in its place. */
 public final class LuceneRows implements Rows {
   private final FieldNumbers fields;
   private final TermDictionary terms = new TermDictionary(1024);
-  private final Keys keys = new Keys(1024);
+  private final List<Label> labels = new ArrayList<>();
   private final List<short[]> rows = new ArrayList<>();
   private final RowWriter writer = new RowWriter();
 
@@ -38,8 +37,18 @@ public final class LuceneRows implements Rows {
   }
 
   @Override
-  public Keys keys() {
-    return keys;
+  public int size() {
+    return rows.size();
+  }
+
+  @Override
+  public int shard(int document) {
+    return label(document).shard();
+  }
+
+  @Override
+  public Label label(int document) {
+    return labels.get(document);
   }
 
   @Override
@@ -70,7 +79,7 @@ public final class LuceneRows implements Rows {
           reader.write(document);
         }
         rows.add(writer.finish());
-        keys.add(Word.of(stored.shard(), stored.ids().of(document)));
+        labels.add(stored.labels().of(document));
       }
     }
   }

@@ -3,8 +3,7 @@ package quillstone.postings.rank;
 import java.util.Arrays;
 import java.util.List;
 import java.util.PriorityQueue;
-import org.apache.lucene.util.BytesRef;
-import quillstone.postings.segment.Keys;
+import quillstone.postings.segment.Label;
 
 /** The best documents so far: by score, and then by the bytes of the id. */
 final class TopMatches {
@@ -23,8 +22,8 @@ final class TopMatches {
     return least;
   }
 
-  void offer(float score, Keys keys, int document) {
-    var entry = new Entry(score, keys, document);
+  void offer(float score, Label label) {
+    var entry = new Entry(score, label);
     if (worstFirst.size() == limit) {
       if (entry.compareTo(worstFirst.element()) < 0) {
         return;
@@ -43,20 +42,18 @@ final class TopMatches {
     for (int i = matches.length - 1; i >= 0; i--) {
       Entry entry = worstFirst.remove();
       matches[i] =
-          new Match(entry.keys.shard(entry.document), entry.id().utf8ToString(), entry.score);
+          new Match(entry.label.shard(), entry.label.id(), entry.score, entry.label.payload());
     }
     return Arrays.asList(matches);
   }
 
-  /** Ids are read only for ties, since each costs two cache misses. */
-  private record Entry(float score, Keys keys, int document) implements Comparable<Entry> {
-    BytesRef id() {
-      return keys.id(document);
-    }
+  private record Entry(float score, Label label) implements Comparable<Entry> {
 
     @Override
     public int compareTo(Entry other) {
-      return score != other.score ? Float.compare(score, other.score) : other.id().compareTo(id());
+      return score != other.score
+          ? Float.compare(score, other.score)
+          : other.label.compareIds(label);
     }
   }
 }

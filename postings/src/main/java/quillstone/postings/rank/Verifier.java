@@ -98,7 +98,7 @@ final class Verifier {
   private void score(int segment, int document) {
     float score = scorer.score(segments[segment].read(document, workspace.row), segment);
     if (score >= top.least()) {
-      top.offer(score, segments[segment].keys(), document);
+      top.offer(score, segments[segment].label(document));
     }
   }
 }

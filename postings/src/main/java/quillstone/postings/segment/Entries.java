@@ -5,18 +5,18 @@ import java.util.stream.IntStream;
 /**
  * The 32 bits of a list entry: 16 for the document, 6 for the impact and 10 for the signature.
  *
- * <p>A signature is a Bloom filter of the dense terms that stand just before or just after any of
- * the term's occurrences. Other neighbours are left out, since their own lists are short enough to
- * intersect. Most entries are then for no more than two neighbours, which three bits each tell
- * apart well.
+ * <p>A signature is a Bloom filter of the terms that stand just before or just after any of the
+ * term's occurrences. Rare neighbours are left out: their own lists are short enough to intersect,
+ * and the filter would only fill up.
  */
 final class Entries {
   /** Stands for any neighbour that signatures leave out. */
-  static final int NOT_DENSE = -1;
+  static final int UNSIGNED = -1;
 
   static final int DOCUMENT_SHIFT = 16;
   static final int IMPACT_MASK = 0xFC00;
 
+  private static final int SIGNING_SHARE = 256;
   private static final int SIGNATURE_BITS = 10;
   private static final int SIGNATURE_MASK = (1 << SIGNATURE_BITS) - 1;
   private static final int[] CODES =
@@ -25,6 +25,11 @@ final class Entries {
           .toArray();
 
   private Entries() {}
+
+  /** Whether a term in so many of a segment's documents goes into its neighbours' signatures. */
+  static boolean signs(int count, int segmentSize) {
+    return count > segmentSize / SIGNING_SHARE;
+  }
 
   static int of(int document, int impact, int signature) {
     return document << DOCUMENT_SHIFT | impactBits(impact) | signature;
@@ -43,12 +48,12 @@ final class Entries {
     return impact << 8 & IMPACT_MASK;
   }
 
-  /** The signature of having this dense term just before, or 0 for {@link #NOT_DENSE}. */
+  /** The signature of having this term just before, or 0 for {@link #UNSIGNED}. */
   static int before(int term) {
     return code(term, 0x9E3779B9);
   }
 
-  /** The signature of having this dense term just after, or 0 for {@link #NOT_DENSE}. */
+  /** The signature of having this term just after, or 0 for {@link #UNSIGNED}. */
   static int after(int term) {
     return code(term, 0x85EBCA6B);
   }

@@ -1,6 +1,6 @@
 package quillstone.postings.segment;
 
-import static quillstone.postings.segment.Entries.NOT_DENSE;
+import static quillstone.postings.segment.Entries.UNSIGNED;
 
 import java.lang.foreign.Arena;
 import java.util.Arrays;
@@ -22,6 +22,9 @@ final class Inverter {
   private static final int MAX_IMPACT = 2;
   private static final int NEXT_PLACE = 3;
 
+  private static final int DENSE = 1;
+  private static final int SIGNS = 2;
+
   private final FieldNumbers fields;
   private final TermDictionary dictionary;
   private final short[][] rows;
@@ -31,11 +34,11 @@ final class Inverter {
   private final int[] state;
 
   /** One byte a term, so that the test that every token takes stays in the cache. */
-  private final boolean[] dense;
+  private final byte[] traits;
 
   private final Row row = new Row();
   private int[] tokens = new int[0];
-  private int[] denseTokens = new int[0];
+  private int[] signers = new int[0];
   private int[] seen = new int[0];
   private int seenCount;
 
@@ -48,13 +51,14 @@ final class Inverter {
     lastHolders = new int[counts.length];
     Arrays.fill(lastHolders, -1);
     state = new int[Math.multiplyExact(counts.length, STRIDE)];
-    dense = new boolean[dictionary.size()];
+    traits = new byte[dictionary.size()];
   }
 
   PackedTerms invert(Impacts[] impacts, Arena arena) {
     forEachField(this::countTerms);
-    for (int term = 0; term < dense.length; term++) {
-      dense[term] = PackedTerms.isDense(counts[term], rows.length);
+    for (int term = 0; term < traits.length; term++) {
+      int dense = PackedTerms.isDense(counts[term], rows.length) ? DENSE : 0;
+      traits[term] = (byte) (dense | (Entries.signs(counts[term], rows.length) ? SIGNS : 0));
     }
     forEachField(this::countPairs);
     var packed = new PackedTerms(dictionary, counts, rows.length, arena);
@@ -109,23 +113,26 @@ final class Inverter {
     lastHolders[key] = document;
   }
 
-  /** Marks the dense tokens, lists in {@link #seen} where pairs start, and says how many do. */
+  /** Marks the tokens that sign, lists in {@link #seen} where pairs start, and says how many do. */
   private int findPairs(int end) {
-    denseTokens = ArrayUtil.growNoCopy(denseTokens, end + 2);
+    signers = ArrayUtil.growNoCopy(signers, end + 2);
     seen = ArrayUtil.growNoCopy(seen, 2 * end);
-    denseTokens[0] = NOT_DENSE;
-    denseTokens[end] = NOT_DENSE;
+    signers[0] = UNSIGNED;
+    signers[end] = UNSIGNED;
     int starts = 0;
+    int previous = 0;
     for (int i = 1; i < end; i++) {
-      denseTokens[i] = tokens[i] >= 0 && dense[tokens[i]] ? tokens[i] : NOT_DENSE;
+      int own = tokens[i] >= 0 ? traits[tokens[i]] : 0;
+      signers[i] = (own & SIGNS) != 0 ? tokens[i] : UNSIGNED;
       seen[starts] = i - 1;
-      starts += ~(denseTokens[i - 1] | denseTokens[i]) >>> 31;
+      starts += previous & own & DENSE;
+      previous = own;
     }
     return starts;
   }
 
   private int pairAt(int start) {
-    return dense.length + pairs.bucket(row.field(), tokens[start], tokens[start + 1]);
+    return traits.length + pairs.bucket(row.field(), tokens[start], tokens[start + 1]);
   }
 
   /** Adds up the frequency and signature of each key of the field, and lists those keys. */
@@ -147,7 +154,7 @@ final class Inverter {
     seen[seenCount] = key;
     seenCount += (state[key * STRIDE + FREQUENCY]++ - 1) >>> 31;
     state[key * STRIDE + SIGNATURE] |=
-        Entries.before(denseTokens[before]) | Entries.after(denseTokens[after]);
+        Entries.before(signers[before]) | Entries.after(signers[after]);
   }
 
   private void post(int document, Impacts impacts, PackedTerms packed) {
@@ -157,7 +164,7 @@ final class Inverter {
       int key = seen[i];
       int at = key * STRIDE;
       int impact = text ? impacts.of(state[at + FREQUENCY], length) : Impacts.MAX;
-      if (key < dense.length && dense[key]) {
+      if (key < traits.length && (traits[key] & DENSE) != 0) {
         packed.postDense(state[at + NEXT_PLACE], document, impact);
       } else {
         packed.post(state[at + NEXT_PLACE]++, Entries.of(document, impact, state[at + SIGNATURE]));

@@ -1,63 +1,55 @@
 package quillstone.postings.segment;
 
-import org.apache.lucene.util.BytesRef;
-import quillstone.postings.row.TermDictionary;
+import java.util.function.IntPredicate;
 
-/** Each document's shard and id: a dictionary whose fields are shards and whose terms are ids. */
+/**
+ * Each document's shard, and a hash table from shard and id to document. The ids themselves are in
+ * the labels. One thread adds and finds. Others may read the shards of the documents shown to them.
+ */
 public final class Keys {
-  public static final int ABSENT = TermDictionary.ABSENT;
+  public static final int ABSENT = -1;
 
-  private final TermDictionary keys;
+  /** Open addressing. A slot holds a bit that marks it as used, 15 of hash and 16 of document. */
+  private final int[] slots;
 
-  public Keys(int expected) {
-    this(new TermDictionary(expected));
+  private final char[] shards;
+  private int size;
+
+  public Keys(int capacity) {
+    slots = new int[Integer.highestOneBit(Math.max(1, capacity - 1)) * 4];
+    shards = new char[capacity];
   }
 
-  private Keys(TermDictionary keys) {
-    this.keys = keys;
+  /** Names the next document. */
+  public void add(Label label) {
+    int hash = label.keyHash();
+    int at = hash & (slots.length - 1);
+    while (slots[at] != 0) {
+      at = (at + 1) & (slots.length - 1);
+    }
+    slots[at] = tag(hash) | size;
+    shards[size++] = (char) label.shard();
   }
 
-  /** Names the next document by a word whose field is the shard and whose text is the id. */
-  public void add(Word key) {
-    keys.append(key.field(), key.text(), key.hash());
-  }
-
-  /** The last document with this key, which is the only one that can be live, or ABSENT. */
-  public int find(Word key) {
-    return keys.findLast(key.field(), key.text(), key.hash());
-  }
-
-  /** The documents so far, for other threads to read while more are added. */
-  public Keys snapshot() {
-    return new Keys(keys.snapshot());
-  }
-
-  public int size() {
-    return keys.size();
+  /** A document whose key may have this hash and that passes the test, or {@link #ABSENT}. */
+  public int find(int hash, IntPredicate test) {
+    for (int at = hash & (slots.length - 1); slots[at] != 0; at = (at + 1) & (slots.length - 1)) {
+      if ((slots[at] & ~0xFFFF) == tag(hash) && test.test(slots[at] & 0xFFFF)) {
+        return slots[at] & 0xFFFF;
+      }
+    }
+    return ABSENT;
   }
 
   public int shard(int document) {
-    return keys.fieldOf(document);
-  }
-
-  public BytesRef id(int document) {
-    return keys.textOf(document, new BytesRef());
-  }
-
-  /** See {@link Segment#touchDocument}. */
-  int touch(int document, int step) {
-    if (step == 0) {
-      return keys.fieldOf(document);
-    }
-    BytesRef id = id(document);
-    return id.length == 0 ? 0 : id.bytes[id.offset];
-  }
-
-  Word key(int document) {
-    return new Word(shard(document), id(document), keys.hashOf(document));
+    return shards[document];
   }
 
   long bytesUsed() {
-    return keys.bytesUsed();
+    return 4L * slots.length + 2L * shards.length;
+  }
+
+  private static int tag(int hash) {
+    return (hash >>> 17) << 16 | Integer.MIN_VALUE;
   }
 }

@@ -1,6 +1,7 @@
 package quillstone.postings.segment;
 
 import java.lang.foreign.Arena;
+import java.util.Arrays;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
@@ -14,6 +15,7 @@ import quillstone.postings.row.TermDictionary;
  */
 public final class PackedSegment implements Segment, AutoCloseable {
   private final Arena arena = Arena.ofShared();
+  private final int size;
   private final Keys keys;
   private final int firstShard;
   private final int[] shardStarts;
@@ -25,8 +27,14 @@ public final class PackedSegment implements Segment, AutoCloseable {
   private final PackedTerms terms;
 
   PackedSegment(
-      FieldNumbers fields, Keys keys, TermDictionary dictionary, short[][] rows, Totals others) {
-    this.keys = keys;
+      FieldNumbers fields,
+      Label[] labels,
+      TermDictionary dictionary,
+      short[][] rows,
+      Totals others) {
+    size = rows.length;
+    keys = new Keys(size);
+    Arrays.asList(labels).forEach(keys::add);
     firstShard = rows.length == 0 ? 0 : keys.shard(0);
     shardStarts = new int[rows.length == 0 ? 1 : keys.shard(rows.length - 1) - firstShard + 2];
     for (int document = 0; document < rows.length; document++) {
@@ -43,12 +51,22 @@ public final class PackedSegment implements Segment, AutoCloseable {
       columns[field] = fields.isNumeric(field) ? new NumberColumn(field, rows) : null;
     }
     try {
-      this.rows = new PackedRows(rows, arena);
+      this.rows = new PackedRows(rows, labels, arena);
       terms = new Inverter(fields, dictionary, rows, pairs).invert(impacts, arena);
     } catch (RuntimeException | OutOfMemoryError e) {
       arena.close();
       throw e;
     }
+  }
+
+  @Override
+  public int size() {
+    return size;
+  }
+
+  @Override
+  public Label label(int document) {
+    return rows.label(document);
   }
 
   @Override
@@ -78,16 +96,15 @@ public final class PackedSegment implements Segment, AutoCloseable {
 
   @Override
   public @Nullable Postings phrasePart(int field, Postings.OfTerm[] words, int index) {
-    int before = Entries.before(denseTerm(words, index - 1));
-    int next = denseTerm(words, index + 1);
+    int before = Entries.before(signer(words, index - 1));
     if (words[index] instanceof ListPostings list) {
-      return list.having(before | Entries.after(next));
+      return list.having(before | Entries.after(signer(words, index + 1)));
     }
-    if (next == Entries.NOT_DENSE) {
-      return words[index];
+    if (index + 1 < words.length && words[index + 1] instanceof DensePostings next) {
+      ListPostings pair = terms.pair(pairs.bucket(field, words[index].term(), next.term()));
+      return pair == null ? null : pair.having(before | Entries.after(signer(words, index + 2)));
     }
-    ListPostings pair = terms.pair(pairs.bucket(field, words[index].term(), next));
-    return pair == null ? null : pair.having(before | Entries.after(denseTerm(words, index + 2)));
+    return words[index];
   }
 
   @Override
@@ -123,7 +140,7 @@ public final class PackedSegment implements Segment, AutoCloseable {
 
   @Override
   public int touchDocument(int document, int step) {
-    return rows.touch(document, step) + keys.touch(document, step);
+    return rows.touch(document, step);
   }
 
   public boolean isOpen() {
@@ -135,9 +152,9 @@ public final class PackedSegment implements Segment, AutoCloseable {
     arena.close();
   }
 
-  private static int denseTerm(Postings.OfTerm[] words, int index) {
-    return index >= 0 && index < words.length && words[index] instanceof DensePostings dense
-        ? dense.term()
-        : Entries.NOT_DENSE;
+  private int signer(Postings.OfTerm[] words, int index) {
+    return index >= 0 && index < words.length && Entries.signs(words[index].cost(), size())
+        ? words[index].term()
+        : Entries.UNSIGNED;
   }
 }

@@ -28,8 +28,7 @@ public final class Packing {
   public void add(Rows source, IntPredicate wanted) {
     for (int document = 0; document < source.size(); document++) {
       if (wanted.test(document)) {
-        chosen.add(
-            (long) source.keys().shard(document) << 48 | (long) sources.size() << 32 | document);
+        chosen.add((long) source.shard(document) << 48 | (long) sources.size() << 32 | document);
       }
     }
     sources.add(source);
@@ -52,18 +51,18 @@ public final class Packing {
     var terms = new TermDictionary(sources.stream().mapToInt(Rows::termCount).max().orElse(0));
     List<Renumbering> renumberings =
         sources.stream().map(source -> new Renumbering(source, terms)).toList();
-    var keys = new Keys(chosen.size());
+    var labels = new Label[chosen.size()];
     short[][] rows = new short[chosen.size()][];
     var row = new Row();
     var writer = new RowWriter();
     for (int document = 0; document < rows.length; document++) {
       Rows source = sources.get(sourceOf(document));
-      keys.add(source.keys().key(oldNumberOf(document)));
+      labels[document] = source.label(oldNumberOf(document));
       writer.renumber(
           source.read(oldNumberOf(document), row), renumberings.get(sourceOf(document)));
       rows[document] = writer.finish();
     }
-    return new PackedSegment(fields, keys, terms, rows, others);
+    return new PackedSegment(fields, labels, terms, rows, others);
   }
 
   /** Which source, in the order of {@link #add}, a document of the packed segment came from. */

@@ -32,7 +32,10 @@ public interface Postings {
     return 0;
   }
 
-  /** The postings of one term. For these, a document that is here does hold the term. */
+  /**
+   * The postings of one term. For these, a document that is here does hold the term, and the cost
+   * is exactly the number of such documents.
+   */
   interface OfTerm extends Postings {
     /** The term's number in the segment's rows. */
     int term();

@@ -6,7 +6,11 @@ import quillstone.postings.row.TermDictionary;
 
 /** Documents numbered from 0, as rows with a dictionary: all that a segment is packed from. */
 public interface Rows {
-  Keys keys();
+  int size();
+
+  int shard(int document);
+
+  Label label(int document);
 
   /** Opens the cursor on the document's row, and returns it. */
   Row read(int document, Row row);
@@ -15,8 +19,4 @@ public interface Rows {
 
   /** Adds one of these rows' terms to another dictionary, and returns its number there. */
   int copyTerm(int term, TermDictionary into, BytesRef scratch);
-
-  default int size() {
-    return keys().size();
-  }
 }

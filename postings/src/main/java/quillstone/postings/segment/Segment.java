@@ -10,6 +10,13 @@ public sealed interface Segment extends Rows permits PackedSegment, TailSegment 
 
   int TOUCH_STEPS = 2;
 
+  Keys keys();
+
+  @Override
+  default int shard(int document) {
+    return keys().shard(document);
+  }
+
   /** The word's postings, or null if no document holds it. */
   Postings.@Nullable OfTerm find(Word word);
 
@@ -41,6 +48,6 @@ public sealed interface Segment extends Rows permits PackedSegment, TailSegment 
    */
   int touchWords(int[] hashes, int step);
 
-  /** Like {@link #touchWords}, for a document's row and id. */
+  /** Like {@link #touchWords}, for a document's label and row. */
   int touchDocument(int document, int step);
 }

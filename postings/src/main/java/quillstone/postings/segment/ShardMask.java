@@ -15,15 +15,10 @@ public sealed interface ShardMask {
   void restrict(Batch batch);
 
   /** For documents in any order. */
-  record Unordered(Keys keys, ShardSet shards) implements ShardMask {
+  record Unordered(Keys keys, int to, ShardSet shards) implements ShardMask {
     @Override
     public int from() {
       return 0;
-    }
-
-    @Override
-    public int to() {
-      return keys.size();
     }
 
     @Override

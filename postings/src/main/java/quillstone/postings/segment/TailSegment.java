@@ -18,6 +18,7 @@ public final class TailSegment implements Segment {
 
   private final RecentSnapshot recent;
   private final Keys keys;
+  private final Label[] labels;
   private final TailNumbers numbers;
   private final long bytesUsed;
   private final Totals totals;
@@ -27,10 +28,16 @@ public final class TailSegment implements Segment {
    * @param others the totals of the node's other documents
    */
   public TailSegment(
-      RecentSnapshot recent, Keys keys, TailNumbers numbers, long bytesUsed, Totals others) {
+      RecentSnapshot recent,
+      Keys keys,
+      Label[] labels,
+      TailNumbers numbers,
+      long bytesUsed,
+      Totals others) {
     this.numbers = numbers;
     this.recent = recent;
     this.keys = keys;
+    this.labels = labels;
     this.bytesUsed = bytesUsed;
     totals = Totals.none(recent.fields().size());
     for (int field = 0; field < recent.fields().size(); field++) {
@@ -38,6 +45,16 @@ public final class TailSegment implements Segment {
       totals.tokens()[field] = recent.tokens(field);
     }
     impacts = Impacts.forFields(recent.fields().mapping(), totals, others);
+  }
+
+  @Override
+  public int size() {
+    return recent.size();
+  }
+
+  @Override
+  public Label label(int document) {
+    return labels[document];
   }
 
   @Override
@@ -88,7 +105,7 @@ public final class TailSegment implements Segment {
 
   @Override
   public ShardMask mask(ShardSet shards) {
-    return new ShardMask.Unordered(keys, shards);
+    return new ShardMask.Unordered(keys, size(), shards);
   }
 
   @Override
@@ -103,7 +120,7 @@ public final class TailSegment implements Segment {
 
   @Override
   public int touchDocument(int document, int step) {
-    return recent.row(document).length + keys.touch(document, step);
+    return recent.row(document).length;
   }
 
   private final class Holders implements Postings.OfTerm {

@@ -6,10 +6,7 @@ import quillstone.postings.row.TermDictionary;
 /** A term to look up, hashed once for all segments. */
 public record Word(int field, BytesRef text, int hash) {
   public static Word of(int field, String text) {
-    return of(field, new BytesRef(text));
-  }
-
-  public static Word of(int field, BytesRef bytes) {
+    var bytes = new BytesRef(text);
     return new Word(field, bytes, TermDictionary.hash(field, bytes));
   }
 }

@@ -8,7 +8,7 @@
  * <p>A {@link TailSegment} is what a growing index on the heap held at one moment. A {@link
  * PackedSegment} is immutable and off the heap. There a <em>dense</em> term, one in many documents,
  * has a byte for every document, and any other term has a list. Each list entry carries a
- * <em>signature</em> of the dense terms beside it, and two dense terms in a row have a list of
+ * <em>signature</em> of the commoner terms beside it, and two dense terms in a row have a list of
  * their own. Those two things find phrases.
  */
 package quillstone.postings.segment;
