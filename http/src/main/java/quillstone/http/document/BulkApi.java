@@ -54,8 +54,7 @@ public final class BulkApi {
         writes.add(valid.write());
       }
     }
-    long timeoutNanos =
-        Timeouts.remainingNanos(request, defaultTimeout(request.body().length, items.size()));
+    long timeoutNanos = Timeouts.remainingNanos(request, items.size());
     CompletableFuture<List<Outcome>> outcomes =
         writes.isEmpty()
             ? CompletableFuture.completedFuture(List.of())
@@ -65,11 +64,6 @@ public final class BulkApi {
         done ->
             Response.json(200, json -> write(json, rows(items, done.iterator()), arrivalNanos))
                 .expecting(ITEM_RESPONSE_BYTES * items.size()));
-  }
-
-  /** A single write's time, and a second more for each whole MiB and each 2,000 actions. */
-  private static Duration defaultTimeout(int bodyBytes, int actions) {
-    return Timeouts.DEFAULT.plusSeconds((bodyBytes >> 20) + actions / 2000L);
   }
 
   private List<Row> rows(List<Item> items, Iterator<Outcome> outcomes) {

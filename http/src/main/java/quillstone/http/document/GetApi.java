@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.input.Names;
 import quillstone.http.input.Options;
@@ -61,7 +62,7 @@ public final class GetApi {
               }
               int status = found.change().action() == Action.PUT ? 200 : 404;
               return Response.json(status, json -> writeFields(json, wanted, found))
-                  .expecting(bytesOf(found));
+                  .expecting(bytesOf(wanted, found));
             });
   }
 
@@ -71,7 +72,10 @@ public final class GetApi {
         .thenApply(
             outcomes ->
                 Response.json(200, json -> writeMany(json, wanted, outcomes))
-                    .expecting(outcomes.stream().mapToLong(GetApi::bytesOf).sum()));
+                    .expecting(
+                        IntStream.range(0, wanted.size())
+                            .mapToLong(i -> bytesOf(wanted.get(i), outcomes.get(i)))
+                            .sum()));
   }
 
   private List<Wanted> parseMany(Parameters url, Options body) {
@@ -100,13 +104,14 @@ public final class GetApi {
 
   private CompletableFuture<List<Outcome>> read(Request request, List<Wanted> wanted) {
     return documents.get(
-        wanted.stream().map(Wanted::id).toList(),
-        Timeouts.remainingNanos(request, Timeouts.DEFAULT));
+        wanted.stream().map(Wanted::id).toList(), Timeouts.remainingNanos(request, wanted.size()));
   }
 
-  private static long bytesOf(Outcome outcome) {
+  private static long bytesOf(Wanted wanted, Outcome outcome) {
     return DOCUMENT_FRAME_BYTES
-        + (outcome instanceof Outcome.Found(Change change) ? change.body().length : 0);
+        + (wanted.source.wanted() && outcome instanceof Outcome.Found(Change change)
+            ? change.body().length
+            : 0);
   }
 
   private void writeMany(JsonGenerator json, List<Wanted> wanted, List<Outcome> outcomes)

@@ -6,7 +6,7 @@ import quillstone.http.server.Request;
 
 /** How long the replicas may take over a request's writes or reads. */
 final class Timeouts {
-  static final Duration DEFAULT = Duration.ofSeconds(2);
+  private static final Duration BASE = Duration.ofSeconds(2);
 
   /** The share of the timeout that is kept for sending the answer. */
   private static final int MARGIN_DIVISOR = 20;
@@ -14,7 +14,9 @@ final class Timeouts {
   private Timeouts() {}
 
   /** What is left of the request's timeout. If nothing is, the request is refused untried. */
-  static long remainingNanos(Request request, Duration ifAbsent) {
+  static long remainingNanos(Request request, int items) {
+    // A second more for each whole MiB and each 2,000 items, or large loads would end in 504s.
+    Duration ifAbsent = BASE.plusSeconds((request.body().length >> 20) + items / 2000L);
     long timeoutNanos = request.parameters().timeout(ifAbsent).toNanos();
     long spentNanos = System.nanoTime() - request.arrivalNanos();
     long remainingNanos = timeoutNanos - timeoutNanos / MARGIN_DIVISOR - spentNanos;

@@ -72,7 +72,7 @@ public final class WriteApi {
 
   private CompletableFuture<Response> submit(Request request, Write write) {
     return documents
-        .write(List.of(write), Timeouts.remainingNanos(request, Timeouts.DEFAULT))
+        .write(List.of(write), Timeouts.remainingNanos(request, 1))
         .thenApply(outcomes -> respond(write, outcomes.getFirst()));
   }
 
