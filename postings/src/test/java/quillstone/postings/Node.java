@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.random.RandomGenerator;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
@@ -30,7 +30,7 @@ final class Node implements AutoCloseable {
   static final int SHARDS = 7;
   static final ShardSet ALL = ShardSet.range(0, SHARDS);
 
-  final Queue<Runnable> background = new ArrayDeque<>();
+  final Queue<Runnable> background = new ConcurrentLinkedQueue<>();
   final NodePostings postings;
   final BruteForce bruteForce;
   private final DocumentAnalyzer analyzer;
@@ -72,8 +72,9 @@ final class Node implements AutoCloseable {
   }
 
   void runBackground(int tasks) {
-    for (int i = 0; i < tasks && !background.isEmpty(); i++) {
-      background.remove().run();
+    Runnable next;
+    for (int i = 0; i < tasks && (next = background.poll()) != null; i++) {
+      next.run();
     }
   }
 
