@@ -182,7 +182,7 @@ final class Transition {
     }
     return edit(
         take.shards(),
-        group -> group.view() == take.view() && group.isIncoming(node) && keepsAServingSeat(group),
+        group -> group.view() == take.view() && group.isIncoming(node) && mayChangeSeat(group),
         group -> {
           NodeId from = requireNonNull(group.move()).from();
           NodeId former = group.leaving() == null ? from : group.leaving().former();
@@ -194,10 +194,15 @@ final class Transition {
         });
   }
 
-  /** A newcomer recovers from a member that stays, so one of those must have a good copy. */
-  private static boolean keepsAServingSeat(Group group) {
+  /**
+   * A newcomer recovers from a member that stays, so one of those must serve. Nor may the other be
+   * incomplete: the move would then leave one good copy where there were two.
+   */
+  private static boolean mayChangeSeat(Group group) {
     NodeId from = requireNonNull(group.move()).from();
-    return group.seats().stream().anyMatch(seat -> seat.serving() && !seat.node().equals(from));
+    List<Seat> staying = group.seats().stream().filter(seat -> !seat.node().equals(from)).toList();
+    boolean twoGoodCopies = staying.stream().noneMatch(s -> s.status() == Status.INCOMPLETE);
+    return staying.stream().anyMatch(Seat::serving) && (twoGoodCopies || group.overridden());
   }
 
   private ShardOutcome trust(Trust trust) {

@@ -113,6 +113,15 @@ class ShardLedgerTest {
   }
 
   @Test
+  void noMemberIsUnseatedWhileAnotherIsIncomplete() {
+    boot(A, LogPosition.START, ShardSet.EMPTY);
+
+    seat(ALL, C, D);
+
+    assertThat(group(0).members()).containsExactly(A, B, C);
+  }
+
+  @Test
   void groupsThatMovesHaveSplitGrowTogetherAgain() {
     for (int shard : ALL) {
       seat(ShardSet.of(shard), C, D);

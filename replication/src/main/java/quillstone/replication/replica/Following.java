@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.HashSet;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.Seat;
@@ -18,11 +19,16 @@ import quillstone.replication.message.Scope;
 
 /** A serving replica's duty: to follow its serving peers, and to have its marks cleared. */
 final class Following implements Duty {
+  /** Being behind for less than this is no news. */
+  private static final long NOTEWORTHY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final Local local;
   private final Scope scope;
   private final Proofs proofs;
   private final TreeMap<NodeId, Follower> followers = new TreeMap<>();
   private Group group;
+  private boolean behind;
+  private long behindSinceNanos;
   private boolean clearing;
   private boolean closed;
 
@@ -43,7 +49,10 @@ final class Following implements Duty {
             seat.node(), peer -> new Follower(local, scope, peer, proofs, this::progressed));
       }
     }
-    if (!behind().isEmpty()) {
+    boolean wasBehind = behind;
+    behind = isBehind();
+    if (behind) {
+      behindSinceNanos = wasBehind ? behindSinceNanos : local.loop.nanos();
       urge();
     }
     clearMark();
@@ -66,7 +75,8 @@ final class Following implements Duty {
   @Override
   public @Nullable String waitsFor() {
     Mark mark = mark();
-    return mark == null || behind().isEmpty()
+    boolean lasting = behind && local.loop.nanos() - behindSinceNanos > NOTEWORTHY_NANOS;
+    return mark == null || !lasting
         ? null
         : "missing writes that " + mark.first() + " and " + mark.second() + " have";
   }
@@ -80,9 +90,9 @@ final class Following implements Duty {
     return requireNonNull(group.seatOf(local.self)).mark();
   }
 
-  private ShardSet behind() {
+  private boolean isBehind() {
     Mark mark = mark();
-    return mark == null ? ShardSet.EMPTY : local.vouched().shortOf(mark).intersect(scope.shards());
+    return mark != null && local.vouched().shortOf(mark).intersects(scope.shards());
   }
 
   private void clearMark() {

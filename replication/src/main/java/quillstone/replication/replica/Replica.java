@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import quillstone.control.Controllers;
 import quillstone.control.shards.ShardCommand;
 import quillstone.control.shards.ShardOutcome;
@@ -28,6 +30,7 @@ import quillstone.replication.storage.Holdings;
  * from the controllers. Until then it answers nobody, as it cannot know how old its disk is.
  */
 public final class Replica implements Prover {
+  private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
   private static final long ATTEMPT_NANOS = SECONDS.toNanos(1);
   private static final long PAUSE_NANOS = MILLISECONDS.toNanos(100);
 
@@ -140,6 +143,13 @@ public final class Replica implements Prover {
   }
 
   private void publish(ReplicaStatus latest) {
+    if (!latest.equals(status)) {
+      LOG.info(
+          "serving {} shards, recovering {} {}",
+          latest.serving().size(),
+          latest.recovering().size(),
+          latest.waits());
+    }
     status = latest;
   }
 }
