@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -82,11 +83,20 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
+    LogAppender appender = appenderFor(request.getServerRequest());
     var reply =
         AppendEntriesReplyProto.parseFrom(call(request.getServerRequest(), Method.APPEND, request));
-    FollowerInfo follower = callingFollower(request.getServerRequest());
-    if (follower != null
-        && reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
+    if (appender == null || !appender.isRunning()) {
+      throw new IOException("this controller no longer leads");
+    }
+    FollowerInfo follower = appender.getFollower();
+    if (reply.getResult() == AppendResult.NOT_LEADER) {
+      // Given this reply, an appender waits for the server's lock. A leader that steps down holds
+      // that lock for 5 s while it waits for its appenders.
+      appender.getLeaderState().onFollowerTerm(follower, reply.getTerm());
+      throw new IOException(follower.getId() + " is in term " + reply.getTerm());
+    }
+    if (reply.getResult() == AppendResult.INCONSISTENCY
         && reply.getNextIndex() <= follower.getMatchIndex()) {
       // Its disk has gone back. Ratis would go on counting the lost entries, and returning to the
       // place after them. This is the one call that lowers the match index.
@@ -148,15 +158,15 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
 
   private byte[] call(RaftRpcRequestProto header, Method method, MessageLite request)
       throws IOException {
-    FollowerInfo follower = callingFollower(header);
+    LogAppender appender = appenderFor(header);
     // A follower that is slow to flush is still there, and no reason for the leader to step down.
-    Runnable onWord = follower == null ? () -> {} : follower::updateLastRpcResponseTime;
+    Runnable onWord =
+        appender == null ? () -> {} : appender.getFollower()::updateLastRpcResponseTime;
     var to = new NodeId(header.getReplyId().toStringUtf8());
     return calls.call(to, method, request.toByteArray(), onWord);
   }
 
-  private @Nullable FollowerInfo callingFollower(RaftRpcRequestProto header) {
-    LogAppender appender = appenders.get(RaftPeerId.valueOf(header.getReplyId()));
-    return appender != null && appender.isRunning() ? appender.getFollower() : null;
+  private @Nullable LogAppender appenderFor(RaftRpcRequestProto header) {
+    return appenders.get(RaftPeerId.valueOf(header.getReplyId()));
   }
 }

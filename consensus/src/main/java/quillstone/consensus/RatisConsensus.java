@@ -148,13 +148,6 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     calls.close();
   }
 
-  /** Runs the action once Ratis's own linearizable read has passed, if this is the leader. */
-  void readIndex(Runnable action) {
-    if (surveyed != null) {
-      surveyed.readIndex(action);
-    }
-  }
-
   private void append() {
     byte[] entry = proposal.getAndSet(null);
     Session open = session;

@@ -28,7 +28,6 @@ final class RatisSettings {
     var properties = new RaftProperties();
     RaftConfigKeys.Rpc.setType(properties, new NetworkRpcType());
     RaftServerConfigKeys.setStorageDir(properties, List.of(root.toFile()));
-    RaftServerConfigKeys.Read.setOption(properties, RaftServerConfigKeys.Read.Option.LINEARIZABLE);
     setTimes(properties);
     setLog(properties);
     ThreadPool.setProxySize(properties, 1);

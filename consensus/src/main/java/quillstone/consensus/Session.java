@@ -192,34 +192,6 @@ final class Session {
     }
   }
 
-  void readIndex(Runnable action) {
-    if (!division.getInfo().isLeaderReady()) {
-      return;
-    }
-    RaftClientRequest request =
-        RaftClientRequest.newBuilder()
-            .setClientId(ClientId.emptyClientId())
-            .setServerId(division.getId())
-            .setGroupId(GROUP)
-            .setCallId(0)
-            .setMessage(Message.EMPTY)
-            .setType(RaftClientRequest.readRequestType())
-            .build();
-    try {
-      var _ =
-          ((RaftClientAsynchronousProtocol) division)
-              .submitClientRequestAsync(request)
-              .thenAccept(
-                  reply -> {
-                    if (reply.isSuccess()) {
-                      action.run();
-                    }
-                  });
-    } catch (IOException e) {
-      LOG.warn("A read failed: {}", e.toString());
-    }
-  }
-
   void close() {
     try {
       division.getRaftServer().close();
