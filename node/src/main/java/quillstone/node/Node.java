@@ -12,6 +12,7 @@ import quillstone.http.status.FaultsApi;
 import quillstone.http.status.StatusApi;
 import quillstone.model.cluster.Role;
 import quillstone.model.schema.Archive;
+import quillstone.postings.RankingWarmUp;
 
 /** Starts a node's roles, in the order in which they need each other. */
 public final class Node {
@@ -34,9 +35,14 @@ public final class Node {
     http.serve(StatusApi.routes(config.self().id(), new StatusView(control, config.archive())));
     http.serve(MembershipApi.beforeJoining(control));
     log.info("{} is waiting to join through {}", config.self().id(), config.controllers());
+    var rankingWarmUp = Thread.ofPlatform().name("warm-up").unstarted(RankingWarmUp::run);
+    if (config.self().has(Role.DATA)) {
+      rankingWarmUp.start();
+    }
     if (config.self().has(Role.COORDINATOR)) {
       WarmUp.run();
     }
+    rankingWarmUp.join();
     Archive archive = Membership.awaitJoined(control).archive();
 
     if (config.self().has(Role.DATA)) {

@@ -175,6 +175,11 @@ class NodePostingsTest {
     }
   }
 
+  @Test
+  void theWarmUpReallyRanks() {
+    assertThat(RankingWarmUp.run()).isPositive();
+  }
+
   private CompletableFuture<Void> load(Node node, ShardSet shards) throws IOException {
     return node.postings.load(
         shards,

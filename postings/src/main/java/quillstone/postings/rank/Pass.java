@@ -71,11 +71,8 @@ final class Pass {
       workspace.touched += touched;
       for (int segment = first; segment < end; segment++) {
         Postings postings = driver.postings(segment);
-        if (postings != null && mayReachBar(segment)) {
-          scan(segment, postings);
-          if (verifier.isDueToPoll() && abandoned.getAsBoolean()) {
-            return false;
-          }
+        if (postings != null && mayReachBar(segment) && !scan(segment, postings, abandoned)) {
+          return false;
         }
       }
     }
@@ -87,7 +84,7 @@ final class Pass {
     return maxima[segment] + additions[segment] >= verifier.bar();
   }
 
-  private void scan(int segment, Postings postings) {
+  private boolean scan(int segment, Postings postings, BooleanSupplier abandoned) {
     Wave wave = workspace.wave;
     postings.rewind(scope.from(segment));
     for (boolean more = true; more && mayReachBar(segment); ) {
@@ -98,8 +95,12 @@ final class Pass {
       wave.add(segment, additions[segment]);
       if (wave.isFull()) {
         finishWave();
+        if (abandoned.getAsBoolean()) {
+          return false;
+        }
       }
     }
+    return true;
   }
 
   private void finishWave() {

@@ -17,9 +17,6 @@ final class Verifier {
   /** Rows fetched together, so that their cache misses overlap. */
   private static final int ROWS_AT_ONCE = 8;
 
-  /** About a tenth of a millisecond's work. */
-  private static final int SCORED_PER_POLL = 512;
-
   private final Scope scope;
   private final Segment[] segments;
   private final Scorer scorer;
@@ -33,7 +30,6 @@ final class Verifier {
   private final int[] addresses = new int[ROWS_AT_ONCE];
   private final IntHashSet scored = new IntHashSet(128);
   private int bar;
-  private int work;
 
   Verifier(Scope scope, Scorer scorer, BoundCompiler bounds, TopMatches top, Workspace workspace) {
     this.scope = scope;
@@ -51,25 +47,18 @@ final class Verifier {
     return bar;
   }
 
-  /** Whether enough has been done since the last time to ask again if it is still wanted. */
-  boolean isDueToPoll() {
-    boolean due = work >= SCORED_PER_POLL;
-    work = due ? 0 : work;
-    return due;
-  }
-
   void nominate(int segment, Batch batch) {
     for (int i = 0; i < batch.size; i++) {
       waiting.push((long) -batch.values[i] << 32 | (long) segment << 16 | batch.documents[i]);
     }
-    work += ROWS_AT_ONCE;
+
     if (waiting.size() >= MAX_WAITING) {
       flush();
     }
   }
 
   void flush() {
-    for (int count; (count = takeBest()) > 0; work += count) {
+    for (int count = takeBest(); count > 0; count = takeBest()) {
       for (int step = 0; step < Segment.TOUCH_STEPS; step++) {
         for (int i = 0; i < count; i++) {
           workspace.touched +=
