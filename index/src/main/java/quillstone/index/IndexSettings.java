@@ -1,27 +1,35 @@
 package quillstone.index;
 
+import quillstone.postings.PostingsSettings;
+
 /**
- * What an index may use. Besides these threads it has eight that are mostly idle.
+ * What an index may use. Besides these threads it has up to 14 that are mostly idle.
  *
  * @param applyThreads analyze and compress the documents written
  * @param foldThreads all but one are used only when writes come faster than one can fold
  * @param recentBytes the heap for recent changes. As much again holds those being folded.
  */
 public record IndexSettings(
-    int searchThreads, int applyThreads, int foldThreads, int mergeThreads, long recentBytes) {
+    int searchThreads,
+    int applyThreads,
+    int foldThreads,
+    int mergeThreads,
+    long recentBytes,
+    PostingsSettings postings) {
   public IndexSettings {
     if (searchThreads < 1 || applyThreads < 1 || foldThreads < 1 || mergeThreads < 1) {
       throw new IllegalArgumentException("the index needs at least one thread of each kind");
     }
   }
 
-  /** At most 30 threads, and a sixth of the heap. */
+  /** Recent changes get a sixth of the heap. */
   public static IndexSettings forMachine(int cores, long heapBytes) {
     return new IndexSettings(
-        Math.clamp(cores, 1, 12),
+        Math.clamp(cores, 2, 12),
         Math.clamp(cores / 2, 1, 4),
         Math.clamp(cores / 2, 1, 4),
         Math.clamp(cores / 8, 1, 2),
-        heapBytes / 12);
+        heapBytes / 12,
+        PostingsSettings.standard());
   }
 }

@@ -11,6 +11,7 @@ import quillstone.index.disk.IndexFolder;
 import quillstone.index.disk.Segment;
 import quillstone.index.disk.Segments;
 import quillstone.index.search.Searcher;
+import quillstone.index.state.Derived;
 import quillstone.index.state.Ledger;
 import quillstone.index.upkeep.Recovery;
 import quillstone.index.upkeep.Upkeep;
@@ -19,10 +20,15 @@ import quillstone.model.runtime.DiskGate;
 import quillstone.model.schema.Archive;
 import quillstone.model.store.ShardSearcher;
 import quillstone.model.store.ShardStore;
+import quillstone.postings.NodePostings;
 
 /** The shards in one folder, and the threads that write and search them. */
 public final class NodeIndex implements Closeable {
   private final Workers janitor = new Workers("index-remove", 1);
+  private final Workers packers = new Workers("index-pack", NodePostings.MERGE_THREADS);
+  private final Workers loaders;
+  private final NodePostings postings;
+  private final Derived derived;
   private final Segments segments;
   private final Ledger ledger;
   private final Upkeep upkeep;
@@ -43,7 +49,10 @@ public final class NodeIndex implements Closeable {
       IndexFolder folder, Archive archive, IndexSettings settings, MeterRegistry meters)
       throws IOException {
     segments = new Segments(folder, janitor);
-    ledger = new Ledger(archive, settings.recentBytes());
+    loaders = new Workers("index-load", settings.foldThreads());
+    postings = new NodePostings(archive.mapping(), settings.postings(), packers);
+    derived = new Derived(postings, loaders);
+    ledger = new Ledger(archive, settings.recentBytes(), derived);
     try {
       ledger.add(new Recovery(archive, segments).openAll(settings.searchThreads()));
     } catch (IOException | RuntimeException e) {
@@ -59,6 +68,8 @@ public final class NodeIndex implements Closeable {
     Gauge.builder("quillstone.index.recent.bytes", ledger::recentBytes).register(meters);
     Gauge.builder("quillstone.index.segments", () -> segments.all().size()).register(meters);
     Gauge.builder("quillstone.index.disk.bytes", this::diskBytes).register(meters);
+    Gauge.builder("quillstone.postings.bytes", postings::bytesUsed).register(meters);
+    Gauge.builder("quillstone.postings.segments", postings::segmentCount).register(meters);
   }
 
   public ShardStore store() {
@@ -67,6 +78,11 @@ public final class NodeIndex implements Closeable {
 
   public ShardSearcher searcher() {
     return searcher;
+  }
+
+  /** Completes once searches of the shards held now run at full speed. They are right before. */
+  public CompletableFuture<Void> warm() {
+    return derived.loaded();
   }
 
   /** Merges now what the node would merge once writes had slowed. */
@@ -87,6 +103,9 @@ public final class NodeIndex implements Closeable {
     searcher.close();
     store.close();
     upkeep.close();
+    postings.close();
+    loaders.close();
+    packers.close();
     janitor.close();
     segments.close();
   }

@@ -104,7 +104,7 @@ class ConcurrencyTest {
   @Test
   void whatIsSupersededDuringAMergeStaysMaskedAfterIt() throws IOException {
     var oneShard = new Changes(1);
-    var settings = new IndexSettings(1, 1, 1, 1, ROOMY);
+    var settings = TestIndex.settings(1, ROOMY);
     try (var index = new TestIndex(folder, oneShard.archive, settings, gate)) {
       index.apply(oneShard.puts(2, "sealed"));
       index.checkpoint();
@@ -140,7 +140,7 @@ class ConcurrencyTest {
   }
 
   private TestIndex openWithGate(long recentBytes) throws IOException {
-    return new TestIndex(folder, changes.archive, new IndexSettings(2, 2, 2, 1, recentBytes), gate);
+    return new TestIndex(folder, changes.archive, TestIndex.settings(2, recentBytes), gate);
   }
 
   private void overwrite(TestIndex index, AtomicLongArray applied, int seed) {

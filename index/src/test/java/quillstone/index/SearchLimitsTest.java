@@ -33,8 +33,7 @@ class SearchLimitsTest {
 
   @BeforeEach
   void open() throws IOException {
-    index =
-        new TestIndex(folder, changes.archive, new IndexSettings(1, 1, 1, 1, ROOMY), DiskGate.OPEN);
+    index = new TestIndex(folder, changes.archive, TestIndex.settings(1, ROOMY), DiskGate.OPEN);
   }
 
   @AfterEach

@@ -78,6 +78,7 @@ final class StoreBenchmark {
     searches(2);
     index.checkpoint();
     measure("restart", documents, index::restart);
+    measure("warm", documents, () -> await(index.node.warm()));
   }
 
   private void load() {

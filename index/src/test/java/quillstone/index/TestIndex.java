@@ -8,6 +8,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,7 @@ import quillstone.model.search.Search;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
 import quillstone.model.store.ShardStore;
+import quillstone.postings.PostingsSettings;
 import quillstone.testkit.search.BruteForce;
 
 /** An index in a folder, with calls that wait for their results. */
@@ -40,7 +42,7 @@ final class TestIndex implements Closeable {
   NodeIndex node;
 
   TestIndex(Path folder, Archive archive, long recentBytes) throws IOException {
-    this(folder, archive, new IndexSettings(8, 2, 2, 1, recentBytes), DiskGate.OPEN);
+    this(folder, archive, settings(8, recentBytes), DiskGate.OPEN);
   }
 
   /** Opens the folder, and creates every shard of the archive. */
@@ -53,6 +55,12 @@ final class TestIndex implements Closeable {
     this.gate = gate;
     open();
     await(store().create(all));
+  }
+
+  /** Small parts everywhere, so that a few hundred documents meet every kind of merge. */
+  static IndexSettings settings(int searchThreads, long recentBytes) {
+    var postings = new PostingsSettings(64, 1 << 14, 1 << 30, Duration.ofSeconds(2));
+    return new IndexSettings(searchThreads, 2, 2, 1, recentBytes, postings);
   }
 
   static <T> T await(CompletableFuture<T> future) {

@@ -1,18 +1,14 @@
 package quillstone.index.search;
 
+import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
-import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quillstone.index.state.MaskedSegment;
-import quillstone.index.state.Recent;
 import quillstone.index.state.Snapshot;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Archive;
@@ -28,18 +24,26 @@ final class Execution implements Scheduler.Work {
   private static final Logger LOG = LoggerFactory.getLogger(Execution.class);
 
   /** What all executions of a node share. */
-  record Context(Archive archive, Consumer<ShardSet> onFailure) {}
+  record Context(Archive archive, Consumer<ShardSet> onFailure, Counter slowSearches) {}
+
+  private enum Stage {
+    SHORTCUT,
+    LEAVES,
+    CONCLUDING
+  }
+
+  /** The shortcut cannot pause. Cut short, it starts again later with this many times as long. */
+  private static final int RETRY_FACTOR = 4;
 
   private final Context context;
   private final Job job;
   private final Snapshot snapshot;
-  private final Queue<Leaf> leaves = new ArrayDeque<>();
+  private final Leaves leaves;
   private ShardSet shards;
   private @Nullable Tally tally;
   private Steps steps = Steps.NONE;
-  private int nextShard;
-  private boolean recentQueued;
-  private boolean concluding;
+  private Stage stage = Stage.SHORTCUT;
+  private long shortcutNanos;
 
   /** Closes the snapshot when it is over. */
   Execution(Context context, Job job, ShardSet shards, Snapshot snapshot) {
@@ -47,15 +51,19 @@ final class Execution implements Scheduler.Work {
     this.job = job;
     this.shards = shards;
     this.snapshot = snapshot;
+    leaves = new Leaves(snapshot);
   }
 
   @Override
-  public boolean runUntil(long deadlineNanos) {
+  public boolean runFor(long nanos) {
     Finding finding = null;
     try {
+      var budget = new Budget(Math.max(nanos, shortcutNanos));
       while (finding == null && !job.abandoned()) {
-        finding = step();
-        if (finding == null && System.nanoTime() - deadlineNanos >= 0) {
+        finding = step(budget);
+        if (finding == null && budget.isSpent()) {
+          shortcutNanos =
+              stage == Stage.SHORTCUT ? RETRY_FACTOR * Math.max(nanos, shortcutNanos) : 0;
           return false;
         }
       }
@@ -78,8 +86,8 @@ final class Execution implements Scheduler.Work {
   /** Gives away half of the shards not yet begun. */
   @Override
   public @Nullable Execution split() {
-    int[] left = shards.stream().filter(shard -> shard >= nextShard).toArray();
-    if (left.length == 0 || shards.size() == 1) {
+    int[] left = shards.stream().filter(shard -> !leaves.hasBegun(shard)).toArray();
+    if (stage != Stage.LEAVES || left.length == 0 || shards.size() == 1) {
       return null;
     }
     ShardSet given = shards.filter(shard -> shard >= left[left.length / 2]);
@@ -93,11 +101,11 @@ final class Execution implements Scheduler.Work {
   }
 
   /** Returns the finding once there is no more to do. */
-  private @Nullable Finding step() throws IOException {
+  private @Nullable Finding step(Budget budget) throws IOException {
     if (tally == null) {
       tally =
           switch (job.task()) {
-            case Task.Rank rank -> new Ranking(context.archive(), rank, job::abandoned);
+            case Task.Rank rank -> new Ranking(context.archive(), rank, snapshot, job::abandoned);
             case Task.Measure measure ->
                 new Measuring(context.archive().mapping(), measure.terms(), snapshot);
           };
@@ -105,44 +113,33 @@ final class Execution implements Scheduler.Work {
     if (steps.next()) {
       return null;
     }
-    if (concluding) {
-      return tally.finding(shards);
+    switch (stage) {
+      case SHORTCUT -> {
+        if (tally.takeShortcut(shards, () -> budget.isSpent() || job.abandoned())) {
+          conclude(tally);
+        } else if (!budget.isSpent()) {
+          stage = Stage.LEAVES;
+          context.slowSearches().increment();
+        }
+      }
+      case LEAVES -> {
+        Leaf leaf = leaves.next(shards);
+        if (leaf == null) {
+          conclude(tally);
+        } else {
+          steps = tally.visit(leaf);
+        }
+      }
+      case CONCLUDING -> {
+        return tally.finding(shards);
+      }
     }
-    Leaf leaf = nextLeaf();
-    concluding = leaf == null;
-    steps = leaf == null ? tally.conclude() : tally.visit(leaf);
     return null;
   }
 
-  /** The recent changes come last, when the set of shards can no longer be split. */
-  private @Nullable Leaf nextLeaf() {
-    while (leaves.isEmpty() && !recentQueued) {
-      int shard = shards.next(nextShard);
-      if (shard >= 0) {
-        queueSegments(shard);
-        nextShard = shard + 1;
-      } else {
-        queueRecent(snapshot.frozen());
-        queueRecent(snapshot.recent());
-        recentQueued = true;
-      }
-    }
-    return leaves.poll();
-  }
-
-  private void queueSegments(int shard) {
-    for (MaskedSegment masked : snapshot.shard(shard).segments()) {
-      LeafReader reader = masked.segment().reader();
-      if (reader != null) {
-        leaves.add(new Leaf.OnDisk(shard, reader, masked.segment().rows(), masked.current()));
-      }
-    }
-  }
-
-  private void queueRecent(Recent.@Nullable View view) {
-    if (view != null && view.reader().maxDoc() > 0) {
-      leaves.add(new Leaf.InMemory(snapshot, view, shards));
-    }
+  private void conclude(Tally gathered) throws IOException {
+    stage = Stage.CONCLUDING;
+    steps = gathered.conclude();
   }
 
   private void finish(@Nullable Finding finding) {

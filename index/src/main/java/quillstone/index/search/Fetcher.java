@@ -32,13 +32,16 @@ final class Fetcher {
             : new Highlighter(mapping, search.query(), fetch.highlights());
   }
 
-  Hit hit(int shard, Held held, float score, List<Value> sortValues) throws IOException {
+  Hit hit(int shard, String id, Held held, float score, List<Value> sortValues) throws IOException {
     Row row = held.row();
+    if (!row.live()) {
+      throw new IllegalStateException("a deleted document was ranked: " + id);
+    }
     byte[] source = filter == null ? NO_SOURCE : Summary.filter(row.summary(), filter);
     byte[] body = source == null || highlighter != null ? held.body() : NO_SOURCE;
     return new Hit(
         shard,
-        held.id().utf8ToString(),
+        id,
         row.version().number(),
         score,
         sortValues,

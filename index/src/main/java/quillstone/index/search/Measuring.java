@@ -3,9 +3,12 @@ package quillstone.index.search;
 import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
@@ -38,6 +41,19 @@ final class Measuring implements Tally {
     this.texts = this.terms.stream().map(term -> new BytesRef(term.text())).toList();
     this.snapshot = snapshot;
     holders = new long[texts.size()];
+  }
+
+  @Override
+  public boolean takeShortcut(ShardSet shards, BooleanSupplier stop) {
+    for (int i = 0; i < holders.length; i++) {
+      OptionalLong count = snapshot.derived().documentFrequency(terms.get(i), shards);
+      if (count.isEmpty() || stop.getAsBoolean()) {
+        Arrays.fill(holders, 0);
+        return false;
+      }
+      holders[i] = count.getAsLong();
+    }
+    return true;
   }
 
   @Override
@@ -84,7 +100,7 @@ final class Measuring implements Tally {
     int field = mapping.fields().indexOf(mapping.field(name));
     long documents = 0;
     long length = 0;
-    for (int shard : covered) {
+    for (int shard = covered.next(0); shard >= 0; shard = covered.next(shard + 1)) {
       Statistics.Field totals = snapshot.shard(shard).totals().get(field);
       documents += totals.documents();
       length += totals.terms();

@@ -18,8 +18,8 @@ import quillstone.index.upkeep.Workers;
 final class Scheduler implements AutoCloseable {
   /** A search. */
   interface Work {
-    /** Runs until it is over or the time has come, and says whether it is over. */
-    boolean runUntil(long deadlineNanos);
+    /** Runs until it is over or has had this much processor time, and says whether it is over. */
+    boolean runFor(long nanos);
 
     /** Gives part of what is left to new work, if it can be divided. */
     @Nullable Work split();
@@ -108,7 +108,7 @@ final class Scheduler implements AutoCloseable {
     long start = System.nanoTime();
     long turn =
         Math.clamp(FIRST_TURN_IN_MEANS * meanNanos, MIN_FIRST_TURN_NANOS, MAX_FIRST_TURN_NANOS);
-    if (!runUnlocked(work, start + turn)) {
+    if (!runUnlocked(work, turn)) {
       demoted.increment();
       requeue(work);
     }
@@ -117,7 +117,7 @@ final class Scheduler implements AutoCloseable {
 
   private void runCostly(Work work) {
     costlyRunning++;
-    boolean over = runUnlocked(work, System.nanoTime() + TURN_NANOS);
+    boolean over = runUnlocked(work, TURN_NANOS);
     costlyRunning--;
     if (!over) {
       requeue(work);
@@ -133,10 +133,10 @@ final class Scheduler implements AutoCloseable {
     }
   }
 
-  private boolean runUnlocked(Work work, long deadlineNanos) {
+  private boolean runUnlocked(Work work, long nanos) {
     lock.unlock();
     try {
-      return work.runUntil(deadlineNanos);
+      return work.runFor(nanos);
     } finally {
       lock.lock();
     }

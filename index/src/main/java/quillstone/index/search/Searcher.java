@@ -26,7 +26,9 @@ public final class Searcher implements ShardSearcher, AutoCloseable {
       MeterRegistry meters) {
     this.ledger = ledger;
     scheduler = new Scheduler(threads, meters);
-    context = new Execution.Context(archive, onFailure);
+    context =
+        new Execution.Context(
+            archive, onFailure, meters.counter("quillstone.index.searches.lucene"));
   }
 
   @Override
@@ -34,16 +36,18 @@ public final class Searcher implements ShardSearcher, AutoCloseable {
     for (Job job : jobs) {
       // Pinned here, not when the job's turn comes: by then a shard that the caller proved fresh
       // may have been dropped and created again, empty.
-      Snapshot snapshot = ledger.pin();
-      ShardSet notHeld = job.shards().minus(snapshot.held());
-      if (!notHeld.isEmpty()) {
-        job.decline(notHeld);
-      }
-      ShardSet shards = job.shards().minus(notHeld);
-      if (shards.isEmpty()) {
-        snapshot.close();
-      } else {
-        scheduler.submit(new Execution(context, job, shards, snapshot));
+      try (Snapshot snapshot = ledger.pin()) {
+        ShardSet slow = job.shards().minus(snapshot.derived().shards());
+        if (slow.isEmpty()) {
+          submit(job, job.shards(), snapshot);
+          continue;
+        }
+        submit(job, job.shards().minus(slow), snapshot);
+        submit(job, slow.intersect(snapshot.held()), snapshot);
+        ShardSet notHeld = slow.minus(snapshot.held());
+        if (!notHeld.isEmpty()) {
+          job.decline(notHeld);
+        }
       }
     }
   }
@@ -51,5 +55,11 @@ public final class Searcher implements ShardSearcher, AutoCloseable {
   @Override
   public void close() {
     scheduler.close();
+  }
+
+  private void submit(Job job, ShardSet shards, Snapshot snapshot) {
+    if (!shards.isEmpty()) {
+      scheduler.submit(new Execution(context, job, shards, snapshot.pinAgain()));
+    }
   }
 }

@@ -28,6 +28,7 @@ public final class Ledger {
 
   private final Archive archive;
   private final long maxRecentBytes;
+  private final Derived derived;
   private final @Nullable Shard[] shards;
 
   /** The frozen entries that later changes have superseded. Their fold must mask them. */
@@ -43,12 +44,13 @@ public final class Ledger {
   private volatile Snapshot published;
 
   /** The recent changes take up to {@code maxRecentBytes}, and the frozen ones as much again. */
-  public Ledger(Archive archive, long maxRecentBytes) {
+  public Ledger(Archive archive, long maxRecentBytes, Derived derived) {
+    this.derived = derived;
     this.archive = archive;
     this.maxRecentBytes = maxRecentBytes;
     shards = new Shard[archive.shardCount()];
     recent = new Recent(archive.mapping(), maxRecentBytes);
-    published = new Snapshot(shards.clone(), held, recent.view(), null, sequence, epoch);
+    published = snapshot();
   }
 
   /** Names who starts a fold. It is called under the lock, and must not block. */
@@ -75,23 +77,9 @@ public final class Ledger {
    * Keeps each change that is above the held version. It waits while the recent changes are full
    * and the frozen ones not yet folded. A shard that is not held fails the call, but not the rest.
    */
-  public synchronized void apply(List<Prepared> changes) throws IOException, InterruptedException {
-    NotHeldException notHeld = null;
-    try {
-      for (Prepared change : changes) {
-        awaitRoom();
-        if (held.contains(change.key().shard())) {
-          keepIfAbove(change);
-        } else {
-          notHeld = new NotHeldException(change.key().shard());
-        }
-      }
-    } finally {
-      publish();
-    }
-    if (notHeld != null) {
-      throw notHeld;
-    }
+  public void apply(List<Prepared> changes) throws IOException, InterruptedException {
+    derived.awaitRoom();
+    keepAll(changes);
   }
 
   /** Freezes the recent changes, unless there are none or others are still frozen. */
@@ -147,7 +135,7 @@ public final class Ledger {
 
   /** Starts to hold each shard that is not held yet. */
   public synchronized void add(List<Shard> added) {
-    added.stream().filter(shard -> !held.contains(shard.number())).forEach(this::hold);
+    hold(added.stream().filter(shard -> !held.contains(shard.number())).toList());
     publish();
   }
 
@@ -168,7 +156,7 @@ public final class Ledger {
   /** Holds the shard in place of whatever was held of it. */
   public synchronized void replace(Shard shard) {
     List<Segment> departed = forget(ShardSet.of(shard.number()));
-    hold(shard);
+    hold(List.of(shard));
     publishWithout(departed);
   }
 
@@ -185,6 +173,26 @@ public final class Ledger {
   public synchronized void close() {
     closed = true;
     notifyAll();
+  }
+
+  private synchronized void keepAll(List<Prepared> changes)
+      throws IOException, InterruptedException {
+    NotHeldException notHeld = null;
+    try {
+      for (Prepared change : changes) {
+        awaitRoom();
+        if (held.contains(change.key().shard())) {
+          keepIfAbove(change);
+        } else {
+          notHeld = new NotHeldException(change.key().shard());
+        }
+      }
+    } finally {
+      publish();
+    }
+    if (notHeld != null) {
+      throw notHeld;
+    }
   }
 
   private void keepIfAbove(Prepared change) throws IOException {
@@ -207,6 +215,7 @@ public final class Ledger {
       case Place.InMemory(Entry entry, _) -> recent.hide(entry);
     }
     shards[shard.number()] = shard.withTotals(shard.totals().replacing(old, change.row()));
+    derived.keep(change, old.live());
   }
 
   private void awaitRoom() throws InterruptedException {
@@ -231,13 +240,15 @@ public final class Ledger {
       departed.addAll(shard.files());
       shards[number] = null;
     }
+    derived.drop(numbers.intersect(held));
     held = held.minus(numbers);
     return departed;
   }
 
-  private void hold(Shard shard) {
-    shards[shard.number()] = shard;
-    held = held.union(ShardSet.of(shard.number()));
+  private void hold(List<Shard> added) {
+    added.forEach(shard -> shards[shard.number()] = shard);
+    held = held.union(ShardSet.of(added.stream().mapToInt(Shard::number).toArray()));
+    derived.hold(added, this::publish);
   }
 
   private Shard shard(int number) {
@@ -252,8 +263,13 @@ public final class Ledger {
     ended.leave();
   }
 
-  private void publish() {
+  private synchronized void publish() {
+    published = snapshot();
+  }
+
+  private Snapshot snapshot() {
     Recent.View frozenView = frozen == null ? null : frozen.view();
-    published = new Snapshot(shards.clone(), held, recent.view(), frozenView, sequence, epoch);
+    return new Snapshot(
+        shards.clone(), held, recent.view(), frozenView, derived.snapshot(), sequence, epoch);
   }
 }

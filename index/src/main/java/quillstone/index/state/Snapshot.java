@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.index.disk.Held;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Key;
+import quillstone.postings.PostingsSnapshot;
 
 /**
  * All of a node's shards at one moment. It never changes, and it shows exactly one version of each
@@ -19,6 +20,7 @@ public final class Snapshot implements AutoCloseable {
   private final ShardSet held;
   private final Recent.View recent;
   private final Recent.@Nullable View frozen;
+  private final PostingsSnapshot derived;
   private final long sequence;
   private final Epoch epoch;
 
@@ -27,12 +29,14 @@ public final class Snapshot implements AutoCloseable {
       ShardSet held,
       Recent.View recent,
       Recent.@Nullable View frozen,
+      PostingsSnapshot derived,
       long sequence,
       Epoch epoch) {
     this.shards = shards;
     this.held = held;
     this.recent = recent;
     this.frozen = frozen;
+    this.derived = derived;
     this.sequence = sequence;
     this.epoch = epoch;
   }
@@ -60,6 +64,11 @@ public final class Snapshot implements AutoCloseable {
   /** The changes that are being folded, if any. */
   public Recent.@Nullable View frozen() {
     return frozen;
+  }
+
+  /** The same documents, in the form that ranks fastest. It may lack some shards. */
+  public PostingsSnapshot derived() {
+    return derived;
   }
 
   /** How many changes have been kept since the node started. */

@@ -16,6 +16,9 @@ import org.slf4j.LoggerFactory;
 public final class Workers implements Executor, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Workers.class);
 
+  /** A thread that has had no work for this long ends. */
+  private static final int IDLE_SECONDS = 300;
+
   /** Work with no result. */
   public interface Chore {
     void run() throws Exception;
@@ -27,6 +30,8 @@ public final class Workers implements Executor, AutoCloseable {
   public Workers(String name, int threads) {
     this.name = name;
     pool = new ScheduledThreadPoolExecutor(threads, named(name));
+    pool.setKeepAliveTime(IDLE_SECONDS, TimeUnit.SECONDS);
+    pool.allowCoreThreadTimeOut(true);
     pool.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
   }
 

@@ -53,7 +53,7 @@ class SchedulerTest {
   private Scheduler.Work work(BooleanSupplier turn) {
     return new Scheduler.Work() {
       @Override
-      public boolean runUntil(long deadlineNanos) {
+      public boolean runFor(long nanos) {
         return turn.getAsBoolean();
       }
 
