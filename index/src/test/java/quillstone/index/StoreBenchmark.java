@@ -5,6 +5,7 @@ import static quillstone.index.TestIndex.await;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -136,6 +137,10 @@ final class StoreBenchmark {
     }
   }
 
+  private static Duration processTime() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
+  }
+
   private Change change(long number, byte[] body) {
     var version = new Version(false, 0, new Stamp(1, clock.incrementAndGet(), number));
     return new Change(Key.of(Corpus.id(number), index.archive.shardCount()), version, body);
@@ -148,17 +153,21 @@ final class StoreBenchmark {
       before.put(thread, threads.getThreadCpuTime(thread));
     }
     long allocated = threads.getTotalThreadAllocatedBytes();
+    Duration process = processTime();
     long start = System.nanoTime();
     phase.run();
     double seconds = (System.nanoTime() - start) / 1e9;
     var micros = new TreeMap<String, Long>();
+    long jvm = processTime().minus(process).toNanos();
     for (Thread thread : Thread.getAllStackTraces().keySet()) {
       long used =
           threads.getThreadCpuTime(thread.threadId()) - before.getOrDefault(thread.threadId(), 0L);
+      jvm -= used;
       if (thread.getName().startsWith("index-")) {
         micros.merge(thread.getName().replaceAll("^index-|-\\d+$", ""), used, Long::sum);
       }
     }
+    micros.put("collector and compiler", jvm);
     long total = micros.values().stream().mapToLong(Long::longValue).sum();
     micros.replaceAll((_, nanos) -> Math.round(nanos / 1e3 / count));
     micros.values().removeIf(each -> each == 0);

@@ -23,6 +23,7 @@ public final class DocumentAnalyzer {
   /** About what prose has, so that most documents' dictionaries never have to grow. */
   private static final int SOURCE_BYTES_PER_TERM = 8;
 
+  private static final int CHARS_PER_TOKEN = 5;
   private static final int MAX_EXPECTED_TERMS = 4096;
 
   private final FieldNumbers fields;
@@ -43,6 +44,7 @@ public final class DocumentAnalyzer {
   /** Gathers each field's tokens or numbers, since a source may interleave its fields' values. */
   private final class Draft implements SourceParser.Sink {
     private final Map<Integer, LongArrayList> values = new TreeMap<>();
+    private final AsciiWords words = new AsciiWords();
     private final TermDictionary terms;
     private int[] frequencies;
 
@@ -66,10 +68,12 @@ public final class DocumentAnalyzer {
       if (!tokens.isEmpty()) {
         tokens.add(-Analyzers.POSITION_GAP);
       }
-      try (TokenStream stream = Analyzers.of(field.analysis()).tokenStream("", value)) {
-        read(stream, number, tokens);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
+      tokens.ensureCapacity(tokens.size() + value.length() / CHARS_PER_TOKEN);
+      var text = new Text(number, field.analysis(), tokens);
+      if (field.analysis() == Mapping.Analysis.STANDARD) {
+        words.cut(value, text);
+      } else {
+        text.rest(value);
       }
     }
 
@@ -82,24 +86,6 @@ public final class DocumentAnalyzer {
       var row = new RowWriter();
       values.forEach((field, gathered) -> write(row, field, gathered.buffer, gathered.size()));
       return new AnalyzedDocument(fields, terms, frequencies, row.finish());
-    }
-
-    private void read(TokenStream stream, int field, LongArrayList tokens) throws IOException {
-      var text = stream.getAttribute(TermToBytesRefAttribute.class);
-      var step = stream.addAttribute(PositionIncrementAttribute.class);
-      stream.reset();
-      while (stream.incrementToken()) {
-        if (step.getPositionIncrement() > 1) {
-          tokens.add(1L - step.getPositionIncrement());
-        }
-        int term = term(field, text.getBytesRef());
-        frequencies[term]++;
-        tokens.add(term);
-      }
-      stream.end();
-      if (step.getPositionIncrement() > 0) {
-        tokens.add(-step.getPositionIncrement());
-      }
     }
 
     private void write(RowWriter row, int field, long[] gathered, int count) {
@@ -126,6 +112,47 @@ public final class DocumentAnalyzer {
 
     private LongArrayList valuesOf(int field) {
       return values.computeIfAbsent(field, _ -> new LongArrayList());
+    }
+
+    /** Takes the terms of one value of a text field. */
+    private final class Text implements AsciiWords.Sink {
+      private final int field;
+      private final Mapping.Analysis analysis;
+      private final LongArrayList tokens;
+
+      Text(int field, Mapping.Analysis analysis, LongArrayList tokens) {
+        this.field = field;
+        this.analysis = analysis;
+        this.tokens = tokens;
+      }
+
+      @Override
+      public void term(BytesRef text) {
+        int term = Draft.this.term(field, text);
+        frequencies[term]++;
+        tokens.add(term);
+      }
+
+      @Override
+      public void rest(String value) {
+        try (TokenStream stream = Analyzers.of(analysis).tokenStream("", value)) {
+          var text = stream.getAttribute(TermToBytesRefAttribute.class);
+          var step = stream.addAttribute(PositionIncrementAttribute.class);
+          stream.reset();
+          while (stream.incrementToken()) {
+            if (step.getPositionIncrement() > 1) {
+              tokens.add(1L - step.getPositionIncrement());
+            }
+            term(text.getBytesRef());
+          }
+          stream.end();
+          if (step.getPositionIncrement() > 0) {
+            tokens.add(-step.getPositionIncrement());
+          }
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
     }
   }
 }

@@ -15,6 +15,8 @@ final class GrowingList {
   private static final VarHandle LISTS = MethodHandles.arrayElementVarHandle(int[][].class);
   private static final VarHandle COUNT = MethodHandles.arrayElementVarHandle(int[].class);
 
+  private static final int[] EMPTY = {0};
+
   private GrowingList() {}
 
   /** Appends to the term's list, and returns the bytes by which it grew. */
@@ -29,6 +31,25 @@ final class GrowingList {
     list[count] = document << 16 | Math.min(frequency, MAX_FREQUENCY);
     COUNT.setRelease(list, 0, count);
     return (list.length - before) * Integer.BYTES;
+  }
+
+  /** Loads what appending to these terms' lists will need, overlapping the cache misses. */
+  static int touchEnds(int[][] lists, int[] terms) {
+    int loaded = 0;
+    int[][] found = new int[terms.length][];
+    for (int i = 0; i < terms.length; i++) {
+      found[i] = lists[terms[i]];
+    }
+    for (int i = 0; i < found.length; i++) {
+      found[i] = found[i] == null ? EMPTY : found[i];
+    }
+    for (int[] list : found) {
+      loaded += list[0];
+    }
+    for (int[] list : found) {
+      loaded += list[list[0]];
+    }
+    return loaded;
   }
 
   static int[] of(int[][] lists, int term) {

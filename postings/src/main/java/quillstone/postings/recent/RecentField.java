@@ -120,15 +120,16 @@ final class RecentField {
       return order;
     }
 
-    private int[] merge(int[] added, TermDictionary dictionary) {
-      var a = new BytesRef();
-      var b = new BytesRef();
-      Integer[] fresh = Arrays.stream(added).boxed().toArray(Integer[]::new);
-      Arrays.sort(fresh, (x, y) -> dictionary.textOf(x, a).compareTo(dictionary.textOf(y, b)));
+    private int[] merge(int[] fresh, TermDictionary dictionary) {
+      TermSorter.sort(fresh, dictionary);
+      if (order.length == 0) {
+        return fresh;
+      }
+      var view = new BytesRef();
       int[] merged = new int[order.length + fresh.length];
       int copied = 0;
       for (int i = 0; i < fresh.length; i++) {
-        int place = -1 - search(order, dictionary, dictionary.textOf(fresh[i], a));
+        int place = -1 - search(order, dictionary, dictionary.textOf(fresh[i], view));
         System.arraycopy(order, copied, merged, copied + i, place - copied);
         merged[place + i] = fresh[i];
         copied = place;

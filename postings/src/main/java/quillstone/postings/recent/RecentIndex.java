@@ -1,7 +1,7 @@
 package quillstone.postings.recent;
 
+import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
-import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.schema.Mapping;
 import quillstone.postings.analysis.AnalyzedDocument;
@@ -30,12 +30,14 @@ public final class RecentIndex {
   private final RecentField[] byField;
   private final Row cursor = new Row();
   private final RowWriter writer = new RowWriter();
-  private final BytesRef scratch = new BytesRef();
   private int[][] postings = new int[0][];
   private short[][] rows = new short[0][];
   private int size;
   private long arrayBytes;
   private @Nullable RecentReader reader;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
+  private int touched;
 
   public RecentIndex(Mapping mapping) {
     fields = new FieldNumbers(mapping);
@@ -50,11 +52,11 @@ public final class RecentIndex {
     if (size == MAX_DOCUMENTS) {
       throw new IllegalStateException("the index is full");
     }
-    int[] numbers = new int[document.terms().size()];
-    for (int local = 0; local < numbers.length; local++) {
-      numbers[local] = terms.add(document.terms(), local, scratch);
+    int[] numbers = terms.addAll(document.terms());
+    if (terms.size() > postings.length) {
+      postings = Arrays.copyOf(postings, terms.size() + terms.size() / 2);
     }
-    postings = ArrayUtil.grow(postings, terms.size());
+    touched = GrowingList.touchEnds(postings, numbers);
     for (int local = 0; local < numbers.length; local++) {
       post(numbers[local], document.terms().fieldOf(local), document.frequencies()[local]);
     }

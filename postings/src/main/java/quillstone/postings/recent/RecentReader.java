@@ -16,7 +16,6 @@ import org.apache.lucene.index.LeafMetaData;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.PointValues;
-import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.SortedDocValues;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.index.SortedSetDocValues;
@@ -41,20 +40,22 @@ import quillstone.postings.row.Row;
  */
 public final class RecentReader extends LeafReader {
   private final RecentSnapshot snapshot;
-  private final IntFunction<PostingsEnum> postings;
+  private final IntFunction<@Nullable Terms> terms;
   private final FieldNumbers fields;
   private volatile @Nullable FieldInfos fieldInfos;
 
   RecentReader(RecentSnapshot snapshot) {
-    this(snapshot, term -> new RecentPostings(snapshot, term));
+    this(
+        snapshot,
+        field -> snapshot.field(field).termCount() == 0 ? null : new RecentTerms(snapshot, field));
   }
 
   /**
-   * @param postings opens the postings of a term of the snapshot's dictionary
+   * @param terms opens a field's terms, if it has any
    */
-  RecentReader(RecentSnapshot snapshot, IntFunction<PostingsEnum> postings) {
+  RecentReader(RecentSnapshot snapshot, IntFunction<@Nullable Terms> terms) {
     this.snapshot = snapshot;
-    this.postings = postings;
+    this.terms = terms;
     fields = snapshot.fields();
   }
 
@@ -85,9 +86,7 @@ public final class RecentReader extends LeafReader {
   @Override
   public @Nullable Terms terms(String name) {
     int field = fields.of(name);
-    return field == FieldNumbers.UNMAPPED || snapshot.field(field).termCount() == 0
-        ? null
-        : new RecentTerms(snapshot, field, postings);
+    return field == FieldNumbers.UNMAPPED ? null : terms.apply(field);
   }
 
   @Override

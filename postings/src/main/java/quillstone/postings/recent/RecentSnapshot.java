@@ -67,6 +67,24 @@ public final class RecentSnapshot {
     return new Holders(term);
   }
 
+  /**
+   * Starts the loads of one step, 0 to 2, of looking up a term with this hash and its holders. Keep
+   * the result, or the compiler drops the loads.
+   */
+  public int touch(int hash, int step) {
+    if (step == 0) {
+      return terms.touchSlot(hash);
+    }
+    int term = terms.guess(hash);
+    if (term == TermDictionary.ABSENT) {
+      return 0;
+    }
+    int[] list = postings[term];
+    return step == 1
+        ? terms.touchEntry(term) + (list == null ? 0 : 1)
+        : terms.touchText(term) + list.length;
+  }
+
   synchronized TermOrder order() {
     if (order == null) {
       order = TermOrder.of(this);

@@ -1,25 +1,22 @@
 package quillstone.postings.recent;
 
 import java.io.IOException;
-import java.util.function.IntFunction;
 import org.apache.lucene.index.BaseTermsEnum;
 import org.apache.lucene.index.ImpactsEnum;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.SlowImpactsEnum;
-import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.postings.row.TermDictionary;
 
 /** One text or keyword field for Lucene. Exact look-ups hash; only other seeks need an order. */
-final class RecentTerms extends Terms {
+final class RecentTerms extends FieldTerms {
   private final RecentSnapshot snapshot;
   private final int field;
-  private final IntFunction<PostingsEnum> postings;
 
-  RecentTerms(RecentSnapshot snapshot, int field, IntFunction<PostingsEnum> postings) {
-    this.postings = postings;
+  RecentTerms(RecentSnapshot snapshot, int field) {
+    super(snapshot, field);
     this.snapshot = snapshot;
     this.field = field;
   }
@@ -32,41 +29,6 @@ final class RecentTerms extends Terms {
   @Override
   public long size() {
     return snapshot.field(field).termCount();
-  }
-
-  @Override
-  public long getSumTotalTermFreq() {
-    return snapshot.field(field).tokens();
-  }
-
-  @Override
-  public long getSumDocFreq() {
-    return snapshot.field(field).postings();
-  }
-
-  @Override
-  public int getDocCount() {
-    return snapshot.field(field).documents();
-  }
-
-  @Override
-  public boolean hasFreqs() {
-    return snapshot.fields().isText(field);
-  }
-
-  @Override
-  public boolean hasPositions() {
-    return hasFreqs();
-  }
-
-  @Override
-  public boolean hasOffsets() {
-    return false;
-  }
-
-  @Override
-  public boolean hasPayloads() {
-    return false;
   }
 
   private final class Cursor extends BaseTermsEnum {
@@ -119,12 +81,12 @@ final class RecentTerms extends Terms {
 
     @Override
     public int docFreq() {
-      return (int) postings.apply(term).cost();
+      return snapshot.holders(term).count();
     }
 
     @Override
     public long totalTermFreq() throws IOException {
-      PostingsEnum holders = postings.apply(term);
+      PostingsEnum holders = new RecentPostings(snapshot, term);
       long total = 0;
       while (holders.nextDoc() != PostingsEnum.NO_MORE_DOCS) {
         total += holders.freq();
@@ -134,7 +96,7 @@ final class RecentTerms extends Terms {
 
     @Override
     public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) {
-      return postings.apply(term);
+      return new RecentPostings(snapshot, term);
     }
 
     @Override

@@ -1,91 +1,127 @@
 package quillstone.postings.recent;
 
-import com.carrotsearch.hppc.IntArrayList;
-import java.io.IOException;
 import java.util.Arrays;
-import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
 import quillstone.postings.row.Row;
 
 /**
  * Some documents of a snapshot, inverted anew with their positions. One shard's slice has a small
  * part of the dictionary, so a bit for each rank finds and orders its terms, and a counting sort
- * groups its tokens: nothing is hashed or compared.
+ * groups its tokens: nothing is hashed or compared. Each look-up in a table of the whole snapshot
+ * has a short loop of its own, in which the processor overlaps the cache misses.
  */
 final class Slice {
-  private final RecentSnapshot whole;
   private final TermOrder order;
+  private final RecentSnapshot part;
   private final short[][] rows;
   private final RecentField[] fields;
   private final FixedBitSet ranksPresent;
   private final int[] presentBeforeWord;
-
-  /** Where each present term's occurrences start in the two arrays below. */
-  private final int[] starts;
-
-  private final int[] holderCounts;
-  private final char[] documents;
-  private final int[] positions;
+  private final SliceTerms.Inverted inverted;
 
   Slice(RecentSnapshot whole, int[] chosen) {
-    this.whole = whole;
     order = whole.order();
     rows = Arrays.stream(chosen).mapToObj(whole::row).toArray(short[][]::new);
     fields = new RecentField[whole.fields().size()];
     Arrays.setAll(fields, _ -> RecentField.presorted());
-    ranksPresent = new FixedBitSet(whole.terms().size());
+    part =
+        new RecentSnapshot(whole.fields(), whole.terms(), fields, new int[0][], rows, rows.length);
+    ranksPresent = new FixedBitSet(whole.terms().size() + 1);
     presentBeforeWord = new int[ranksPresent.getBits().length];
-    IntArrayList tokens = readRanks();
-    holderCounts = new int[listTerms()];
-    starts = new int[holderCounts.length + 1];
-    for (int i = 0; i < tokens.size(); i++) {
-      tokens.buffer[i] = placeOf(tokens.buffer[i]);
-      starts[tokens.buffer[i] + 1]++;
+
+    int[] tokens = new int[Arrays.stream(rows).mapToInt(row -> row.length).sum()];
+    int count = readTerms(tokens);
+    int[] rankByTerm = order.rankByTerm();
+    for (int i = 0; i < count; i++) {
+      tokens[i] = rankByTerm[tokens[i]];
     }
-    for (int place = 0; place < holderCounts.length; place++) {
+    for (int i = 0; i < count; i++) {
+      ranksPresent.set(tokens[i]);
+    }
+    int[] ranks = listRanks();
+    int[] starts = new int[ranks.length + 1];
+    for (int i = 0; i < count; i++) {
+      tokens[i] = placeOf(tokens[i]);
+      starts[tokens[i] + 1]++;
+    }
+    for (int place = 0; place < ranks.length; place++) {
       starts[place + 1] += starts[place];
     }
-    documents = new char[tokens.size()];
-    positions = new int[tokens.size()];
-    group(tokens.buffer);
+    int[] textStarts = new int[ranks.length + 1];
+    byte[] texts = copyTexts(ranks, textStarts);
+    inverted = new SliceTerms.Inverted(texts, textStarts, starts, new char[count], new int[count]);
+    group(tokens);
+    listKeywords(ranks);
   }
 
   RecentReader reader() {
-    var part =
-        new RecentSnapshot(whole.fields(), whole.terms(), fields, new int[0][], rows, rows.length);
-    return new RecentReader(part, this::postings);
+    return new RecentReader(part, this::terms);
   }
 
-  private IntArrayList readRanks() {
-    var ranks = new IntArrayList(Arrays.stream(rows).mapToInt(row -> row.length).sum());
+  private @Nullable SliceTerms terms(int field) {
+    int from = firstPlace(field);
+    int to = firstPlace(field + 1);
+    return from == to ? null : new SliceTerms(part, field, inverted, from, to);
+  }
+
+  private int readTerms(int[] terms) {
+    int count = 0;
     var row = new Row();
     for (int document = 0; document < rows.length; document++) {
       row.wrap(rows[document]);
       while (row.nextField()) {
         fields[row.field()].addDocument(document, row.length());
         while (!row.isNumeric() && row.hasToken()) {
-          int token = row.nextToken();
-          if (token >= 0) {
-            ranks.add(order.rankByTerm()[token]);
-            ranksPresent.set(order.rankByTerm()[token]);
-          }
+          terms[count] = row.nextToken();
+          count += terms[count] < 0 ? 0 : 1;
         }
+      }
+    }
+    return count;
+  }
+
+  private int[] listRanks() {
+    long[] words = ranksPresent.getBits();
+    int[] ranks = new int[ranksPresent.cardinality()];
+    int present = 0;
+    for (int word = 0; word < words.length; word++) {
+      presentBeforeWord[word] = present;
+      for (long bits = words[word]; bits != 0; bits &= bits - 1) {
+        ranks[present++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
       }
     }
     return ranks;
   }
 
-  private int listTerms() {
-    long[] words = ranksPresent.getBits();
-    int present = 0;
-    for (int word = 0; word < words.length; word++) {
-      presentBeforeWord[word] = present;
-      for (long bits = words[word]; bits != 0; bits &= bits - 1, present++) {
-        int term = order.termByRank()[word * Long.SIZE + Long.numberOfTrailingZeros(bits)];
-        fields[whole.terms().fieldOf(term)].addTerm(term);
+  private byte[] copyTexts(int[] ranks, int[] starts) {
+    int[] wholeStarts = order.textStarts();
+    int[] from = new int[ranks.length];
+    for (int place = 0; place < ranks.length; place++) {
+      from[place] = wholeStarts[ranks[place]];
+      starts[place + 1] = starts[place] + wholeStarts[ranks[place] + 1] - from[place];
+    }
+    byte[] texts = new byte[starts[ranks.length]];
+    for (int place = 0; place < ranks.length; place++) {
+      System.arraycopy(
+          order.texts(), from[place], texts, starts[place], starts[place + 1] - starts[place]);
+    }
+    return texts;
+  }
+
+  /** A keyword field's doc values need its terms by their numbers in the rows. */
+  private void listKeywords(int[] ranks) {
+    for (int field = 0; field < fields.length; field++) {
+      if (part.fields().isKeyword(field)) {
+        for (int place = firstPlace(field); place < firstPlace(field + 1); place++) {
+          fields[field].addTerm(order.termByRank()[ranks[place]]);
+        }
       }
     }
-    return present;
+  }
+
+  private int firstPlace(int field) {
+    return placeOf(order.firstRanks()[field]);
   }
 
   /** How many present terms have a lower rank. */
@@ -95,6 +131,8 @@ final class Slice {
   }
 
   private void group(int[] places) {
+    int[] starts = inverted.starts();
+    char[] documents = inverted.documents();
     int[] next = starts.clone();
     int read = 0;
     var row = new Row();
@@ -110,73 +148,12 @@ final class Slice {
           int place = places[read++];
           int at = next[place]++;
           if (at == starts[place] || documents[at - 1] != document) {
-            holderCounts[place]++;
             fields[row.field()].addPosting();
           }
           documents[at] = (char) document;
-          positions[at] = ++position;
+          inverted.positions()[at] = ++position;
         }
       }
-    }
-  }
-
-  private PostingsEnum postings(int term) {
-    int rank = order.rankByTerm()[term];
-    if (!ranksPresent.get(rank)) {
-      return new Occurrences(0, 0, 0);
-    }
-    int place = placeOf(rank);
-    return new Occurrences(starts[place], starts[place + 1], holderCounts[place]);
-  }
-
-  private final class Occurrences extends PlainPostings {
-    private final int stop;
-    private final int holders;
-    private int document = -1;
-    private int first;
-    private int end;
-    private int at;
-
-    Occurrences(int start, int stop, int holders) {
-      this.stop = stop;
-      this.holders = holders;
-      end = start;
-    }
-
-    @Override
-    public int nextDoc() {
-      first = end;
-      at = first;
-      document = first < stop ? documents[first] : NO_MORE_DOCS;
-      while (end < stop && documents[end] == document) {
-        end++;
-      }
-      return document;
-    }
-
-    @Override
-    public int advance(int target) throws IOException {
-      return slowAdvance(target);
-    }
-
-    @Override
-    public int docID() {
-      return document;
-    }
-
-    @Override
-    public int freq() {
-      return end - first;
-    }
-
-    @Override
-    public int nextPosition() {
-      return positions[at++];
-    }
-
-    @Override
-    public long cost() {
-      return holders;
     }
   }
 }

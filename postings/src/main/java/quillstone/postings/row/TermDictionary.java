@@ -1,7 +1,6 @@
 package quillstone.postings.row;
 
 import java.util.Arrays;
-import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 
@@ -22,11 +21,14 @@ public final class TermDictionary {
   private byte[] bytes;
   private int size;
 
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
+  private int touched;
+
   public TermDictionary(int expectedTerms) {
     this(
         new long[Integer.highestOneBit(expectedTerms + 1) * 4],
-        new int[(expectedTerms + 1) * STRIDE],
-        new byte[expectedTerms * 8],
+        new int[(expectedTerms + 2) * STRIDE],
+        new byte[(expectedTerms + 1) * 8],
         0);
   }
 
@@ -90,12 +92,17 @@ public final class TermDictionary {
   /** Gives the term the next number, even if it already has one. */
   public int append(int field, BytesRef text, int hash) {
     int start = start(size);
-    bytes = ArrayUtil.grow(bytes, Math.addExact(start, text.length));
+    int end = Math.addExact(start, text.length);
+    if (end > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.addExact(end, end / 2));
+    }
     System.arraycopy(text.bytes, text.offset, bytes, start, text.length);
-    entries = ArrayUtil.grow(entries, (size + 2) * STRIDE);
+    if ((size + 2) * STRIDE > entries.length) {
+      entries = Arrays.copyOf(entries, (size + size / 2 + 2) * STRIDE);
+    }
     entries[size * STRIDE] = hash;
     entries[size * STRIDE + 1] = field;
-    entries[(size + 1) * STRIDE + 2] = start + text.length;
+    entries[(size + 1) * STRIDE + 2] = end;
     place(size++);
     if (size * 2 > slots.length) {
       slots = new long[slots.length * 2];
@@ -109,6 +116,58 @@ public final class TermDictionary {
   /** Adds a term of another dictionary, with {@code view} as scratch. */
   public int add(TermDictionary other, int term, BytesRef view) {
     return add(other.fieldOf(term), other.textOf(term, view), other.hashOf(term));
+  }
+
+  /**
+   * Adds every term of another dictionary, and returns their numbers here. A look-up in a large
+   * dictionary waits for three cache misses in a row. Each step is first taken for all the terms,
+   * in a loop short enough that the processor overlaps their misses.
+   */
+  public int[] addAll(TermDictionary other) {
+    int[] numbers = new int[other.size];
+    int loaded = 0;
+    for (int term = 0; term < numbers.length; term++) {
+      loaded += touchSlot(other.hashOf(term));
+    }
+    for (int term = 0; term < numbers.length; term++) {
+      numbers[term] = Math.max(0, guess(other.hashOf(term)));
+    }
+    for (int guess : numbers) {
+      loaded += touchEntry(guess);
+    }
+    for (int guess : numbers) {
+      loaded += touchText(guess);
+    }
+    touched = loaded;
+    var view = new BytesRef();
+    for (int term = 0; term < numbers.length; term++) {
+      numbers[term] = add(other, term, view);
+    }
+    return numbers;
+  }
+
+  /** The first term with this hash, or {@link #ABSENT}. It reads only slots. */
+  public int guess(int hash) {
+    int mask = slots.length - 1;
+    long slot;
+    int at = hash & mask;
+    while ((slot = slots[at]) != 0 && (int) (slot >>> 32) != hash) {
+      at = (at + 1) & mask;
+    }
+    return (int) slot <= size ? (int) slot - 1 : ABSENT;
+  }
+
+  /** Like the next two, it only starts a load. Keep the result, or the compiler drops the load. */
+  public int touchSlot(int hash) {
+    return (int) slots[hash & (slots.length - 1)];
+  }
+
+  public int touchEntry(int term) {
+    return fieldOf(term) + start(term + 1);
+  }
+
+  public int touchText(int term) {
+    return bytes[Math.min(start(term), bytes.length - 1)];
   }
 
   public long bytesUsed() {
