@@ -43,15 +43,15 @@ class FetchTest {
             "d",
             """
             { "title" : "a, \\"b\\" , " , "body":"%1$s", "n": 1.50 ,"o": {"p": [1, {"q": "%1$s"}]},
-              "o.r": null, "kind": ["é"]
+              "o.r": null, "t\\u0069tle2": 1, "titles": 2, "kind": ["é"]
             }"""
                 .formatted("seal ".repeat(200)));
     index.apply(List.of(filing));
     index.checkpoint();
     List<List<String>> paths =
         List.of(
-                "", "title", "title n", "body", "o", "o.r", "o.p.q", "*", "t*", "*y", "body o",
-                "k*d")
+                "", "title", "title n", "title2", "body", "o", "o.r", "o.p.q", "*", "t*", "*y",
+                "body o", "k*d")
             .stream()
             .map(text -> text.isEmpty() ? List.<String>of() : List.of(text.split(" ", -1)))
             .toList();

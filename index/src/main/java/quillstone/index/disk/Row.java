@@ -1,6 +1,7 @@
 package quillstone.index.disk;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.DataOutput;
 import quillstone.model.document.Stamp;
@@ -14,11 +15,26 @@ import quillstone.model.document.Version;
  * @param summary see {@link Summary}
  */
 public record Row(Version version, boolean live, int[] lengths, byte[] summary) {
+  /** Where the summary starts in a {@link #caption}. */
+  public static final int CAPTION_SUMMARY = Long.BYTES;
+
   private static final int LIVE = 1;
   private static final int TAKEN_DOWN = 2;
 
   public static Row deletion(Version version) {
     return new Row(version, false, new int[0], new byte[0]);
+  }
+
+  /** All that most hits need of a document: the number of its version, and its summary. */
+  public byte[] caption() {
+    return ByteBuffer.allocate(CAPTION_SUMMARY + summary.length)
+        .putLong(version.number())
+        .put(summary)
+        .array();
+  }
+
+  public static long versionNumberIn(byte[] caption) {
+    return ByteBuffer.wrap(caption).getLong();
   }
 
   void write(DataOutput out) throws IOException {

@@ -1,75 +1,138 @@
 package quillstone.index.disk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
-import org.apache.lucene.util.BytesRefBuilder;
+import java.util.Arrays;
+import org.apache.lucene.store.ByteArrayDataInput;
+import org.apache.lucene.store.ByteArrayDataOutput;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.schema.Json;
 import quillstone.model.schema.SourceFilter;
-import quillstone.model.wire.Codec;
 
 /**
  * The short members of a source, kept uncompressed so that fetching a title never unpacks a body.
- *
- * @param json an object with those members, copied byte for byte
- * @param omitted the keys of the other members
+ * It is a list of pieces, one for each member: a length and a kind in one number, then the bytes.
+ * An instance applies one filter to summaries, for one thread.
  */
-public record Summary(byte[] json, List<String> omitted) {
-  private static final Codec<Summary> CODEC = Codec.of(Summary.class);
-  private static final int MAX_MEMBER_BYTES = 400;
-  private static final int MAX_BYTES = 1024;
-  private static final int MAX_OMITTED = 16;
+public final class Summary {
+  /** A member with a single value and a plain key, copied byte for byte. */
+  private static final int SIMPLE = 0;
 
-  /** The encoded summary of a valid source, or no bytes if it has too many members to have one. */
+  /** Any other short member, copied byte for byte. */
+  private static final int NESTED = 1;
+
+  /** The key of a long member. */
+  private static final int OMITTED = 2;
+
+  private static final int KIND_BITS = 2;
+  private static final int MAX_HEADER_BYTES = 2;
+  private static final int MAX_MEMBER_BYTES = 400;
+
+  /** Past this, even short members are omitted. */
+  private static final int FULL_BYTES = 768;
+
+  private static final int MAX_BYTES = 1024;
+
+  private final SourceFilter filter;
+
+  /** Each included key with its quotes, or null if the filter is more than a list of plain keys. */
+  private final byte @Nullable [][] quotedKeys;
+
+  private final byte[] scratch = new byte[MAX_BYTES + 1];
+
+  public Summary(SourceFilter filter) {
+    this.filter = filter;
+    boolean keysOnly =
+        filter.excludes().isEmpty() && filter.includes().stream().allMatch(Summary::isPlain);
+    quotedKeys =
+        keysOnly
+            ? filter.includes().stream()
+                .map(key -> ('"' + key + '"').getBytes(UTF_8))
+                .toArray(byte[][]::new)
+            : null;
+  }
+
+  /** The summary of a valid source, or no bytes if it has too many members to have one. */
   public static byte[] of(byte[] source) throws IOException {
-    var json = new BytesRefBuilder();
-    var omitted = new ArrayList<String>();
-    try (JsonParser parser = Json.FACTORY.createParser(source)) {
-      parser.nextToken();
-      parser.nextToken();
-      json.append((byte) '{');
-      while (parser.currentToken() == JsonToken.FIELD_NAME) {
-        String key = parser.currentName();
-        int start = (int) parser.currentTokenLocation().getByteOffset();
-        parser.nextToken();
-        parser.skipChildren();
-        parser.nextToken();
-        int length = endOfValueBefore(source, parser) - start;
-        if (length <= MAX_MEMBER_BYTES && json.length() + length <= MAX_BYTES) {
-          if (json.length() > 1) {
-            json.append((byte) ',');
-          }
-          json.append(source, start, length);
-        } else if (omitted.size() < MAX_OMITTED) {
-          omitted.add(key);
+    byte[] pieces = new byte[MAX_BYTES];
+    var out = new ByteArrayDataOutput(pieces);
+    try (JsonParser json = Json.FACTORY.createParser(source)) {
+      json.nextToken();
+      json.nextToken();
+      while (json.currentToken() == JsonToken.FIELD_NAME) {
+        String key = json.currentName();
+        int start = tokenStart(json);
+        boolean simple = json.nextToken().isScalarValue() && isSpelledPlainly(key, source, start);
+        json.skipChildren();
+        json.nextToken();
+        int length = endOfValueBefore(source, tokenStart(json)) - start;
+        if (length <= MAX_MEMBER_BYTES && out.getPosition() + length <= FULL_BYTES) {
+          out.writeVInt(length << KIND_BITS | (simple ? SIMPLE : NESTED));
+          out.writeBytes(source, start, length);
         } else {
-          return new byte[0];
+          byte[] name = key.getBytes(UTF_8);
+          if (out.getPosition() + MAX_HEADER_BYTES + name.length > MAX_BYTES) {
+            return new byte[0];
+          }
+          out.writeVInt(name.length << KIND_BITS | OMITTED);
+          out.writeBytes(name, name.length);
         }
       }
-      json.append((byte) '}');
     }
-    return CODEC.encode(new Summary(json.toBytesRef().bytes, omitted));
+    return Arrays.copyOf(pieces, out.getPosition());
   }
 
-  /** What the filter keeps of the source, or null if the summary may not hold all of that. */
-  public static byte @Nullable [] filter(byte[] encoded, SourceFilter filter) {
+  /**
+   * What the filter keeps of the source whose summary starts at the offset, or null if the summary
+   * may not hold all of that.
+   */
+  public byte @Nullable [] filter(byte[] bytes, int offset) {
     // With no filter the source comes back byte for byte, white space and all.
-    if (encoded.length == 0 || (filter.includes().isEmpty() && filter.excludes().isEmpty())) {
+    if (offset == bytes.length || (filter.includes().isEmpty() && filter.excludes().isEmpty())) {
       return null;
     }
-    Summary summary = CODEC.decode(encoded);
-    for (String key : summary.omitted) {
-      if (mayKeep(filter, key)) {
-        return null;
+    var in = new ByteArrayDataInput(bytes, offset, bytes.length - offset);
+    boolean filtered = quotedKeys != null;
+    int size = 0;
+    while (!in.eof()) {
+      int header = in.readVInt();
+      int kind = header & ((1 << KIND_BITS) - 1);
+      int length = header >>> KIND_BITS;
+      int start = in.getPosition();
+      in.skipBytes(length);
+      if (kind == OMITTED) {
+        if (mayKeep(new String(bytes, start, length, UTF_8))) {
+          return null;
+        }
+      } else if (kind == NESTED || mayKeep(bytes, start, length)) {
+        filtered &= kind == SIMPLE;
+        scratch[size++] = ',';
+        System.arraycopy(bytes, start, scratch, size, length);
+        size += length;
       }
     }
-    return filter.apply(summary.json);
+    byte[] json = Arrays.copyOf(scratch, Math.max(size, 1) + 1);
+    json[0] = '{';
+    json[json.length - 1] = '}';
+    return filtered ? json : filter.apply(json);
   }
 
-  private static boolean mayKeep(SourceFilter filter, String key) {
+  private boolean mayKeep(byte[] bytes, int start, int length) {
+    if (quotedKeys == null) {
+      return true;
+    }
+    for (byte[] key : quotedKeys) {
+      if (Arrays.equals(key, 0, key.length, bytes, start, start + Math.min(length, key.length))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean mayKeep(String key) {
     if (filter.excludes().contains(key)) {
       return false;
     }
@@ -83,9 +146,28 @@ public record Summary(byte[] json, List<String> omitted) {
     return filter.includes().isEmpty();
   }
 
+  private static boolean isPlain(String key) {
+    for (int i = 0; i < key.length(); i++) {
+      char each = key.charAt(i);
+      if (each < ' ' || each > '~' || "\"\\.*".indexOf(each) >= 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** An escape is longer than the character that it stands for. */
+  private static boolean isSpelledPlainly(String key, byte[] source, int start) {
+    return isPlain(key) && source[start + 1 + key.length()] == '"';
+  }
+
+  private static int tokenStart(JsonParser json) {
+    return (int) json.currentTokenLocation().getByteOffset();
+  }
+
   /** Steps back over the comma and white space, which spares decoding a long string. */
-  private static int endOfValueBefore(byte[] source, JsonParser parser) {
-    int end = (int) parser.currentTokenLocation().getByteOffset();
+  private static int endOfValueBefore(byte[] source, int nextToken) {
+    int end = nextToken;
     while (source[end - 1] == ',' || Character.isWhitespace(source[end - 1] & 0xFF)) {
       end--;
     }

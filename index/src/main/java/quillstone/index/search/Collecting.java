@@ -1,6 +1,7 @@
 package quillstone.index.search;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.apache.lucene.search.BulkScorer;
@@ -9,6 +10,7 @@ import org.apache.lucene.search.Scorable;
 import org.apache.lucene.search.ScoreMode;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.search.BestHits.Candidate;
+import quillstone.index.search.Fetcher.Winner;
 import quillstone.model.schema.Archive;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Hit;
@@ -58,8 +60,19 @@ final class Collecting {
     return scorer == null ? Steps.NONE : new Pass(leaf, scorer);
   }
 
-  List<Candidate> winners() {
-    return best.inOrder();
+  List<Winner> winners() throws IOException {
+    var winners = new ArrayList<Winner>();
+    for (Candidate each : best.inOrder()) {
+      winners.add(
+          new Winner(
+              each.shard(),
+              each.id().utf8ToString(),
+              each.score(),
+              each.sortValues(),
+              each.held().row().caption(),
+              each::held));
+    }
+    return winners;
   }
 
   Finding finding(List<Hit> hits) {

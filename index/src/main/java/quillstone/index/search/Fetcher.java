@@ -1,10 +1,9 @@
 package quillstone.index.search;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.disk.Held;
 import quillstone.index.disk.Row;
@@ -20,32 +19,53 @@ import quillstone.model.search.Value;
 final class Fetcher {
   private static final byte[] NO_SOURCE = new byte[0];
 
-  private final @Nullable SourceFilter filter;
+  /**
+   * A document among the best.
+   *
+   * @param caption see {@link Row#caption}
+   * @param held asked only if the body is needed
+   */
+  record Winner(
+      int shard,
+      String id,
+      float score,
+      List<Value> sortValues,
+      byte[] caption,
+      IOSupplier<Held> held) {}
+
+  private final SourceFilter filter;
+  private final @Nullable Summary summaries;
   private final @Nullable Highlighter highlighter;
+
+  private boolean readsBodies;
 
   Fetcher(Mapping mapping, Search search) {
     Fetch fetch = search.fetch();
-    filter = fetch.source() ? new SourceFilter(fetch.includes(), fetch.excludes()) : null;
+    filter = new SourceFilter(fetch.includes(), fetch.excludes());
+    summaries = fetch.source() ? new Summary(filter) : null;
     highlighter =
         fetch.highlights().isEmpty()
             ? null
             : new Highlighter(mapping, search.query(), fetch.highlights());
   }
 
-  Hit hit(int shard, String id, Held held, float score, List<Value> sortValues) throws IOException {
-    Row row = held.row();
-    if (!row.live()) {
-      throw new IllegalStateException("a deleted document was ranked: " + id);
-    }
-    byte[] source = filter == null ? NO_SOURCE : Summary.filter(row.summary(), filter);
-    byte[] body = source == null || highlighter != null ? held.body() : NO_SOURCE;
+  /** Whether the last hit needed its body. */
+  boolean readsBodies() {
+    return readsBodies;
+  }
+
+  Hit hit(Winner winner) throws IOException {
+    byte[] source =
+        summaries == null ? NO_SOURCE : summaries.filter(winner.caption, Row.CAPTION_SUMMARY);
+    readsBodies = source == null || highlighter != null;
+    byte[] body = readsBodies ? winner.held.get().body() : NO_SOURCE;
     return new Hit(
-        shard,
-        id,
-        row.version().number(),
-        score,
-        sortValues,
-        source == null ? requireNonNull(filter).apply(body) : source,
+        winner.shard,
+        winner.id,
+        Row.versionNumberIn(winner.caption),
+        winner.score,
+        winner.sortValues,
+        source == null ? filter.apply(body) : source,
         highlighter == null ? Map.of() : highlighter.snippets(body));
   }
 }

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.apache.lucene.document.SortedNumericDocValuesField;
+import org.apache.lucene.document.SortedSetDocValuesField;
 import org.apache.lucene.index.MultiReader;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BulkScorer;
@@ -74,7 +75,16 @@ final class LuceneQuery {
       case Query.Term term -> term(term);
       case Query.Phrase phrase -> phrase(phrase);
       case Query.Terms terms -> constantScore(anyOf(terms));
-      case Query.Wildcard wildcard -> constantScore(new BoundedWildcard(wildcard, abandoned));
+      case Query.Wildcard wildcard -> constantScore(new BoundedExpansion(wildcard, abandoned));
+      // A keyword may have a value for every document, and its doc values need no expansion.
+      case Query.TermRange range when SortValues.isKeyword(archive.mapping(), range.field()) ->
+          SortedSetDocValuesField.newSlowRangeQuery(
+              range.field(),
+              BoundedExpansion.bytes(range.from()),
+              BoundedExpansion.bytes(range.to()),
+              range.fromIncluded(),
+              range.toIncluded());
+      case Query.TermRange range -> constantScore(new BoundedExpansion(range, abandoned));
       case Query.Range(String field, long min, long max) ->
           SortedNumericDocValuesField.newSlowRangeQuery(field, min, max);
       case Query.Ids(List<String> ids) -> new IdsQuery(ids, archive.shardCount());

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.disk.Held;
+import quillstone.index.search.Fetcher.Winner;
 import quillstone.index.state.Snapshot;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Key;
@@ -53,23 +54,19 @@ final class Ranking implements Tally {
   }
 
   @Override
-  public Steps conclude() {
+  public Steps conclude() throws IOException {
     var fetcher = new Fetcher(archive.mapping(), task.search());
-    List<Match> ranked = matches;
-    if (ranked != null) {
-      return fetchEach(
-          ranked,
-          match -> fetcher.hit(match.shard(), match.id(), held(match), match.score(), List.of()));
-    }
-    return fetchEach(
-        collecting().winners(),
-        winner ->
-            fetcher.hit(
-                winner.shard(),
-                winner.id().utf8ToString(),
-                winner.held(),
-                winner.score(),
-                winner.sortValues()));
+    List<Winner> winners = matches == null ? collecting().winners() : winners(matches);
+    // Unpacking or highlighting a long filing takes milliseconds, and a title takes no time.
+    return () -> {
+      while (hits.size() < winners.size()) {
+        hits.add(fetcher.hit(winners.get(hits.size())));
+        if (fetcher.readsBodies()) {
+          break;
+        }
+      }
+      return hits.size() < winners.size();
+    };
   }
 
   @Override
@@ -81,17 +78,19 @@ final class Ranking implements Tally {
     return new Finding.Ranked(hits, hits.size(), all, List.of());
   }
 
-  private interface Fetching<T> {
-    Hit hit(T winner) throws IOException;
-  }
-
-  private <T> Steps fetchEach(List<T> winners, Fetching<T> fetching) {
-    return () -> {
-      if (hits.size() < winners.size()) {
-        hits.add(fetching.hit(winners.get(hits.size())));
-      }
-      return hits.size() < winners.size();
-    };
+  private List<Winner> winners(List<Match> ranked) {
+    var winners = new ArrayList<Winner>(ranked.size());
+    for (Match match : ranked) {
+      winners.add(
+          new Winner(
+              match.shard(),
+              match.id(),
+              match.score(),
+              List.of(),
+              match.payload(),
+              () -> held(match)));
+    }
+    return winners;
   }
 
   private Held held(Match match) throws IOException {

@@ -1,5 +1,6 @@
 package quillstone.index.state;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -7,11 +8,13 @@ import java.util.concurrent.Executor;
 import org.apache.lucene.index.LeafReader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quillstone.index.disk.Held;
 import quillstone.index.disk.Segment;
 import quillstone.model.cluster.ShardSet;
 import quillstone.postings.NodePostings;
 import quillstone.postings.PostingsSnapshot;
 import quillstone.postings.load.StoredDocuments;
+import quillstone.postings.segment.Label;
 
 /**
  * Tells the postings that the node derives across its shards of each change in the ledger. The
@@ -70,7 +73,7 @@ public final class Derived {
   void keep(Prepared change, boolean wasLive) {
     try {
       if (change.document() != null) {
-        postings.put(change.key(), change.document(), wasLive);
+        postings.put(change.key(), change.document(), wasLive, change.row().caption());
       } else if (wasLive) {
         postings.remove(change.key());
       }
@@ -89,6 +92,10 @@ public final class Derived {
     return postings.snapshot();
   }
 
+  private static Label label(Shard shard, Held held) throws IOException {
+    return Label.of(shard.number(), held.id(), held.row().caption());
+  }
+
   private static List<StoredDocuments> documents(List<Shard> shards) {
     var documents = new ArrayList<StoredDocuments>();
     for (Shard shard : shards) {
@@ -97,10 +104,9 @@ public final class Derived {
         if (reader != null) {
           documents.add(
               new StoredDocuments(
-                  shard.number(),
                   reader,
                   document -> !masked.current().hides(document),
-                  document -> masked.segment().rows().get(document).id()));
+                  document -> label(shard, masked.segment().rows().get(document))));
         }
       }
     }

@@ -1,6 +1,7 @@
 package quillstone.model.search;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A query whose text has been analyzed. Each case matches and scores as the Lucene query of the
@@ -36,6 +37,15 @@ public sealed interface Query {
 
   /** A date or number from min to max, both included, in the form that the mapping indexes. */
   record Range(String field, long min, long max) implements Query {}
+
+  /** A term of a text or keyword field between two bounds, by UTF-8 bytes. Null is no bound. */
+  record TermRange(
+      String field,
+      @Nullable String from,
+      boolean fromIncluded,
+      @Nullable String to,
+      boolean toIncluded)
+      implements Query {}
 
   /** A term that fits the pattern: * is any text, ? is one character, and \ escapes. */
   record Wildcard(String field, String pattern) implements Query {}

@@ -23,7 +23,7 @@ record ScorerCompiler(FieldNumbers fields, Statistics statistics, Survey survey)
       case Query.Boost(Query inner, float factor) -> compile(inner, factor * boost);
       case Query.ConstantScore(Query inner) -> new Scorer.Constant(compile(inner, 0), boost);
       case Query.MatchNone _ -> new Scorer.DisMax(new Scorer[0], 0);
-      case Query.Wildcard _, Query.Ids _, Query.Exists _, Query.MatchAll _ ->
+      case Query.TermRange _, Query.Wildcard _, Query.Ids _, Query.Exists _, Query.MatchAll _ ->
           throw new IllegalArgumentException("the survey declines " + query);
     };
   }

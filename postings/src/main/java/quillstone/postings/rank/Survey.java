@@ -61,7 +61,8 @@ final class Survey {
       case Query.ConstantScore(Query inner) ->
           (!scoring || inner instanceof Query.Term) && visit(inner, false, depth + 1);
       case Query.MatchNone _ -> true;
-      case Query.Wildcard _, Query.Ids _, Query.Exists _, Query.MatchAll _ -> false;
+      case Query.TermRange _, Query.Wildcard _, Query.Ids _, Query.Exists _, Query.MatchAll _ ->
+          false;
     };
   }
 

@@ -35,6 +35,7 @@ final class ScoredTerms {
       case Query.ConstantScore _,
           Query.Terms _,
           Query.Range _,
+          Query.TermRange _,
           Query.Wildcard _,
           Query.Ids _,
           Query.Exists _,

@@ -20,6 +20,7 @@ import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.ScoreDoc;
 import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.search.TermRangeQuery;
 import org.apache.lucene.search.WildcardQuery;
 import org.apache.lucene.search.similarities.BM25Similarity;
 import org.apache.lucene.store.ByteBuffersDirectory;
@@ -91,6 +92,9 @@ public final class PlainIndex {
       case Query.Terms terms -> anyOf(terms.field(), terms.texts());
       case Query.Ids ids -> anyOf("_id", ids.ids());
       case Query.Range range -> LongField.newRangeQuery(range.field(), range.min(), range.max());
+      case Query.TermRange range ->
+          TermRangeQuery.newStringRange(
+              range.field(), range.from(), range.to(), range.fromIncluded(), range.toIncluded());
       case Query.Wildcard like -> new WildcardQuery(new Term(like.field(), like.pattern()));
       case Query.Exists exists -> new FieldExistsQuery(exists.field());
       default -> throw new IllegalArgumentException("not a leaf: " + query);

@@ -104,7 +104,15 @@ public final class RandomQueries {
       case 0, 1, 2 -> phrase();
       case 3 -> new Query.Terms(field.name(), some(0, 4, () -> text(field)));
       case 4, 5 -> range();
-      case 6 -> new Query.Wildcard(field.name(), corpus.pick(PATTERNS));
+      case 6 ->
+          random.nextBoolean()
+              ? new Query.Wildcard(field.name(), corpus.pick(PATTERNS))
+              : new Query.TermRange(
+                  field.name(),
+                  random.nextInt(3) == 0 ? null : text(field),
+                  random.nextBoolean(),
+                  random.nextInt(3) == 0 ? null : text(field),
+                  random.nextBoolean());
       case 7 -> new Query.Ids(some(0, 8, corpus::anyId));
       case 8 -> new Query.Exists(field(Mapping.Type.values()).name());
       case 9 -> random.nextInt(3) == 0 ? new Query.MatchNone() : new Query.MatchAll();

@@ -7,7 +7,9 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.search.WildcardQuery;
 import org.apache.lucene.util.SmallFloat;
 import org.apache.lucene.util.automaton.Operations;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.schema.Mapping;
+import quillstone.model.search.HitOrder;
 import quillstone.model.search.Query;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Value;
@@ -40,6 +42,7 @@ record Scoring(Mapping mapping, Statistics statistics, ParsedDocument document) 
       case Query.Terms(String field, List<String> texts) ->
           constant(texts.stream().anyMatch(document.field(field).terms()::contains), boost);
       case Query.Range range -> constant(inRange(range), boost);
+      case Query.TermRange range -> constant(inRange(range), boost);
       case Query.Wildcard wildcard -> constant(fits(wildcard), boost);
       case Query.Ids(List<String> ids) -> constant(ids.contains(document.id()), boost);
       case Query.Exists(String field) -> constant(!document.field(field).values.isEmpty(), boost);
@@ -112,6 +115,16 @@ record Scoring(Mapping mapping, Statistics statistics, ParsedDocument document) 
   private boolean inRange(Query.Range range) {
     return document.field(range.field()).values.stream()
         .anyMatch(v -> v instanceof Value.Numeric(long n) && range.min() <= n && n <= range.max());
+  }
+
+  private boolean inRange(Query.TermRange range) {
+    return document.field(range.field()).terms().stream()
+        .filter(term -> inOrder(range.from(), term, range.fromIncluded()))
+        .anyMatch(term -> inOrder(term, range.to(), range.toIncluded()));
+  }
+
+  private static boolean inOrder(@Nullable String a, @Nullable String b, boolean mayEqual) {
+    return a == null || b == null || HitOrder.compareText(a, b) < (mayEqual ? 1 : 0);
   }
 
   private boolean fits(Query.Wildcard wildcard) {
