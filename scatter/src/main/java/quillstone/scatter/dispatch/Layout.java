@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import quillstone.model.cluster.Member;
@@ -20,28 +21,32 @@ import quillstone.scatter.message.Level;
  * replicas, so one router serves both.
  */
 final class Layout {
-  /** A target, and all the shards that it can be asked for. */
-  record Source(Target target, String rack, ShardSet shards) {}
+  /**
+   * A target, and all the shards that it can be asked for.
+   *
+   * @param groups the same shards, by copyset or slice
+   */
+  record Source(Target target, String rack, ShardSet shards, List<ShardSet> groups) {}
 
   private static final int RELAYS_PER_SLICE = 4;
 
-  /** It bounds the peers of a relay, whatever the size of the cluster. */
-  private static final int MAX_COPYSETS_PER_SLICE = 32;
-
   private final List<Source> sources = new ArrayList<>();
   private final List<List<Source>> byShard;
-  private final int groups;
 
   private Layout(ShardMap map, List<Copyset> groups, Level level) {
-    var held = new LinkedHashMap<NodeId, ShardSet>();
+    var held = new LinkedHashMap<NodeId, List<ShardSet>>();
     for (Copyset group : groups) {
-      group.nodes().forEach(node -> held.merge(node, group.shards(), ShardSet::union));
+      group
+          .nodes()
+          .forEach(node -> held.computeIfAbsent(node, _ -> new ArrayList<>()).add(group.shards()));
     }
     Map<NodeId, String> racks = racks(map);
     var byNode = new HashMap<NodeId, Source>();
     held.forEach(
-        (node, shards) -> {
-          var source = new Source(new Target(node, level), racks.getOrDefault(node, ""), shards);
+        (node, sets) -> {
+          ShardSet shards = sets.stream().reduce(ShardSet.EMPTY, ShardSet::union);
+          var source =
+              new Source(new Target(node, level), racks.getOrDefault(node, ""), shards, sets);
           sources.add(source);
           byNode.put(node, source);
         });
@@ -50,7 +55,6 @@ final class Layout {
       List<Source> holders = group.nodes().stream().map(byNode::get).toList();
       group.shards().forEach(shard -> byShard.set(shard, holders));
     }
-    this.groups = groups.size();
   }
 
   static Layout ofReplicas(ShardMap map) {
@@ -58,13 +62,11 @@ final class Layout {
   }
 
   /**
-   * Cuts n copysets into about √n slices. Each coordinator keeps to a few relays of its own in each
-   * slice, so that its links are few and warm, and all coordinators together use every node.
+   * Each coordinator keeps to a few relays of its own in each slice, so that its links are few and
+   * warm, and all coordinators together use every node.
    */
   static Layout ofRelays(ShardMap map, NodeId coordinator) {
-    List<Copyset> copysets = map.copysets();
-    int width = Math.min(MAX_COPYSETS_PER_SLICE, (int) Math.ceil(Math.sqrt(copysets.size())));
-    int count = Math.ceilDiv(copysets.size(), width);
+
     int rank =
         map.members().stream()
             .filter(member -> member.has(Role.COORDINATOR))
@@ -73,8 +75,7 @@ final class Layout {
             .indexOf(coordinator);
     Map<NodeId, String> racks = racks(map);
     var slices = new ArrayList<Copyset>();
-    for (int i = 0; i < count; i++) {
-      var slice = copysets.subList(i * copysets.size() / count, (i + 1) * copysets.size() / count);
+    for (List<Copyset> slice : Slices.of(map.copysets())) {
       slices.add(new Copyset(relays(slice, rank, racks), ShardSet.unionOf(slice, Copyset::shards)));
     }
     return new Layout(map, slices, Level.RELAY);
@@ -88,11 +89,6 @@ final class Layout {
     return shard < byShard.size() ? byShard.get(shard) : List.of();
   }
 
-  /** How many copysets or slices there are. */
-  int groups() {
-    return groups;
-  }
-
   /** Takes nodes from different copysets, so that their leaf work can shift to their peers. */
   private static List<NodeId> relays(List<Copyset> slice, int rank, Map<NodeId, String> racks) {
     var nodes = new ArrayList<NodeId>();
@@ -102,6 +98,7 @@ final class Layout {
         nodes.add(members.get((slot + i) % members.size()));
       }
     }
+    nodes = new ArrayList<>(new LinkedHashSet<>(nodes));
     Collections.rotate(nodes, -rank * RELAYS_PER_SLICE);
     var racksTaken = new HashSet<String>();
     var otherRacksFirst = new ArrayList<NodeId>();

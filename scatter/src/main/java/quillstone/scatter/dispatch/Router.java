@@ -27,6 +27,9 @@ final class Router {
   /** So few shards are asked of their replicas directly, even in a large cluster. */
   private static final int MAX_DIRECT_SHARDS = 8;
 
+  /** A peer leaves a further copyset to another whose weight is this many times its own. */
+  private static final double SPARE_FACTOR = 50;
+
   private final Level level;
   private final NodeId self;
   private final Loop loop;
@@ -132,6 +135,7 @@ final class Router {
       int shard, ShardSet left, Layout layout, Function<Peer, ShardSet> avoided) {
     long nowNanos = loop.nanos();
     Leg drawn = null;
+    List<ShardSet> groups = List.of();
     double total = 0;
     for (Layout.Source source : layout.sourcesOf(shard)) {
       Peer peer = peers.consider(source, nowNanos);
@@ -144,13 +148,43 @@ final class Router {
       }
       ShardSet offer = left.intersect(source.shards()).minus(avoid);
       double gain = offer.size();
-      double weight = gain * gain * (tuning.routing().byLoad() ? peer.weight(nowNanos) : 1);
+      double weight = gain * gain * weight(peer, nowNanos);
       total += weight;
       if (loop.random().nextDouble() * total <= weight) {
         drawn = new Leg(peer, offer);
+        groups = source.groups();
       }
     }
-    return drawn;
+    if (drawn == null || groups.size() == 1) {
+      return drawn;
+    }
+    // A peer that is the last replica of one copyset must be able to shed its others.
+    double enough = SPARE_FACTOR * weight(drawn.peer, nowNanos);
+    ShardSet kept = drawn.shards;
+    for (ShardSet group : groups) {
+      if (!group.contains(shard)
+          && group.intersects(kept)
+          && bestWeight(group.next(0), layout, avoided) > enough) {
+        kept = kept.minus(group);
+      }
+    }
+    return new Leg(drawn.peer, kept);
+  }
+
+  private double bestWeight(int shard, Layout layout, Function<Peer, ShardSet> avoided) {
+    long nowNanos = loop.nanos();
+    double best = 0;
+    for (Layout.Source source : layout.sourcesOf(shard)) {
+      Peer peer = peers.consider(source, nowNanos);
+      if (peer.health() != Health.SILENT && !avoided.apply(peer).contains(shard)) {
+        best = Math.max(best, weight(peer, nowNanos));
+      }
+    }
+    return best;
+  }
+
+  private double weight(Peer peer, long nowNanos) {
+    return tuning.routing().byLoad() ? peer.weight(nowNanos) : 1;
   }
 
   private Chart chart() {

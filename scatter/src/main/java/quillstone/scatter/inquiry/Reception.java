@@ -36,6 +36,7 @@ public final class Reception {
   private final Inquiry.Context context;
   private List<Inquiry> batch = new ArrayList<>();
   private long nextBatchNanos;
+  private Loop.Timer closing = () -> {};
 
   public Reception(
       Loop loop,
@@ -67,18 +68,21 @@ public final class Reception {
       return;
     }
     batch.add(new Inquiry(context, search, freshStatistics, ticket, answer));
-    if (batch.size() == 1) {
-      // A window follows each batch rather than precedes it, so a lone query never waits.
-      if (nextBatchNanos - nowNanos > 0) {
-        loop.schedule(nextBatchNanos - nowNanos, this::closeBatch);
-        dispatcher.departures().expectBatch(nextBatchNanos + EVIDENCE_NANOS);
-      } else {
-        loop.execute(this::closeBatch);
-      }
+    // A window follows each batch rather than precedes it, so a lone query never waits.
+    long waitNanos = nextBatchNanos - nowNanos;
+    if (waitNanos <= 0 || waitNanos > (deadlineNanos - nowNanos) / 4) {
+      loop.execute(this::closeBatch);
+    } else if (batch.size() == 1) {
+      closing = loop.schedule(waitNanos, this::closeBatch);
+      dispatcher.departures().expectBatch(nextBatchNanos + EVIDENCE_NANOS);
     }
   }
 
   private void closeBatch() {
+    if (batch.isEmpty()) {
+      return;
+    }
+    closing.cancel();
     List<Inquiry> inquiries = batch;
     batch = new ArrayList<>();
     long nowNanos = loop.nanos();

@@ -1,0 +1,200 @@
+package quillstone.scatter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.testkit.world.Delay.MICROS;
+import static quillstone.testkit.world.Delay.MILLIS;
+import static quillstone.testkit.world.Delay.SECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.freshness.Evidence;
+import quillstone.model.freshness.LogPosition;
+import quillstone.model.freshness.Mark;
+import quillstone.model.search.Answer;
+import quillstone.model.search.Fetch;
+import quillstone.model.search.Query;
+import quillstone.model.search.Search;
+import quillstone.scatter.message.Request;
+import quillstone.testkit.world.Delay;
+import quillstone.testkit.world.Fabric;
+
+/** Who is asked, how often, and what happens when they do not answer. */
+class RoutingTest {
+  private static final Search ALL = Search.top(new Query.MatchAll(), 20, Fetch.NOTHING);
+
+  private final SearchCluster cluster = new SearchCluster(1, 6, 100);
+  private final List<NodeId> replicas = cluster.replicasOf(0);
+  private final ShardSet theirShards = cluster.copysetOf(0).shards();
+  private final List<NodeId> asked = new ArrayList<>();
+
+  RoutingTest() {
+    cluster.write(cluster.corpus.add(100));
+    cluster.world.fabric().watch(e -> asked.addAll(hasErrands(e) ? List.of(e.to()) : List.of()));
+  }
+
+  @Test
+  void aLoneQueryWaitsForNoBatchAndReachesOneNodeOfEachCopyset() {
+    cluster.world.fabric().setLatency(Delay.fixed(100 * MICROS));
+
+    cluster.assertExact(ALL, cluster.search(ALL));
+
+    assertThat(cluster.world.nanos()).as("there, the search, and back").isEqualTo(400 * MICROS);
+    assertThat(asked).hasSize(2);
+  }
+
+  @Test
+  void queriesThatArriveTogetherShareTheirMessages() {
+    var answers = IntStream.range(0, 50).mapToObj(_ -> cluster.start(ALL)).toList();
+
+    answers.forEach(answer -> cluster.assertExact(ALL, cluster.world.await(answer)));
+    assertThat(asked).hasSize(2);
+  }
+
+  @Test
+  void evidenceIsGatheredOnlyAfterItsQueriesHaveArrived() {
+    var gatherings = new ArrayList<CompletableFuture<Evidence>>();
+    cluster.evidence =
+        () -> {
+          gatherings.add(new CompletableFuture<>());
+          return gatherings.getLast();
+        };
+    var first = cluster.start(ALL);
+    cluster.world.runFor(5 * MILLIS);
+    var second = cluster.start(ALL);
+    cluster.world.runFor(5 * MILLIS);
+
+    gatherings.getFirst().complete(new Evidence.ByPeer());
+    cluster.world.runFor(20 * MILLIS);
+
+    assertThat(first).isDone();
+    assertThat(second).isNotDone();
+    cluster.assertExact(ALL, cluster.world.await(second));
+  }
+
+  @Test
+  void markedReplicasAreNotAsked() {
+    List<Mark> marks = List.of(markAgainst(0), markAgainst(1));
+    cluster.evidence = () -> CompletableFuture.completedFuture(new Evidence.ByMarks(1, marks));
+
+    searchExactly(20);
+
+    assertThat(asked).contains(replicas.get(2)).doesNotContain(replicas.get(0), replicas.get(1));
+  }
+
+  @Test
+  void declinedShardsMoveAtOnceAndCostNoHedge() {
+    cluster.unproven.put(replicas.get(0), theirShards);
+    cluster.unproven.put(replicas.get(1), theirShards);
+
+    searchExactly(20);
+
+    assertThat(cluster.count("shard.unproven")).isPositive();
+    assertThat(cluster.count("shards.asked", "reason", "hedge")).isZero();
+    assertThat(cluster.world.nanos()).isLessThan(40 * MILLIS);
+  }
+
+  @Test
+  void aShardThatNoReplicaCanProveIsExactlyWhatIsMissing() {
+    replicas.forEach(node -> cluster.unproven.put(node, ShardSet.of(3)));
+
+    Answer.Found found = cluster.search(ALL);
+
+    assertThat(found.coverage().missing()).isEqualTo(ShardSet.of(3));
+    assertThat(found.ranked().hits()).hasSize(20).noneMatch(hit -> hit.shard() == 3);
+  }
+
+  @Test
+  void aSilentNodeGetsNoWorkUntilItAnswersAgain() {
+    cluster.world.machine(replicas.get(0)).pause();
+    searchExactly(30);
+    cluster.world.runFor(100 * MILLIS);
+    asked.clear();
+
+    searchExactly(30);
+    assertThat(asked).doesNotContain(replicas.get(0));
+
+    cluster.world.machine(replicas.get(0)).resume();
+    cluster.world.runFor(SECONDS);
+    searchExactly(30);
+    assertThat(asked).contains(replicas.get(0));
+  }
+
+  @Test
+  void aQueryOutwaitsAShortPauseOfAllReplicasButNotALongOne() {
+    replicas.forEach(node -> cluster.world.machine(node).pauseFor(180 * MILLIS));
+    searchExactly(1);
+
+    replicas.forEach(node -> cluster.world.machine(node).pause());
+    assertThat(cluster.search(ALL).coverage().missing()).isEqualTo(theirShards);
+    cluster.world.runFor(2 * SECONDS);
+    var answer = cluster.start(ALL);
+    cluster.world.runFor(10 * MILLIS);
+    assertThat(answer).as("nothing is worth waiting for").isDone();
+  }
+
+  @Test
+  void errandsLostOnTheWayToLiveNodesAreSentAgain() {
+    Fabric.Rule loss = cluster.world.fabric().drop(RoutingTest::hasErrands);
+    var answer = cluster.start(ALL);
+    cluster.world.runFor(MILLIS);
+    loss.lift();
+
+    cluster.assertExact(ALL, cluster.world.await(answer));
+    assertThat(loss.count()).isEqualTo(2);
+  }
+
+  @Test
+  void aQueryThatIsSlowEverywhereIsNotHedged() {
+    cluster.searchers.values().forEach(s -> s.setLatency(Delay.fixed(200 * MILLIS)));
+
+    searchExactly(1);
+
+    assertThat(asked).hasSize(2);
+  }
+
+  @Test
+  void hedgesStayWithinTheirBudget() {
+    replicas.forEach(node -> cluster.searchers.get(node).setLatency(Delay.fixed(100 * MILLIS)));
+
+    searchExactly(300);
+
+    long needed = cluster.count("shards.asked", "reason", "first");
+    long saved = 20 * 100;
+    assertThat(cluster.count("shards.asked", "reason", "hedge"))
+        .isBetween(saved, saved + needed / 20);
+  }
+
+  @Test
+  void everyTimeoutIsKept() {
+    cluster.searchers.values().forEach(s -> s.setLatency(Delay.fixed(SECONDS)));
+    cluster.evidence = CompletableFuture::new;
+    Search scored = Search.top(cluster.queries.plain(), 20, Fetch.SOURCE);
+
+    for (long timeout = 0; timeout < 300 * MILLIS; timeout += timeout / 3 + 300 * MICROS) {
+      var found = (Answer.Found) cluster.world.await(cluster.start(scored, timeout));
+      assertThat(found.coverage().covered().isEmpty()).isTrue();
+    }
+  }
+
+  private void searchExactly(int times) {
+    for (int i = 0; i < times; i++) {
+      cluster.assertExact(ALL, cluster.search(ALL));
+    }
+  }
+
+  private Mark markAgainst(int slot) {
+    NodeId first = replicas.get((slot + 1) % 3);
+    NodeId second = replicas.get((slot + 2) % 3);
+    var position = new LogPosition(1, 1);
+    return new Mark(theirShards, replicas.get(slot), first, position, second, position);
+  }
+
+  private static boolean hasErrands(Fabric.Envelope envelope) {
+    return envelope.message() instanceof Request request && !request.batches().isEmpty();
+  }
+}
