@@ -40,6 +40,7 @@ public final class Exchanges {
   private final Placement placement;
   private final Map<Long, Exchange> open = new LinkedHashMap<>();
   private long nextId;
+  private long checkedRevision;
 
   public Exchanges(
       Loop loop, Network network, Placement placement, List<Protocol<Return>> replies) {
@@ -70,6 +71,10 @@ public final class Exchanges {
 
   /** Ends the exchanges whose view is over. */
   public void endOldViews() {
+    if (checkedRevision == placement.groups().revision()) {
+      return;
+    }
+    checkedRevision = placement.groups().revision();
     for (Exchange exchange : List.copyOf(open.values())) {
       if (exchange.isOpen()
           && !placement.isCurrent(exchange.scope.view(), exchange.scope.shards())) {

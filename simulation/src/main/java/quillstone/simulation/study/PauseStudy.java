@@ -41,6 +41,7 @@ import quillstone.testkit.world.World;
  */
 public final class PauseStudy {
   private static final int SHARDS = 1000;
+  private static final int IDS = 3000;
   private static final int RACKS = 10;
   private static final long MEAN_PAUSE_NANOS = 525 * MILLIS;
   private static final long WRITE_GAP_NANOS = 5 * MILLIS;
@@ -125,7 +126,7 @@ public final class PauseStudy {
 
   private void write(Client client, int serial) {
     long began = world.nanos();
-    var write = new Write(Action.PUT, "d" + serial, 0, Filing.source(serial, 1));
+    var write = new Write(Action.PUT, "d" + serial % IDS, 0, Filing.source(serial, 1));
     int shard = Key.of(write.id(), SHARDS).shard();
     Group group =
         cluster.groups().stream().filter(g -> g.shards().contains(shard)).findAny().orElseThrow();
