@@ -32,6 +32,9 @@ class RealTextTest {
       Pattern.compile("([+-]?)(?:\"([^\"]*)\"(?:~(\\d+))?|(\\S+))");
   private static final int TOP = 20;
 
+  /** Every query is tried with -Dstride=1. */
+  private static final int STRIDE = Integer.getInteger("stride", 5);
+
   @TempDir Path folder;
 
   @Test
@@ -44,7 +47,7 @@ class RealTextTest {
     int answered = 0;
     try (var index = new TestIndex(folder, archive, 24 << 20)) {
       index.apply(documents);
-      for (int i = 0; i < queries.size(); i += Integer.getInteger("stride", 5)) {
+      for (int i = 0; i < queries.size(); i += STRIDE) {
         Query query = LuceneRewrite.of(parse(queries.get(i)));
         var measured = (Finding.Measured) index.run(index.measureOf(query), index.all);
         var task = new Task.Rank(Search.top(query, TOP, Fetch.NOTHING), measured.statistics(), 0);
@@ -56,7 +59,7 @@ class RealTextTest {
         answered += found.hits().isEmpty() ? 0 : 1;
       }
     }
-    assertThat(answered).isGreaterThan(1000);
+    assertThat(answered).isGreaterThan(queries.size() / STRIDE / 2);
   }
 
   private static List<Map.Entry<String, Float>> best(Map<String, Float> scores) {

@@ -1,14 +1,9 @@
 package quillstone.index.disk;
 
 import java.io.IOException;
-import java.util.Comparator;
-import java.util.List;
 import org.apache.lucene.store.IndexInput;
-import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.RandomAccessInput;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.BytesRefArray;
-import org.apache.lucene.util.Counter;
 import org.apache.lucene.util.StringHelper;
 
 /**
@@ -44,53 +39,6 @@ public final class RowTable {
     this.order = offsets + (long) size * Long.BYTES;
     this.ranks = order + (long) size * Integer.BYTES;
     this.slots = ranks + (long) size * Integer.BYTES;
-  }
-
-  /** Writes rows with distinct ids, and returns where their directory starts. */
-  static long write(List<Held> rows, IndexOutput out) throws IOException {
-    long[] bodies = new long[rows.size() + 1];
-    bodies[0] = out.getFilePointer();
-    for (int i = 0; i < rows.size(); i++) {
-      byte[] body = rows.get(i).packedBody();
-      out.writeBytes(body, body.length);
-      bodies[i + 1] = out.getFilePointer();
-    }
-    var ids = new BytesRefArray(Counter.newCounter());
-    long[] offsets = new long[rows.size()];
-    long[] slots = new long[slotCount(rows.size())];
-    for (int i = 0; i < rows.size(); i++) {
-      BytesRef id = rows.get(i).id();
-      ids.append(id);
-      int hash = hash(id);
-      int slot = firstSlot(hash, slots.length);
-      while (slots[slot] != 0) {
-        slot = (slot + 1) % slots.length;
-      }
-      slots[slot] = (long) hash << Integer.SIZE | (i + 1);
-      offsets[i] = out.getFilePointer();
-      out.writeVInt(id.length);
-      out.writeBytes(id.bytes, id.offset, id.length);
-      out.writeVLong(bodies[i]);
-      out.writeVInt((int) (bodies[i + 1] - bodies[i]));
-      rows.get(i).row().write(out);
-    }
-    long directory = out.alignFilePointer(Long.BYTES);
-    for (long offset : offsets) {
-      out.writeLong(offset);
-    }
-    var inOrder = ids.iterator(ids.sort(Comparator.naturalOrder(), false));
-    int[] ranks = new int[rows.size()];
-    for (int rank = 0; inOrder.next() != null; rank++) {
-      out.writeInt(inOrder.ord());
-      ranks[inOrder.ord()] = rank;
-    }
-    for (int rank : ranks) {
-      out.writeInt(rank);
-    }
-    for (long slot : slots) {
-      out.writeLong(slot);
-    }
-    return directory;
   }
 
   public int size() {
@@ -188,15 +136,15 @@ public final class RowTable {
     in.seek(in.readLong());
   }
 
-  private static int hash(BytesRef id) {
+  static int hash(BytesRef id) {
     return StringHelper.murmurhash3_x86_32(id, HASH_SEED);
   }
 
-  private static int slotCount(int rows) {
+  static int slotCount(int rows) {
     return rows + rows / 2 + 1;
   }
 
-  private static int firstSlot(int hash, int slotCount) {
+  static int firstSlot(int hash, int slotCount) {
     return (int) ((Integer.toUnsignedLong(hash) * slotCount) >>> Integer.SIZE);
   }
 }

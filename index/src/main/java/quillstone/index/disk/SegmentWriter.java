@@ -36,7 +36,7 @@ final class SegmentWriter {
       throws IOException {
     try (IndexOutput out = folder.createOutput(name, IOContext.DEFAULT)) {
       Format.SEGMENT.writeHeader(out);
-      long rowTable = RowTable.write(rows, out);
+      long rowTable = new RowTableWriter(rows, out).write();
       Map<String, Extent> luceneFiles;
       if (readers.stream().allMatch(reader -> reader.numDocs() == 0)) {
         luceneFiles = Map.of();
