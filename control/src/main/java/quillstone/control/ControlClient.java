@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.Timer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import quillstone.control.client.Inspections;
 import quillstone.control.client.Link;
 import quillstone.control.client.LocalCopy;
@@ -30,6 +31,8 @@ import quillstone.model.runtime.Network;
  * cluster state. Owned by the loop that it is given. Any thread may call its public methods.
  */
 public final class ControlClient implements Controllers {
+  private static final int MAX_WAITS = 3;
+
   private final Loop loop;
   private final Member self;
   private final ControlSettings settings;
@@ -42,6 +45,7 @@ public final class ControlClient implements Controllers {
   private final Timer readTimes;
   private final Timer submitTimes;
   private final CompletableFuture<ClusterState> joined = new CompletableFuture<>();
+  private volatile Supplier<List<String>> waits = List::of;
 
   private ControlClient(
       Loop loop,
@@ -108,6 +112,11 @@ public final class ControlClient implements Controllers {
     return order(new Command.OnShards(command), timeoutNanos);
   }
 
+  /** Names what this node is waiting for, for the status. It is asked before each heartbeat. */
+  public void explainWaitsWith(Supplier<List<String>> sentences) {
+    waits = sentences;
+  }
+
   /** Asks who is alive and what the cluster is waiting for. Any one controller can answer. */
   public CompletableFuture<ClusterStatus> status(long timeoutNanos) {
     return onLoop(result -> inspections.begin(Request.Inspect::new, result, timeoutNanos));
@@ -140,7 +149,11 @@ public final class ControlClient implements Controllers {
     }
     link.toAll(
         new Request.Heartbeat(
-            self, memory.latest(copy.memory()), copy.memory().position(), submissions.boot()));
+            self,
+            memory.latest(copy.memory()),
+            copy.memory().position(),
+            submissions.boot(),
+            waits.get().stream().limit(MAX_WAITS).toList()));
     memory.keep(copy.memory(), this::joinIfListed);
     loop.schedule(joined.isDone() ? settings.heartbeatNanos() : settings.retryNanos(), this::beat);
   }

@@ -1,7 +1,7 @@
 package quillstone.node;
 
 import java.io.IOException;
-import quillstone.control.Controllers;
+import quillstone.control.ControlClient;
 import quillstone.index.IndexSettings;
 import quillstone.index.NodeIndex;
 import quillstone.model.runtime.Loop;
@@ -16,7 +16,8 @@ import quillstone.scatter.Tuning;
 final class DataRole {
   private DataRole() {}
 
-  static void start(Machine machine, Controllers controllers, Archive archive) throws IOException {
+  static void start(Machine machine, ControlClient controllers, Archive archive)
+      throws IOException {
     var network = machine.network();
     var metrics = machine.metrics();
     var settings = IndexSettings.forMachine(machine.cores(), Runtime.getRuntime().maxMemory());
@@ -29,6 +30,7 @@ final class DataRole {
     var replica =
         Replica.start(
             loop, network, log, index.store(), controllers, ReplicationSettings.DEFAULT, metrics);
+    controllers.explainWaitsWith(() -> replica.status().waits());
     SearchLeaf.start(loop, network, replica, machine.withFaults(index.searcher()), metrics);
     SearchRelay.start(
         machine.newLoop("relay"),

@@ -75,18 +75,28 @@ public final class Planner {
 
   private void cancelIfHopeless(Group group) {
     Group.Move move = group.move();
-    if (move != null
-        && (!census.shouldHold(move.to()) || census.isSilentFor(move.to(), CANCEL_AFTER_NANOS))) {
+    if (move == null) {
+      return;
+    }
+    boolean targetIsGone =
+        !census.shouldHold(move.to()) || census.isSilentFor(move.to(), CANCEL_AFTER_NANOS);
+    boolean holdsUpARepair =
+        !needsRebuilding(move.from()) && group.members().stream().anyMatch(this::needsRebuilding);
+    if (targetIsGone || holdsUpARepair) {
       plan.commands.add(new Command.OnShards(new CancelMove(group.shards())));
     }
   }
 
-  /** Replaces a member that is lost, or that is away and being drained. One good copy will do. */
+  /** Whether it is lost, or away and being drained. */
+  private boolean needsRebuilding(NodeId node) {
+    return !census.shouldHold(node) && !census.isAlive(node);
+  }
+
+  /** Unlike other moves, a repair makes do with one good copy. */
   private void rebuild(Group group) {
     for (NodeId member : group.members()) {
       boolean seatMayChange = group.leaving() == null || group.leaving().successor().equals(member);
-      if (!census.shouldHold(member)
-          && !census.isAlive(member)
+      if (needsRebuilding(member)
           && group.move() == null
           && seatMayChange
           && group.seats().stream().anyMatch(census::serves)) {

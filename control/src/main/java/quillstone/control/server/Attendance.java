@@ -20,12 +20,14 @@ public final class Attendance {
   static final class Attendee {
     final Member member;
     final long boot;
+    final List<String> waits;
     final long heardAtRoll;
     Position known;
 
     Attendee(Request.Heartbeat heartbeat, long roll) {
       member = heartbeat.member();
       boot = heartbeat.boot();
+      waits = heartbeat.waits();
       known = heartbeat.known();
       heardAtRoll = roll;
     }

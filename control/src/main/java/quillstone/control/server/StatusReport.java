@@ -1,11 +1,13 @@
 package quillstone.control.server;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.server.Attendance.Attendee;
 import quillstone.control.shards.Group;
@@ -20,7 +22,7 @@ import quillstone.model.cluster.ShardSet;
 
 /** Puts the ledger and the heartbeats together for an operator. */
 public final class StatusReport {
-  private static final int MAX_SHARD_WAITS = 10;
+  private static final int MAX_OF_A_KIND = 10;
 
   private final Attendance attendance;
 
@@ -45,22 +47,36 @@ public final class StatusReport {
     // Without a leader this ledger may be an old snapshot.
     if (leader != null) {
       ledger.groups().list().stream()
-          .filter(group -> group.seats().stream().filter(this::counts).count() < Group.MAJORITY)
-          .limit(MAX_SHARD_WAITS)
+          .filter(this::lacksMajority)
+          .limit(MAX_OF_A_KIND)
           .forEach(group -> all.add(describeWait(group)));
-      nodes.stream()
-          .filter(NodeStatus::draining)
-          .forEach(node -> all.add(node.member().id() + " is marked for draining"));
-      int moving =
-          ledger.groups().list().stream()
-              .filter(Group::moving)
-              .mapToInt(g -> g.shards().size())
-              .sum();
-      if (moving > 0) {
-        all.add(moving + " replicas are moving");
-      }
+      attendance.alive().stream()
+          .flatMap(member -> waitsOf(member.id()))
+          .limit(MAX_OF_A_KIND)
+          .forEach(all::add);
+      all.addAll(describeMoves(ledger));
     }
     return new ClusterStatus(leader, nodes, all);
+  }
+
+  private Stream<String> waitsOf(NodeId node) {
+    return requireNonNull(attendance.of(node)).waits.stream().map(wait -> node + ": " + wait);
+  }
+
+  private static List<String> describeMoves(Ledger ledger) {
+    var sentences = new ArrayList<String>();
+    ledger.roster().values().stream()
+        .filter(Enrolment::draining)
+        .forEach(node -> sentences.add(node.member().id() + " is marked for draining"));
+    int moving =
+        ledger.groups().list().stream()
+            .filter(Group::moving)
+            .mapToInt(g -> g.shards().size())
+            .sum();
+    if (moving > 0) {
+      sentences.add(moving + " replicas are moving");
+    }
+    return sentences;
   }
 
   private NodeStatus describe(Enrolment enrolment, ReplicaReport replicas) {
@@ -94,8 +110,11 @@ public final class StatusReport {
     return seat.serving() && attendee != null && attendee.boot == seat.boot();
   }
 
-  private boolean counts(Seat seat) {
-    return serves(seat) && attendance.isAlive(seat.node());
+  private boolean lacksMajority(Group group) {
+    return group.seats().stream()
+            .filter(seat -> serves(seat) && attendance.isAlive(seat.node()))
+            .count()
+        < Group.MAJORITY;
   }
 
   private String describeWait(Group group) {

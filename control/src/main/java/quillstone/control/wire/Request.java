@@ -1,5 +1,6 @@
 package quillstone.control.wire;
 
+import java.util.List;
 import quillstone.control.log.Memory;
 import quillstone.control.log.Position;
 import quillstone.model.cluster.Member;
@@ -15,8 +16,10 @@ public sealed interface Request {
    *
    * @param memory may be ahead of {@code known}, since it outlasts a restart
    * @param boot the boot number that this process was given, or 0 before it has one
+   * @param waits what the node's replicas are waiting for, in sentences for an operator
    */
-  record Heartbeat(Member member, Memory memory, Position known, long boot) implements Request {}
+  record Heartbeat(Member member, Memory memory, Position known, long boot, List<String> waits)
+      implements Request {}
 
   /** Asks how far the log may be committed. */
   record Read(long round, long cluster, Position known) implements Request {}

@@ -141,6 +141,18 @@ class PlannerTest {
   }
 
   @Test
+  void aMoveThatOnlyBalancesGivesWayToARepair() {
+    var cluster = new PlannedCluster(100, dataNodes(3, 3));
+    cluster.add(member(4, 1, Role.DATA));
+    cluster.plan().commands().forEach(cluster::apply);
+
+    cluster.lose(node(2));
+
+    assertThat(cluster.plan().commands())
+        .contains(new Command.OnShards(new ShardCommand.CancelMove(ShardSet.range(0, 32))));
+  }
+
+  @Test
   void aMoveToANodeThatHasGoneIsCancelled() {
     var cluster = new PlannedCluster(100, dataNodes(6, 3));
     cluster.add(member(7, 1, Role.DATA));
