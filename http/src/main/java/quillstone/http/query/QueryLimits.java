@@ -73,9 +73,10 @@ final class QueryLimits {
     if (boost > MAX_TOTAL_BOOST) {
       throw ApiException.badRequest("boosts may multiply to at most " + MAX_TOTAL_BOOST);
     }
-    if (query instanceof Query.Wildcard && ++wildcards > MAX_WILDCARDS) {
+    if ((query instanceof Query.Wildcard || query instanceof Query.TermRange)
+        && ++wildcards > MAX_WILDCARDS) {
       throw ApiException.badRequest(
-          "a query may have at most " + MAX_WILDCARDS + " prefixes and wildcards");
+          "a query may have at most " + MAX_WILDCARDS + " prefixes, wildcards and ranges of terms");
     }
     switch (query) {
       case Query.Bool bool ->

@@ -130,7 +130,9 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
       boolean toIncluded) {
     var lower = new Bound(from, fromIncluded);
     var upper = new Bound(to, toIncluded);
-    return best(fieldsOf(name), each -> ValueQueries.range(each, lower, upper, dates));
+    return best(
+        fieldsOf(name),
+        each -> ValueQueries.range(each, lower.normalized(each), upper.normalized(each), dates));
   }
 
   @Override

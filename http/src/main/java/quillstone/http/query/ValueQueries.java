@@ -25,7 +25,12 @@ final class ValueQueries {
   private static final int MAX_WILDCARDS_IN_PATTERN = 8;
 
   /** One end of a range. A null value leaves it open. */
-  record Bound(@Nullable String value, boolean included) {}
+  record Bound(@Nullable String value, boolean included) {
+    /** In the field's letter case, as a query string's ranges are. */
+    Bound normalized(Field field) {
+      return value == null ? this : new Bound(TextQueries.normalize(field, value), included);
+    }
+  }
 
   private ValueQueries() {}
 
@@ -71,9 +76,12 @@ final class ValueQueries {
   }
 
   static Query range(Field field, Bound from, Bound to, DateMath dates) {
+    if (field.equals(Fields.ID)) {
+      throw ApiException.badRequest("[range] on [_id] is not supported");
+    }
     if (field.type().isTextual()) {
-      throw ApiException.badRequest(
-          "[range] on the text or keyword field [" + field.name() + "] is not supported");
+      return new Query.TermRange(
+          field.name(), shortEnough(from.value), from.included, shortEnough(to.value), to.included);
     }
     long min = Long.MIN_VALUE;
     long max = Long.MAX_VALUE;
@@ -127,6 +135,15 @@ final class ValueQueries {
     BigDecimal whole =
         Numbers.decimal(text).setScale(0, last ? RoundingMode.FLOOR : RoundingMode.CEILING);
     return Numbers.whole(whole.toPlainString());
+  }
+
+  /** Lucene builds an automaton from the ends of a range of terms, and limits its depth. */
+  private static @Nullable String shortEnough(@Nullable String end) {
+    if (end != null && end.length() > MAX_PATTERN_CHARS) {
+      throw ApiException.badRequest(
+          "an end of a [range] may have at most " + MAX_PATTERN_CHARS + " characters");
+    }
+    return end;
   }
 
   private static List<String> bounded(List<String> values) {
