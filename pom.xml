@@ -24,6 +24,7 @@
     <module>index</module>
     <module>transport</module>
     <module>http</module>
+    <module>security</module>
     <module>node</module>
     <module>client</module>
     <module>bench</module>
@@ -93,6 +94,11 @@
       <dependency>
         <groupId>quillstone</groupId>
         <artifactId>quillstone-http</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>quillstone</groupId>
+        <artifactId>quillstone-security</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -28,7 +28,7 @@
     </dependency>
     <dependency>
       <groupId>quillstone</groupId>
-      <artifactId>quillstone-http</artifactId>
+      <artifactId>quillstone-security</artifactId>
     </dependency>
     <dependency>
       <groupId>io.micrometer</groupId>

@@ -2,10 +2,8 @@ package quillstone.bench;
 
 import static quillstone.bench.ReportingCommand.require;
 
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -63,14 +61,11 @@ final class ClusterOptions {
         "pauses, rack and lag need a local cluster: give --dir");
     LocalNodes local = directory == null ? LocalNodes.UNKNOWN : LocalNodes.read(directory);
     var options =
-        new ClientOptions(
-            urls != null ? urls : local.nodes().stream().map(LocalNodes.Node::http).toList(),
-            collection,
-            !noHedging,
-            certificate == null
-                ? null
-                : SslContextBuilder.forClient().trustManager(certificate.toFile()).build(),
-            apiKeyFile == null ? null : Files.readString(apiKeyFile).strip());
+        ClientOptions.of(
+                urls != null ? urls : local.nodes().stream().map(LocalNodes.Node::http).toList())
+            .withCollection(collection)
+            .withHedging(!noHedging)
+            .withCredentials(certificate, apiKeyFile);
     return new Target(options, local, threads, faults.stream().anyMatch(Fault::stopsNodes));
   }
 

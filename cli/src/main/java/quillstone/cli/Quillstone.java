@@ -16,6 +16,7 @@ import quillstone.cli.client.SearchCommand;
 import quillstone.cli.client.StatusCommand;
 import quillstone.cli.client.TakedownCommand;
 import quillstone.cli.cluster.ClusterCommand;
+import quillstone.cli.cluster.CredentialsCommand;
 import quillstone.cli.cluster.NodeCommand;
 import quillstone.cli.demo.DemoCommand;
 
@@ -31,6 +32,7 @@ import quillstone.cli.demo.DemoCommand;
       DemoCommand.class,
       ClusterCommand.class,
       NodeCommand.class,
+      CredentialsCommand.class,
       LoadCommand.class,
       SearchCommand.class,
       TakedownCommand.class,

@@ -1,7 +1,12 @@
 package quillstone.client;
 
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +62,20 @@ public record ClientOptions(
 
   public ClientOptions withApiKey(@Nullable String key) {
     return new ClientOptions(coordinators, collection, hedging, tls, key);
+  }
+
+  /**
+   * Trusts the PEM certificate in one file, and sends the key in the other. A null changes nothing.
+   */
+  public ClientOptions withCredentials(@Nullable Path certificate, @Nullable Path keyFile)
+      throws IOException {
+    return withTls(
+            certificate == null
+                ? tls
+                : SslContextBuilder.forClient()
+                    .trustManager(new ByteArrayInputStream(Files.readAllBytes(certificate)))
+                    .build())
+        .withApiKey(keyFile == null ? apiKey : Files.readString(keyFile).strip());
   }
 
   /** Leaves out the API key. */

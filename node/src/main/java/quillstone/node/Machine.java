@@ -20,6 +20,7 @@ import quillstone.transport.fault.Faults;
 import quillstone.transport.fault.FaultyNetwork;
 import quillstone.transport.fault.FaultySearcher;
 import quillstone.transport.net.Address;
+import quillstone.transport.net.LinkSecurity;
 import quillstone.transport.net.TcpNetwork;
 import quillstone.transport.thread.SocketThreads;
 import quillstone.transport.thread.ThreadLoop;
@@ -38,11 +39,11 @@ final class Machine {
   private final TcpNetwork tcp;
   private final Network network;
 
-  Machine(NodeConfig config) throws IOException {
+  Machine(NodeConfig config, LinkSecurity security) throws IOException {
     folder = new DataFolder(config.data(), config.self().id());
     tcp =
         new TcpNetwork(
-            config.self().id(), Address.parse(config.self().address()), sockets, metrics);
+            config.self().id(), Address.parse(config.self().address()), security, sockets, metrics);
     config.controllers().forEach(tcp::learn);
     tcp.bind(config.listen());
     network = new FaultyNetwork(tcp, faults);

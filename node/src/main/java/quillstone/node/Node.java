@@ -23,10 +23,9 @@ public final class Node {
   /** Runs the node until the process is told to stop. */
   public static void run(NodeConfig config) throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> Machine.crash(failure));
-    var machine = new Machine(config);
-    var http =
-        new HttpServer(
-            HttpServer.Settings.open(config.http()), machine.sockets(), machine.metrics());
+    var protection = Protection.of(config);
+    var machine = new Machine(config, protection.links());
+    var http = new HttpServer(protection.http(), machine.sockets(), machine.metrics());
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(http, machine), "shutdown"));
     http.serve(StatusApi.metrics(machine.metrics()::scrape));
     http.serve(FaultsApi.routes(config.faults() ? machine.faults() : null));

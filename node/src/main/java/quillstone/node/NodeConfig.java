@@ -3,6 +3,7 @@ package quillstone.node;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
@@ -19,6 +20,8 @@ import quillstone.transport.net.Address;
  * @param foundingNodes how many data nodes a new cluster waits for before it places its shards
  * @param copysetsPerNode how widely a new cluster spreads each node's shards
  * @param repairAfter how long a node may stay away before its replicas are rebuilt elsewhere
+ * @param credentials the folder of its certificate and the API keys, or null for none
+ * @param insecure whether it may listen beyond loopback with no credentials
  */
 public record NodeConfig(
     Member self,
@@ -30,6 +33,8 @@ public record NodeConfig(
     int foundingNodes,
     int copysetsPerNode,
     Duration repairAfter,
+    @Nullable Path credentials,
+    boolean insecure,
     boolean faults) {
   public NodeConfig {
     if (controllers.size() % 2 == 0) {

@@ -167,6 +167,6 @@ class CommandLineTest {
     assertThat(scratch.resolve("d_2.properties"))
         .content()
         .contains("controllers=a=a:9401,c=c:9401,d=d:9401", "listen=d:9403", "data=/srv/data/d_2");
-    assertThat(scratch.resolve("coordinators.txt")).hasContent("http://d:9402");
+    assertThat(scratch.resolve("coordinators.txt")).hasContent("https://d:9402");
   }
 }

@@ -36,17 +36,21 @@ public final class Connection {
       description = "The collection's name, with --url.")
   String collection = "archive";
 
+  @Option(names = "--ca", paramLabel = "FILE", description = "The certificate to trust, as PEM.")
+  @Nullable Path certificate;
+
+  @Option(names = "--api-key-file", paramLabel = "FILE", description = "Holds the API key.")
+  @Nullable Path apiKeyFile;
+
   public Client open() throws IOException {
-    if (dir == null) {
-      return new Client(
-          ClientOptions.of(urls == null ? DEFAULT_URLS : urls).withCollection(collection));
-    }
-    if (urls != null) {
+    if (dir != null && urls != null) {
       throw new IllegalArgumentException("give --url or --dir, not both");
     }
-    ClusterFile cluster = ClusterFile.read(dir);
-    return new Client(
-        ClientOptions.of(cluster.coordinators()).withCollection(cluster.collection()));
+    ClientOptions options =
+        dir != null
+            ? ClusterFile.clientOptions(dir)
+            : ClientOptions.of(urls == null ? DEFAULT_URLS : urls).withCollection(collection);
+    return new Client(options.withCredentials(certificate, apiKeyFile));
   }
 
   /** The body of a good response. Any other becomes a failure with the server's reason. */

@@ -7,6 +7,8 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import quillstone.client.ClientOptions;
+import quillstone.security.Keyring;
 import quillstone.transport.disk.DurableFiles;
 
 /** The content of a local cluster's {@code cluster.json}. */
@@ -30,6 +32,20 @@ public record ClusterFile(
 
   static Path in(Path folder) {
     return folder.resolve("cluster.json");
+  }
+
+  static Keyring keyring(Path folder) {
+    return new Keyring(folder.resolve("credentials"));
+  }
+
+  /** How to reach the cluster in this folder, with the administrator's key if it takes keys. */
+  public static ClientOptions clientOptions(Path folder) throws IOException {
+    ClusterFile cluster = read(folder);
+    var options = ClientOptions.of(cluster.coordinators()).withCollection(cluster.collection);
+    Keyring keyring = keyring(folder);
+    return keyring.exists()
+        ? options.withCredentials(keyring.authorityCertificate(), keyring.keyFile("admin"))
+        : options;
   }
 
   public static ClusterFile read(Path folder) throws IOException {

@@ -2,12 +2,15 @@ package quillstone.cli.cluster;
 
 import static java.util.stream.Collectors.joining;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import quillstone.security.Keyring;
 
 /** Gives roles to the machines of a new cluster, and says what each node must be told. */
 final class Layout {
@@ -69,6 +72,20 @@ final class Layout {
     settings.put("listen", place.host + ":" + place.nodePort);
     settings.put("http", place.host + ":" + place.httpPort);
     return settings;
+  }
+
+  /**
+   * Makes the node's credentials in the keyring of the folder that holds its settings, and names
+   * them there.
+   */
+  static void secure(Path folder, Place place, Map<String, String> settings) throws IOException {
+    Keyring keyring = ClusterFile.keyring(folder);
+    keyring.addNode(place.name, place.host);
+    settings.put("credentials", folder.relativize(keyring.nodeFolder(place.name)).toString());
+  }
+
+  static String url(Map<String, String> settings) {
+    return (settings.containsKey("credentials") ? "https://" : "http://") + settings.get("http");
   }
 
   /** The first node of each rack, then the second of each, and so on. */

@@ -51,16 +51,20 @@ final class LocalCluster implements AutoCloseable {
 
   /** Records a node and its settings, without starting it. */
   void add(Layout.Place place, Map<String, String> settings) throws IOException {
+    var all = new LinkedHashMap<>(settings);
+    all.put("data", place.name());
+    if (ClusterFile.keyring(folder).exists()) {
+      Layout.secure(folder, place, all);
+    }
     var entry =
         new ClusterFile.Entry(
             place.name(),
             place.rack(),
             0,
             List.of(settings.getOrDefault("roles", "").split(",")),
-            "http://" + settings.get("http"),
+            Layout.url(all),
             folder.resolve(place.name()).toString());
-    var all = new LinkedHashMap<>(settings);
-    all.put("data", place.name()); // Nodes run in the cluster's folder.
+
     NodeFile.write(new NodeProcess(folder, entry).settings(), all);
     var entries = new ArrayList<>(file.nodes());
     entries.add(entry);

@@ -3,6 +3,7 @@ package quillstone.cli.cluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -17,6 +18,9 @@ import quillstone.node.Node;
 /** Runs one node until it is told to stop. */
 @Command(name = "node", description = "Runs one node in the foreground.", sortOptions = false)
 public final class NodeCommand implements Callable<Integer> {
+  /** In a file, these are relative to its folder. */
+  private static final Set<String> PATHS = Set.of("data", "mapping", "credentials");
+
   @Option(
       names = "--config",
       paramLabel = "FILE",
@@ -45,7 +49,8 @@ public final class NodeCommand implements Callable<Integer> {
         .forEach(
             (key, value) -> {
               if (!given.hasMatchedOption("--" + key)) {
-                arguments.add("--" + key + "=" + value);
+                arguments.add(
+                    "--" + key + "=" + (PATHS.contains(key) ? from.resolveSibling(value) : value));
               }
             });
     try {

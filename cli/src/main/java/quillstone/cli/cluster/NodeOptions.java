@@ -80,6 +80,19 @@ final class NodeOptions {
       description = "How long a node may stay away before its replicas are rebuilt.")
   int repairAfterSeconds = 600;
 
+  @Option(
+      names = "--credentials",
+      paramLabel = "FOLDER",
+      description =
+          "This node's folder from the command credentials. It turns on TLS and API keys.")
+  @Nullable Path credentials;
+
+  @Option(
+      names = "--insecure",
+      arity = "0..1",
+      description = "Listen beyond loopback with no credentials, open to anyone.")
+  boolean insecure;
+
   @Option(names = "--faults", arity = "0..1", description = "Serve /_faults, which injects faults.")
   boolean faults;
 
@@ -89,11 +102,7 @@ final class NodeOptions {
     var addresses = new LinkedHashMap<NodeId, Address>();
     required(controllers, "--controllers")
         .forEach((id, address) -> addresses.put(new NodeId(id), Address.parse(address)));
-    String id = required(name, "--name");
-    if (!id.matches(NAME_PATTERN)) {
-      throw new IllegalArgumentException(
-          "a node's name is up to 64 letters, digits, '_', '.' and '-'");
-    }
+    String id = requireName(required(name, "--name"));
     Address forNodes = Address.parse(listen);
     Address forClients = Address.parse(http);
     var self =
@@ -102,7 +111,7 @@ final class NodeOptions {
             required(rack, "--rack"),
             roles,
             advertised(forNodes).toString(),
-            "http://" + advertised(forClients));
+            (credentials == null ? "http://" : "https://") + advertised(forClients));
     return new NodeConfig(
         self,
         forNodes,
@@ -113,7 +122,17 @@ final class NodeOptions {
         foundingNodes,
         archive.copysets,
         Duration.ofSeconds(repairAfterSeconds),
+        credentials,
+        insecure,
         faults);
+  }
+
+  static String requireName(String name) {
+    if (!name.matches(NAME_PATTERN)) {
+      throw new IllegalArgumentException(
+          "a name is up to 64 letters, digits, '_', '.' and '-', which '" + name + "' is not");
+    }
+    return name;
   }
 
   private Address advertised(Address bound) {

@@ -19,7 +19,7 @@ import quillstone.cli.text.TextLines;
     name = "plan",
     sortOptions = false,
     description =
-        "Writes a file for `node --config` for each line of a host list, and coordinators.txt with the URLs for clients.")
+        "Writes a file for `node --config` for each line of a host list, the cluster's credentials, and coordinators.txt with the URLs for clients.")
 @SuppressWarnings("NullAway.Init") // Required options are set by picocli.
 final class PlanCommand implements Callable<Integer> {
   @Option(
@@ -62,6 +62,11 @@ final class PlanCommand implements Callable<Integer> {
       description = "Another setting for every node.")
   Map<String, String> extra = new LinkedHashMap<>();
 
+  @Option(
+      names = "--insecure",
+      description = "Make no credentials: the nodes are open to anyone who can reach them.")
+  boolean insecure;
+
   @Mixin final ArchiveOptions archive = new ArchiveOptions();
 
   @Override
@@ -70,17 +75,26 @@ final class PlanCommand implements Callable<Integer> {
     List<Layout.Place> places = readPlaces();
     var layout = new Layout(places, coordinators);
     Files.createDirectories(out);
+    if (archive.mapping != null) {
+      Files.write(out.resolve("mapping.json"), Files.readAllBytes(archive.mapping));
+    }
     var urls = new ArrayList<String>();
     for (Layout.Place place : places) {
       Map<String, String> settings = layout.settings(place, archive);
       settings.put("data", data.resolve(place.name()).toString());
       if (archive.mapping != null) {
-        settings.put("mapping", archive.mapping.toString());
+        settings.put("mapping", "mapping.json");
+      }
+      if (insecure) {
+        settings.put("insecure", "true");
+      } else {
+        ClusterFile.keyring(out).createIfAbsent();
+        Layout.secure(out, place, settings);
       }
       settings.putAll(extra);
       NodeFile.write(out.resolve(place.name() + ".properties"), settings);
       if (settings.getOrDefault("roles", "").contains("coordinator")) {
-        urls.add("http://" + settings.get("http"));
+        urls.add(Layout.url(settings));
       }
     }
     Files.write(out.resolve("coordinators.txt"), urls);

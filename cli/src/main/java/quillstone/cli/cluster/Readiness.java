@@ -18,9 +18,11 @@ final class Readiness {
   private static final int LOG_LINES_SHOWN = 5;
 
   private final Map<NodeProcess, Process> started;
+  private final ClientOptions options;
   private final long startNanos = System.nanoTime();
 
-  Readiness(Map<NodeProcess, Process> started) {
+  Readiness(Map<NodeProcess, Process> started, ClientOptions options) {
+    this.options = options;
     this.started = started;
   }
 
@@ -33,7 +35,7 @@ final class Readiness {
   }
 
   private void await(URI node, String target) throws IOException, InterruptedException {
-    try (var client = new Client(ClientOptions.of(List.of(node)))) {
+    try (var client = new Client(options.withCoordinators(List.of(node)))) {
       while (true) {
         String last;
         try {

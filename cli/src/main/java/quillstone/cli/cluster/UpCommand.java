@@ -44,6 +44,9 @@ final class UpCommand implements Callable<Integer> {
   @Option(names = "--heap", paramLabel = "SIZE", description = "Each node's Java heap.")
   String heap = "2g";
 
+  @Option(names = "--secure", description = "Use TLS and API keys, made in D/credentials.")
+  boolean secure;
+
   @Option(names = "--faults", description = "Serve /_faults, which injects faults.")
   boolean faults;
 
@@ -79,7 +82,7 @@ final class UpCommand implements Callable<Integer> {
       file = cluster.file();
     }
     try {
-      new Readiness(started).await(file);
+      new Readiness(started, ClusterFile.clientOptions(dir.path)).await(file);
     } catch (IOException e) {
       started.values().forEach(Process::destroy);
       throw e;
@@ -114,6 +117,9 @@ final class UpCommand implements Callable<Integer> {
             dir.path + " holds " + place.name() + " but no cluster.json: choose another folder");
       }
     }
+    if (secure) {
+      ClusterFile.keyring(dir.path).createIfAbsent();
+    }
     new ClusterFile(ClusterFile.FORMAT, archive.collection, archive.shards, heap, List.of())
         .write(dir.path);
     try (var cluster = LocalCluster.open(dir.path)) {
@@ -140,6 +146,7 @@ final class UpCommand implements Callable<Integer> {
         (int) file.nodes().stream().map(ClusterFile.Entry::rack).distinct().count());
     requireSame(
         "--coordinators", Math.min(coordinators, file.nodes().size()), file.coordinators().size());
+    requireSame("--secure", secure, ClusterFile.keyring(dir.path).exists());
     Path kept = dir.path.resolve("mapping.json");
     if (archive.mapping != null
         && (!Files.exists(kept) || Files.mismatch(kept, archive.mapping) >= 0)) {

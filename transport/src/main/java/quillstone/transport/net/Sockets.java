@@ -8,6 +8,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -16,6 +17,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.wire.MalformedException;
 import quillstone.transport.thread.SocketThreads;
 
 /** Opens and accepts a node's connections. */
@@ -29,6 +31,7 @@ final class Sockets {
   private static final int UNACKNOWLEDGED_LIMIT_MILLIS = 3_000;
 
   private final SocketThreads threads;
+  private final LinkSecurity security;
   private final Connection.Sink sink;
   private final ChannelGroup open;
 
@@ -36,7 +39,8 @@ final class Sockets {
   private final ExecutorService resolver =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("resolver").daemon().factory());
 
-  Sockets(SocketThreads threads, Connection.Sink sink) {
+  Sockets(SocketThreads threads, LinkSecurity security, Connection.Sink sink) {
+    this.security = security;
     this.threads = threads;
     this.sink = sink;
     this.open = new DefaultChannelGroup(threads.group().next(), true);
@@ -74,7 +78,6 @@ final class Sockets {
     if (address.isUnresolved()) {
       return CompletableFuture.failedFuture(new IOException("unknown host " + address));
     }
-    var result = new CompletableFuture<Channel>();
     ChannelFuture connecting =
         threads
             .client()
@@ -82,18 +85,34 @@ final class Sockets {
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .handler(pipeline(hello.to()))
             .connect(address);
+    Channel channel = connecting.channel();
+    return done(connecting)
+        .thenCompose(_ -> done(security.established(channel)))
+        .thenApply(_ -> greet(channel, hello));
+  }
+
+  private Channel greet(Channel channel, Hello hello) {
+    if (!security.vouchesFor(channel, hello.to())) {
+      var refusal = new MalformedException("the listener lacks the certificate of " + hello.to());
+      channel.pipeline().fireExceptionCaught(refusal);
+      throw refusal;
+    }
+    ByteBuffer frame = hello.toFrame();
     var _ =
-        connecting.addListener(
+        channel.writeAndFlush(
+            channel.alloc().ioBuffer().writeInt(frame.remaining()).writeBytes(frame));
+    return channel;
+  }
+
+  private static CompletableFuture<Void> done(Future<?> step) {
+    var result = new CompletableFuture<Void>();
+    var _ =
+        step.addListener(
             _ -> {
-              if (connecting.isSuccess()) {
-                Channel channel = connecting.channel();
-                ByteBuffer frame = hello.toFrame();
-                var _ =
-                    channel.writeAndFlush(
-                        channel.alloc().ioBuffer().writeInt(frame.remaining()).writeBytes(frame));
-                result.complete(channel);
+              if (step.isSuccess()) {
+                result.complete(null);
               } else {
-                result.completeExceptionally(connecting.cause());
+                result.completeExceptionally(step.cause());
               }
             });
     return result;
@@ -107,6 +126,7 @@ final class Sockets {
         channel
             .config()
             .setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_LIMIT_MILLIS);
+        security.prepare(channel, peer == null);
         channel.pipeline().addLast(Frames.splitter(), new Connection(sink, peer));
         open.add(channel);
       }

@@ -38,6 +38,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
   private final NodeId self;
   private final Address advertised;
   private final SocketThreads threads;
+  private final LinkSecurity security;
   private final Sockets sockets;
   private final Map<NodeId, Address> addresses = new ConcurrentHashMap<>();
   private final Map<Route, Link> links = new ConcurrentHashMap<>();
@@ -46,11 +47,17 @@ public final class TcpNetwork implements Network, AutoCloseable {
   private final Counter dropped;
 
   /** Other nodes are told to reach this one at {@code advertised}. */
-  public TcpNetwork(NodeId self, Address advertised, SocketThreads threads, MeterRegistry metrics) {
+  public TcpNetwork(
+      NodeId self,
+      Address advertised,
+      LinkSecurity security,
+      SocketThreads threads,
+      MeterRegistry metrics) {
     this.self = self;
     this.advertised = advertised;
     this.threads = threads;
-    this.sockets = new Sockets(threads, new Arrivals());
+    this.sockets = new Sockets(threads, security, new Arrivals());
+    this.security = security;
     this.metrics = metrics;
     this.dropped = metrics.counter("quillstone.network.dropped");
   }
@@ -130,6 +137,9 @@ public final class TcpNetwork implements Network, AutoCloseable {
       if (!hello.to().equals(self)) {
         throw new MalformedException(
             hello.from() + " called for " + hello.to() + ", and this is " + self);
+      }
+      if (!security.vouchesFor(channel, hello.from())) {
+        throw new MalformedException("the caller lacks the certificate of " + hello.from());
       }
       learn(hello.from(), hello.address());
       link(new Route(hello.from(), hello.lane())).use(channel);

@@ -52,7 +52,8 @@ class TcpNetworkTest {
     Peer(String name, Address address) throws IOException {
       this.id = new NodeId(name);
       this.address = address;
-      tcp = new TcpNetwork(id, address, threads, new SimpleMeterRegistry());
+      tcp =
+          new TcpNetwork(id, address, new LinkSecurity.None(), threads, new SimpleMeterRegistry());
       network = new FaultyNetwork(tcp, faults);
       network.listen(NOTES, loop, (_, note) -> received.add(note));
       tcp.bind(address);

@@ -1,0 +1,119 @@
+package quillstone.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static quillstone.system.harness.Program.quillstone;
+import static quillstone.system.harness.RunningCluster.PATIENCE;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quillstone.client.Client;
+import quillstone.client.ClientOptions;
+import quillstone.client.Request;
+import quillstone.system.harness.FreePorts;
+import quillstone.system.harness.Http;
+import quillstone.system.harness.RunningCluster;
+
+class SecurityTest {
+  private static RunningCluster cluster;
+  private static Path credentials;
+
+  @BeforeAll
+  static void start(@TempDir Path folder) {
+    cluster = new RunningCluster(folder, 3, 12, "--secure");
+    credentials = folder.resolve("credentials");
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void eachKeyCanDoItsOwnJobAndNoOther() throws IOException {
+    assertThat(statuses(null)).containsExactly(401, 401, 401, 401);
+    assertThat(statuses("0".repeat(64))).containsExactly(401, 401, 401, 401);
+    assertThat(statuses(key("read"))).containsExactly(200, 403, 403, 403);
+    assertThat(statuses(key("write"))).containsExactly(200, 201, 403, 403);
+    assertThat(statuses(key("takedown"))).containsExactly(200, 403, 200, 403);
+    assertThat(statuses(key("admin"))).containsExactly(200, 200, 200, 200);
+  }
+
+  @Test
+  void aKeyIsAddedAndRevokedWithoutARestart() throws IOException {
+    quillstone("credentials", "--out", credentials, "--key", "clerk=read").expectSuccess();
+    String clerk = key("clerk");
+    await().atMost(PATIENCE).until(() -> statuses(clerk).getFirst() == 200);
+
+    quillstone("credentials", "--out", credentials, "--revoke", "clerk").expectSuccess();
+
+    await().atMost(PATIENCE).until(() -> statuses(clerk).getFirst() == 401);
+  }
+
+  @Test
+  void plainHttpGetsNoAnswer() {
+    var plain = new Http(cluster.http("n1").url().replace("https:", "http:"));
+
+    assertThatThrownBy(() -> plain.get("/")).hasCauseInstanceOf(IOException.class);
+  }
+
+  @Test
+  void secretsAreTheOwnersAloneAndNodesHoldNoKey() throws IOException {
+    for (String secret : List.of("ca.key", "keys/admin.key", "nodes/n1/node.key")) {
+      assertThat(
+              PosixFilePermissions.toString(
+                  Files.getPosixFilePermissions(credentials.resolve(secret))))
+          .isEqualTo("rw-------");
+    }
+    assertThat(credentials.resolve("nodes/n1/api-keys.json"))
+        .content()
+        .doesNotContain(key("admin"));
+    assertThat(quillstone("status", "--dir", cluster.folder()).expectSuccess()).contains("green");
+  }
+
+  @Test
+  void aNodeWillNotListenBeyondLoopbackWithoutCredentials(@TempDir Path data) {
+    int port = FreePorts.block();
+
+    var result =
+        quillstone(
+            "node",
+            "--name=a",
+            "--rack=r",
+            "--data=" + data,
+            "--controllers=b=127.0.0.1:" + (port + 2),
+            "--listen=127.0.0.1:" + port,
+            "--http=0.0.0.0:" + (port + 1),
+            "--advertise=127.0.0.1");
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.output()).contains("needs --credentials", "--insecure");
+  }
+
+  private static String key(String name) throws IOException {
+    return Files.readString(credentials.resolve("keys/" + name + ".key")).strip();
+  }
+
+  /** The statuses of a search, a put, a takedown and an administrator's request. */
+  private static List<Integer> statuses(String key) throws IOException {
+    var options = ClientOptions.of(List.of(URI.create(cluster.http("n1").url())));
+    try (var client =
+        new Client(options.withCredentials(credentials.resolve("ca.pem"), null).withApiKey(key))) {
+      return List.of(
+          client.search("{}").join().status(),
+          client.put("kept", "{}".getBytes(UTF_8)).join().status(),
+          client.takedown("sealed", "").join().status(),
+          client.send(Request.write("DELETE", "/_faults", new byte[0])).join().status());
+    }
+  }
+}
