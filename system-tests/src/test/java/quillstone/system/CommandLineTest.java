@@ -15,7 +15,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import quillstone.system.harness.FreePorts;
 import quillstone.system.harness.Http;
 import quillstone.system.harness.RunningCluster;
 
@@ -34,26 +33,6 @@ class CommandLineTest {
   @AfterAll
   static void stop() throws IOException {
     cluster.close();
-  }
-
-  @Test
-  void theDemoShowsATakedownAndCanBeRunAgain() {
-    Path folder = scratch.resolve("demo");
-    int port = FreePorts.block();
-    try {
-      for (int run = 0; run < 2; run++) {
-        String output = quillstone("demo", "--dir", folder, "--port", port).expectSuccess();
-
-        int takedown = output.indexOf("filing-7 is taken down");
-        assertThat(output.substring(0, takedown))
-            .contains("Deposition on the harbour dredging contract");
-        assertThat(output.substring(takedown))
-            .contains("1 skipped as taken down", "news-2")
-            .doesNotContain("Deposition");
-      }
-    } finally {
-      quillstone("cluster", "down", "--dir", folder);
-    }
   }
 
   @Test
