@@ -7,20 +7,33 @@ import quillstone.model.schema.Archive;
  * How to create the cluster. It has no effect on one that exists.
  *
  * @param dataNodes how many must be alive before the shards are placed
- * @param copysetsPerNode about how many different pairs of peers a node shares its shards with
+ * @param copysetsPerNode about how many different pairs of peers a node shares its shards with, or
+ *     {@link #AUTOMATIC}
  */
 public record Founding(Archive archive, int dataNodes, int copysetsPerNode) {
+  /** One copyset a node in a small cluster, and two from nine nodes up. */
+  public static final int AUTOMATIC = 0;
+
+  /**
+   * With one copyset, a node whose two peers are away takes all their load. With two, it can shed
+   * some.
+   */
+  private static final int NODES_FOR_TWO_COPYSETS = 9;
+
   public Founding {
     if (dataNodes < Group.REPLICAS) {
       throw new IllegalArgumentException(
           "a cluster needs at least " + Group.REPLICAS + " data nodes, not " + dataNodes);
     }
-    if (copysetsPerNode < 1) {
-      throw new IllegalArgumentException("a node needs at least one copyset");
+    if (copysetsPerNode < 0) {
+      throw new IllegalArgumentException("a node cannot have " + copysetsPerNode + " copysets");
+    }
+    if (copysetsPerNode == AUTOMATIC) {
+      copysetsPerNode = dataNodes < NODES_FOR_TWO_COPYSETS ? 1 : 2;
     }
   }
 
   public Founding(Archive archive, int dataNodes) {
-    this(archive, dataNodes, 1);
+    this(archive, dataNodes, AUTOMATIC);
   }
 }

@@ -20,8 +20,9 @@ final class ArchiveOptions {
   @Option(
       names = "--copysets",
       paramLabel = "N",
-      description = "About how many pairs of peers each node shares its shards with.")
-  int copysets = 1;
+      description =
+          "About how many pairs of peers each node shares its shards with. 0 gives 1 below nine nodes, and otherwise 2.")
+  int copysets = 0;
 
   @Option(
       names = "--mapping",
@@ -34,8 +35,8 @@ final class ArchiveOptions {
       throw new IllegalArgumentException(
           "a collection's name is lower-case letters, digits, '_', '.' and '-', and starts with a letter or digit");
     }
-    if (copysets < 1) {
-      throw new IllegalArgumentException("--copysets must be 1 or more");
+    if (copysets < 0) {
+      throw new IllegalArgumentException("--copysets must be 0 or more");
     }
     return new Archive(
         collection,

@@ -37,6 +37,8 @@ import quillstone.model.cluster.ShardSet;
  * the copysets are disjoint, and otherwise a node is in about three.
  */
 public final class Layout {
+  private static final int NODES_PER_CELL = 48;
+
   private final List<List<Member>> racks;
   private final Map<NodeId, Integer> load = new HashMap<>();
   private final Map<List<NodeId>, ShardSet> copysets = new LinkedHashMap<>();
@@ -54,22 +56,25 @@ public final class Layout {
                 .values());
   }
 
-  /** Places the shards in as many slices as a node should have copysets, each in a new order. */
+  /**
+   * Places the shards in as many slices as a node should have copysets, each in a new order.
+   *
+   * <p>Copysets that overlap would tie a large cluster into one web, which no relay could cover a
+   * part of. So it is first cut into cells, and each places a range of the shards by itself.
+   */
   public static List<Copyset> place(int shardCount, List<Member> nodes, int copysetsPerNode) {
     if (nodes.size() < REPLICAS) {
       throw new IllegalArgumentException("three replicas cannot fit " + nodes.size() + " nodes");
     }
-    var layout = new Layout(nodes);
-    var random = new SplittableRandom(shardCount);
-    int slices = Math.min(copysetsPerNode, shardCount);
-    for (int slice = 0; slice < slices; slice++) {
-      layout.placeSlice(shardCount * slice / slices, shardCount * (slice + 1) / slices);
-      Collections.shuffle(layout.racks, random);
-      layout.racks.forEach(rack -> Collections.shuffle(rack, random));
+    var placed = new ArrayList<Copyset>();
+    int nodesDone = 0;
+    for (List<Member> cell : copysetsPerNode == 1 ? List.of(nodes) : new Layout(nodes).cells()) {
+      int from = shardCount * nodesDone / nodes.size();
+      nodesDone += cell.size();
+      int to = shardCount * nodesDone / nodes.size();
+      placed.addAll(new Layout(cell).placeRange(from, to - from, copysetsPerNode));
     }
-    return layout.copysets.entrySet().stream()
-        .map(copyset -> new Copyset(copyset.getKey(), copyset.getValue()))
-        .toList();
+    return placed;
   }
 
   /** How many replicas each node would hold in a first placement. */
@@ -81,6 +86,35 @@ public final class Layout {
 
   private List<Member> line() {
     return racks.stream().flatMap(List::stream).toList();
+  }
+
+  /** Deals the line's columns round, so that each cell has the racks in the same proportions. */
+  private List<List<Member>> cells() {
+    List<Member> line = line();
+    int perRow = Math.ceilDiv(line.size(), REPLICAS);
+    boolean evenRacks = racks.size() == 1 || racks.stream().allMatch(rack -> rack.size() <= perRow);
+    int count = evenRacks ? Math.max(1, line.size() / NODES_PER_CELL) : 1;
+    return IntStream.range(0, count)
+        .mapToObj(
+            cell ->
+                IntStream.range(0, line.size())
+                    .filter(i -> i % perRow % count == cell)
+                    .mapToObj(line::get)
+                    .toList())
+        .toList();
+  }
+
+  private List<Copyset> placeRange(int first, int shards, int copysetsPerNode) {
+    var random = new SplittableRandom(shards);
+    int slices = Math.min(copysetsPerNode, shards);
+    for (int slice = 0; slice < slices; slice++) {
+      placeSlice(first + shards * slice / slices, first + shards * (slice + 1) / slices);
+      Collections.shuffle(racks, random);
+      racks.forEach(rack -> Collections.shuffle(rack, random));
+    }
+    return copysets.entrySet().stream()
+        .map(copyset -> new Copyset(copyset.getKey(), copyset.getValue()))
+        .toList();
   }
 
   private void placeSlice(int from, int to) {

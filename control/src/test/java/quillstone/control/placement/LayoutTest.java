@@ -7,8 +7,10 @@ import static quillstone.control.Fleet.node;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,6 +69,19 @@ class LayoutTest {
             .count();
 
     assertThat(peers).isGreaterThan(10);
+  }
+
+  @Test
+  void aLargeClusterWithTwoCopysetsANodeFallsIntoCells() {
+    var cellOf = new HashMap<NodeId, Set<NodeId>>();
+    for (Copyset copyset : Layout.place(1000, dataNodes(1000, 10), 2)) {
+      var cell = new HashSet<NodeId>();
+      copyset.nodes().forEach(node -> cell.addAll(cellOf.getOrDefault(node, Set.of(node))));
+      cell.forEach(node -> cellOf.put(node, cell));
+    }
+
+    assertThat(cellOf).hasSize(1000);
+    assertThat(cellOf.values()).allMatch(cell -> cell.size() <= 51);
   }
 
   private static void check(int shards, List<Member> nodes, int copysetsPerNode) {

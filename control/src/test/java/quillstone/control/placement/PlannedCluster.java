@@ -29,8 +29,14 @@ final class PlannedCluster {
   private int replicasMoved;
 
   PlannedCluster(int shards, List<Member> nodes) {
+    this(shards, nodes, 1);
+  }
+
+  PlannedCluster(int shards, List<Member> nodes, int copysetsPerNode) {
     var archive = new Archive("archive", shards, Mapping.DEFAULT);
-    ledger = Ledger.of(new Command.Found(1, archive, nodes, Layout.place(shards, nodes, 1)));
+    ledger =
+        Ledger.of(
+            new Command.Found(1, archive, nodes, Layout.place(shards, nodes, copysetsPerNode)));
     nodes.forEach(node -> boot(node.id()));
     ledger.groups().list().forEach(this::recover);
   }

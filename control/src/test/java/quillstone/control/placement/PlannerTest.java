@@ -24,9 +24,13 @@ import quillstone.model.cluster.ShardSet;
 class PlannerTest {
   @Test
   void aFreshLayoutNeedsNoMove() {
-    for (int nodes : new int[] {3, 4, 6, 7, 11, 30, 100}) {
+    for (int nodes : new int[] {3, 4, 6, 7, 11, 30, 100, 301}) {
       for (int racks : new int[] {1, 2, 3, 10}) {
-        assertThat(new PlannedCluster(1000, dataNodes(nodes, racks)).plan().commands()).isEmpty();
+        for (int copysets = 1; copysets <= 2; copysets++) {
+          assertThat(new PlannedCluster(1000, dataNodes(nodes, racks), copysets).plan().commands())
+              .as("%d nodes, %d racks, %d copysets", nodes, racks, copysets)
+              .isEmpty();
+        }
       }
     }
   }
