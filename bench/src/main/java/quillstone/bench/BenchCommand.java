@@ -16,6 +16,8 @@ import picocli.CommandLine.ScopeType;
       LoadCommand.class,
       RunCommand.class,
       GoodputCommand.class,
+      FaultsCommand.class,
+      PauseCommand.class,
       ProfileCommand.class,
       AuditCommand.class,
       MergeCommand.class,

@@ -56,9 +56,7 @@ final class ClusterOptions {
   Target connect(Set<Fault> faults) throws IOException {
     require((directory == null) != (urls == null), "give either --dir or --url");
     require(threads > 0, "--threads must be at least 1");
-    require(
-        directory != null || faults.stream().allMatch(Fault.SLOW_SHARDS::equals),
-        "pauses, rack and lag need a local cluster: give --dir");
+
     LocalNodes local = directory == null ? LocalNodes.UNKNOWN : LocalNodes.read(directory);
     var options =
         ClientOptions.of(
@@ -87,6 +85,10 @@ final class ClusterOptions {
         writes.writesPerQuery(),
         writes.faults().stream().map(Converters::label).toList(),
         share.count());
+  }
+
+  boolean isLocal() {
+    return directory != null;
   }
 
   private int serverCores() {

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 import quillstone.bench.cluster.Fault;
+import quillstone.bench.cluster.FaultTable;
 import quillstone.bench.workload.QueryMix;
 import quillstone.bench.workload.Share;
 
@@ -58,6 +59,13 @@ final class Converters {
     public Share convert(String text) {
       Matcher parts = matching("(\\d{1,4})/(\\d{1,4})", text, "a driver and their number: 2/4");
       return new Share(Integer.parseInt(parts.group(1)) - 1, Integer.parseInt(parts.group(2)));
+    }
+  }
+
+  static final class ToRow implements ITypeConverter<FaultTable.Row> {
+    @Override
+    public FaultTable.Row convert(String text) {
+      return labelled(FaultTable.Row.values(), text);
     }
   }
 

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,7 +25,7 @@ import quillstone.bench.workload.Share;
 
 /** A command that queries a loaded cluster, and keeps its ledger up to date however it ends. */
 abstract class DrivingCommand extends ReportingCommand {
-  private static final Duration QUILLSTONE_WARM_UP = Duration.ofSeconds(30);
+  static final Duration QUILLSTONE_WARM_UP = Duration.ofSeconds(30);
 
   /** Cold, OpenSearch is three times slower. */
   private static final Duration OPENSEARCH_WARM_UP = Duration.ofSeconds(90);
@@ -46,6 +47,20 @@ abstract class DrivingCommand extends ReportingCommand {
       throws IOException, InterruptedException;
 
   abstract WriteOptions writes();
+
+  /** Every fault that some step will have. */
+  Set<Fault> faults() {
+    return writes().faults();
+  }
+
+  /** Whether nodes on other machines are stopped by {@link PauseCommand}. */
+  boolean hostsPauseThemselves() {
+    return false;
+  }
+
+  final boolean isLocal() {
+    return cluster.isLocal();
+  }
 
   Share share() {
     return Share.ALL;
@@ -69,11 +84,14 @@ abstract class DrivingCommand extends ReportingCommand {
     double writesPerQuery = writes().writesPerQuery();
     var plan =
         new Plan(loaded.corpus(), mix, writesPerQuery, seed, writes().faults(), queries.audited());
-    try (Target target = cluster.connect(plan.faults());
+    require(
+        isLocal() || hostsPauseThemselves() || faults().stream().noneMatch(Fault::stopsNodes),
+        "pauses and rack need a local cluster: give --dir, or use `bench faults` with `bench pause`");
+    try (Target target = cluster.connect(faults());
         var _ = new LedgerKeeper(file, header.afterRun(share), ledger)) {
       boolean quillstone = target.engine() == Engine.QUILLSTONE;
       require(
-          quillstone || plan.faults().stream().allMatch(Fault::stopsNodes),
+          quillstone || faults().stream().allMatch(Fault::stopsNodes),
           "OpenSearch can only be given the faults pauses and rack");
       var inspector = new Inspector(target, loaded.corpus(), ledger);
       var experiments = new Experiments(new Driver(target, plan, ledger, inspector), this::print);

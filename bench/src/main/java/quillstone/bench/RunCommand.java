@@ -2,10 +2,8 @@ package quillstone.bench;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
@@ -42,11 +40,7 @@ final class RunCommand extends DrivingCommand {
       description = "The pause between rates.")
   private Duration rest = Duration.ZERO;
 
-  @Option(
-      names = "--start-at",
-      paramLabel = "SECONDS",
-      description = "When to start, as `date +%%s` gives it. Several drivers need the same.")
-  private @Nullable Long startAt;
+  @Mixin private StartOption start = new StartOption();
 
   @Mixin private WriteOptions writes = new WriteOptions();
   @Mixin private ShareOption driver = new ShareOption();
@@ -72,13 +66,7 @@ final class RunCommand extends DrivingCommand {
     require(
         rates.stream().allMatch(rate -> rate > 0 && rate <= 1e7), "--rate must be from 0 to 1e7");
     require(duration.isPositive(), "--duration must be above 0");
-    require(startAt != null || share().count() == 1, "several drivers need --start-at");
-    Duration wait =
-        startAt == null
-            ? Duration.ZERO
-            : Duration.between(Instant.now(), Instant.ofEpochSecond(startAt));
-    require(!wait.isNegative(), "--start-at passed " + -wait.toMillis() + " ms ago");
     List<Double> own = rates.stream().map(rate -> rate / share().count()).toList();
-    return experiments.fixedRates(own, System.nanoTime() + wait.toNanos(), warmUp, duration, rest);
+    return experiments.fixedRates(own, start.nanos(share().count() == 1), warmUp, duration, rest);
   }
 }

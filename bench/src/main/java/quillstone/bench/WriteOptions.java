@@ -20,7 +20,7 @@ final class WriteOptions {
       split = ",",
       paramLabel = "FAULT",
       converter = Converters.ToFault.class,
-      description = "slow-shards, pauses, rack or lag, in every measured step.")
+      description = "slow-shards, pauses, rack, lag or huge-queries, in every measured step.")
   private @Nullable List<Fault> faults;
 
   /** No writes and no faults. */
@@ -36,6 +36,8 @@ final class WriteOptions {
   }
 
   Set<Fault> faults() {
+    require(
+        faults == null || !faults.contains(Fault.OVERLOAD), "overload is a row of `bench faults`");
     return faults == null ? EnumSet.noneOf(Fault.class) : EnumSet.copyOf(faults);
   }
 }

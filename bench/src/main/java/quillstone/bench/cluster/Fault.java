@@ -9,7 +9,11 @@ public enum Fault {
   /** One rack is stopped for 10 s, a third of the way into a step. */
   RACK,
   /** One rack's replicas fall 30 s behind, from a sixth of the way in, in a wave of takedowns. */
-  LAG;
+  LAG,
+  /** Three times goodput is offered for 30 s. */
+  OVERLOAD,
+  /** One query in 100 is followed by a hugely expensive one. */
+  HUGE_QUERIES;
 
   public boolean stopsNodes() {
     return this == PAUSES || this == RACK;

@@ -20,6 +20,10 @@ import quillstone.client.Response;
 
 /** Applies faults for the length of one step, from a thread of its own. */
 public final class FaultRun implements AutoCloseable {
+  // When the surge of {@link Fault#OVERLOAD} comes and goes.
+  public static final int SURGE_FROM_SECOND = 3;
+  public static final int SURGE_TO_SECOND = 33;
+
   private static final long RACK_MILLIS = 10_000;
   private static final long LAG_MILLIS = 30_000;
   private static final long MIN_PAUSE_MILLIS = 50;
@@ -54,7 +58,7 @@ public final class FaultRun implements AutoCloseable {
       switch (fault) {
         case SLOW_SHARDS ->
             inject(
-                IntStream.range(0, target.coordinators()).boxed().toList(),
+                IntStream.range(0, target.members().size()).boxed().toList(),
                 "\"kind\":\"slow_shards\",\"share\":0.01,\"delay_ms\":1000",
                 0,
                 millis,
@@ -62,6 +66,7 @@ public final class FaultRun implements AutoCloseable {
         case PAUSES -> pauseAtRandom(millis, new SplittableRandom(seed));
         case RACK -> pause(firstRack(), millis / 3, RACK_MILLIS, "rack stopped");
         case LAG -> inject(firstRack(), "\"kind\":\"lag\"", millis / 6, LAG_MILLIS, "rack lags");
+        case OVERLOAD, HUGE_QUERIES -> {} // The driver sends these.
       }
     }
   }
@@ -81,7 +86,7 @@ public final class FaultRun implements AutoCloseable {
     for (CompletableFuture<Response> injection : injections) {
       Target.ok(injection);
     }
-    for (int node = 0; !injections.isEmpty() && node < target.coordinators(); node++) {
+    for (int node = 0; !injections.isEmpty() && node < target.members().size(); node++) {
       Target.ok(target.sendTo(node, Request.write("DELETE", "/_faults", new byte[0])));
     }
     for (Future<?> action : actions) {
@@ -92,7 +97,7 @@ public final class FaultRun implements AutoCloseable {
   }
 
   private List<Integer> firstRack() {
-    List<LocalNodes.Node> nodes = target.local().nodes();
+    List<LocalNodes.Node> nodes = target.members();
     return IntStream.range(0, nodes.size())
         .filter(i -> nodes.get(i).rack().equals(nodes.getFirst().rack()))
         .boxed()
@@ -100,7 +105,7 @@ public final class FaultRun implements AutoCloseable {
   }
 
   private void pauseAtRandom(long millis, SplittableRandom random) {
-    List<LocalNodes.Node> nodes = target.local().nodes();
+    List<LocalNodes.Node> nodes = target.members();
     for (int node = 0; node < nodes.size(); node++) {
       long at = 0;
       while ((at += (long) (random.nextExponential() * MEAN_GAP_MILLIS)) < millis) {
@@ -113,7 +118,7 @@ public final class FaultRun implements AutoCloseable {
 
   private void pause(List<Integer> nodes, long atMillis, long lengthMillis, String what) {
     List<ProcessHandle> processes =
-        nodes.stream().flatMap(i -> target.local().nodes().get(i).process().stream()).toList();
+        nodes.stream().flatMap(i -> target.members().get(i).process().stream()).toList();
     begin(atMillis, lengthMillis, what, () -> pauser.stop(processes));
     at(atMillis + lengthMillis, () -> pauser.wake(processes));
   }

@@ -16,7 +16,7 @@ import quillstone.client.Request;
 public final class ServerCounters {
   private static final Pattern COUNTER =
       Pattern.compile(
-          "quillstone_(\\w*(?:hedge|shard_search|rerout|shed|declin)\\w*)_total(\\{[^}]*})? (\\S+)");
+          "quillstone_(\\w*(?:hedge|shard_search|shards_asked|silences|unproven)\\w*)_total(\\{[^}]*})? (\\S+)");
   private static final Request METRICS =
       Request.read("/metrics").withTimeout(Duration.ofSeconds(1));
 
@@ -32,7 +32,7 @@ public final class ServerCounters {
   /** Reads every node, and reports for each that answers how far its counters have risen. */
   public CompletableFuture<Void> poll(Consumer<Map<String, Double>> rises) {
     return CompletableFuture.allOf(
-            IntStream.range(0, target.coordinators())
+            IntStream.range(0, target.members().size())
                 .mapToObj(
                     node ->
                         target

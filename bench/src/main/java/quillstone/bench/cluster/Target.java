@@ -2,11 +2,17 @@ package quillstone.bench.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -27,7 +33,8 @@ public final class Target implements AutoCloseable {
   private static final Duration UPKEEP_TIMEOUT = Duration.ofMinutes(5);
 
   private final Client admin;
-  private final int coordinators;
+  private final Client everyNode;
+  private final List<LocalNodes.Node> members = new ArrayList<>();
   private final LocalNodes local;
   private final Engine engine;
   private final int shards;
@@ -45,7 +52,7 @@ public final class Target implements AutoCloseable {
   public Target(ClientOptions options, LocalNodes local, int threads, boolean hedgeOpenSearch)
       throws IOException {
     this.admin = new Client(options.withHedging(false));
-    this.coordinators = options.coordinators().size();
+
     this.local = local;
     try {
       String search = admin.collectionPath() + "/_search";
@@ -57,10 +64,17 @@ public final class Target implements AutoCloseable {
       nodes =
           ok(admin.send(Request.read("/_cluster/health"))).json().path("number_of_nodes").asInt();
       searchTarget = engine == Engine.QUILLSTONE ? search : search + "?" + OPENSEARCH_TUNING;
+      members.addAll(
+          local.nodes().isEmpty() && engine == Engine.QUILLSTONE ? listMembers() : local.nodes());
     } catch (IOException e) {
       admin.close();
       throw e;
     }
+    List<URI> addresses = members.stream().map(LocalNodes.Node::http).toList();
+    everyNode =
+        members.isEmpty()
+            ? admin
+            : new Client(options.withHedging(false).withCoordinators(addresses));
     boolean hedging = options.hedging() && (engine == Engine.QUILLSTONE || hedgeOpenSearch);
     for (int i = 0; i < threads; i++) {
       clients.add(new Client(options.withHedging(hedging)));
@@ -127,17 +141,50 @@ public final class Target implements AutoCloseable {
     }
   }
 
-  int coordinators() {
-    return coordinators;
+  /** Says which processes of this machine are which nodes, so that they can be paused. */
+  public void adopt(Map<String, Long> pids) throws IOException {
+    for (Map.Entry<String, Long> own : pids.entrySet()) {
+      int at = members.stream().map(LocalNodes.Node::name).toList().indexOf(own.getKey());
+      Optional<ProcessHandle> process = ProcessHandle.of(own.getValue());
+      if (at < 0 || process.isEmpty()) {
+        throw new IOException("no such node or process: " + own);
+      }
+      LocalNodes.Node node = members.get(at);
+      members.set(
+          at, new LocalNodes.Node(node.name(), node.rack(), node.http(), node.data(), process));
+    }
   }
 
-  CompletableFuture<Response> sendTo(int coordinator, Request request) {
-    return admin.sendTo(coordinator, request);
+  /** Every node, in the same order for whoever asks. Those on other machines have no process. */
+  List<LocalNodes.Node> members() {
+    return members;
+  }
+
+  private List<LocalNodes.Node> listMembers() throws IOException {
+    var listed = new ArrayList<LocalNodes.Node>();
+    for (JsonNode node : ok(admin.send(Request.read("/_cat/nodes?format=json"))).json()) {
+      listed.add(
+          new LocalNodes.Node(
+              node.path("name").asText(),
+              node.path("rack").asText(),
+              URI.create(node.path("http").asText()),
+              Path.of(""),
+              Optional.empty()));
+    }
+    listed.sort(Comparator.comparing(LocalNodes.Node::name));
+    return listed;
+  }
+
+  CompletableFuture<Response> sendTo(int member, Request request) {
+    return everyNode.sendTo(member, request);
   }
 
   @Override
   public void close() {
     clients.forEach(Client::close);
+    if (!members.isEmpty()) {
+      everyNode.close();
+    }
     admin.close();
   }
 }

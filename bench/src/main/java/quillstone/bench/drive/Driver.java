@@ -4,13 +4,17 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import quillstone.bench.check.Audit;
 import quillstone.bench.check.Ledger;
 import quillstone.bench.cluster.Fault;
 import quillstone.bench.cluster.FaultRun;
+import quillstone.bench.cluster.FaultTable;
 import quillstone.bench.cluster.LocalNodes;
 import quillstone.bench.cluster.ServerCounters;
 import quillstone.bench.cluster.Target;
@@ -31,6 +35,8 @@ public final class Driver {
   private static final long SHORTEST_NANOS = SECONDS.toNanos(3);
 
   private static final int WRITES_PER_WAVE_TAKEDOWN = 4;
+  private static final int QUERIES_PER_HUGE = 100;
+  private static final double SURGE = 3 / FaultTable.LOAD;
   private static final int RAMP_SLICES = 5;
 
   /**
@@ -63,7 +69,12 @@ public final class Driver {
       Duration length) {}
 
   private record Stretch(
-      double rate, long startNanos, Duration length, boolean measured, boolean giveUp) {}
+      double rate,
+      long startNanos,
+      Duration length,
+      Set<Fault> faults,
+      boolean measured,
+      boolean giveUp) {}
 
   private final Target target;
   private final Plan plan;
@@ -74,6 +85,7 @@ public final class Driver {
   private final boolean leads;
 
   private final boolean alone;
+  private final List<Audit.Sample> unaudited = new ArrayList<>();
   private long steps;
   private CompletableFuture<Void> lastPoll = CompletableFuture.completedFuture(null);
 
@@ -101,25 +113,39 @@ public final class Driver {
   }
 
   public Step run(OpenLoop step) throws IOException, InterruptedException {
+    Step measured = run(step, plan.faults(), nextSeed());
+    audit();
+    return measured;
+  }
+
+  /** Audits the answers that were set aside for it. It may take seconds. */
+  void audit() {
+    inspector.auditUnderLoad(unaudited);
+    unaudited.clear();
+  }
+
+  Step run(OpenLoop step, Set<Fault> faults, long faultSeed)
+      throws IOException, InterruptedException {
     var leadIn = new Recorder(step.startNanos());
     long startNanos = step.startNanos() + step.leadIn().toNanos();
     var recorder = new Recorder(startNanos);
     long lengthNanos;
     Usage used;
-    Set<Fault> faults = leads ? plan.faults() : Set.of();
+    Set<Fault> applied = leads ? faults : Set.of();
     try (var _ =
-        new FaultRun(faults, target, startNanos, step.length(), nextSeed(), recorder::fault)) {
+        new FaultRun(applied, target, startNanos, step.length(), faultSeed, recorder::fault)) {
       leadIn(step, leadIn);
       Usage before = usage();
+      var whole = new Stretch(step.rate(), startNanos, step.length(), faults, true, step.giveUp());
       lengthNanos =
-          pace(new Stretch(step.rate(), startNanos, step.length(), true, step.giveUp()), recorder);
+          faults.contains(Fault.OVERLOAD) ? surge(whole, recorder) : pace(whole, recorder);
       used = usage().minus(before);
     } finally {
       leadIn.awaitAtMost(0);
       recorder.awaitAtMost(0);
     }
     lastPoll.join();
-    inspector.auditUnderLoad(recorder.samples());
+    unaudited.addAll(recorder.samples());
     return recorder.step(step.name(), step.rate(), lengthNanos, used);
   }
 
@@ -146,9 +172,22 @@ public final class Driver {
     for (int i = 0; i < 2 * RAMP_SLICES; i++) {
       double rate = step.rate() * Math.min(1, (i + 1.0) / RAMP_SLICES);
       pace(
-          new Stretch(rate, step.startNanos() + i * slice.toNanos(), slice, false, false),
+          new Stretch(rate, step.startNanos() + i * slice.toNanos(), slice, Set.of(), false, false),
           recorder);
     }
+  }
+
+  private long surge(Stretch whole, Recorder recorder) throws InterruptedException {
+    long[] seconds = {
+      0, FaultRun.SURGE_FROM_SECOND, FaultRun.SURGE_TO_SECOND, whole.length().toSeconds()
+    };
+    for (int i = 0; i < 3; i++) {
+      double rate = whole.rate() * (i == 1 ? SURGE : 1);
+      long startNanos = whole.startNanos() + seconds[i] * SECOND_NANOS;
+      Duration length = Duration.ofSeconds(seconds[i + 1] - seconds[i]);
+      pace(new Stretch(rate, startNanos, length, whole.faults(), true, false), recorder);
+    }
+    return whole.length().toNanos();
   }
 
   /** Sends each request when it is due. Returns for how long it did. */
@@ -164,7 +203,9 @@ public final class Driver {
     long auditGapNanos = (lengthNanos - auditFromNanos) / Math.max(1, plan.audited());
     boolean audits = alone && target.engine() == Engine.QUILLSTONE && plan.audited() > 0;
     long nextAuditNanos = measured && audits ? auditFromNanos : Long.MAX_VALUE;
-    boolean lags = measured && plan.faults().contains(Fault.LAG);
+    boolean lags = step.faults().contains(Fault.LAG);
+    boolean huge = step.faults().contains(Fault.HUGE_QUERIES);
+    long sent = 0;
     long writes = 0;
     for (long from = 0; from < lengthNanos; from += SECOND_NANOS) {
       long until = Math.min(lengthNanos, from + SECOND_NANOS);
@@ -180,6 +221,9 @@ public final class Driver {
           nextAuditNanos += audited ? auditGapNanos : 0;
           sleepUntil(startNanos + due);
           traffic.query(query, startNanos + due, audited, recorder);
+          if (huge && ++sent % QUERIES_PER_HUGE == 0) {
+            traffic.hugeQuery(startNanos + due, recorder);
+          }
         }
       }
       sleepUntil(startNanos + until);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import quillstone.bench.cluster.FaultTable;
 import quillstone.bench.report.Step;
 import quillstone.bench.workload.QueryClass;
 import quillstone.bench.workload.QueryMix;
@@ -80,6 +81,21 @@ public final class Experiments {
       steps.add(run(new Driver.OpenLoop(name, search.rate(), nowNanos, LEAD_IN, length, true)));
       search.record(steps.getLast().met());
     } while (!search.isDone() && !driver.voided() && System.nanoTime() < endNanos);
+    return steps;
+  }
+
+  /** Runs the rows on their timetable. The audits wait until the end, so as not to delay it. */
+  public List<Step> faultTable(List<FaultTable.Slot> slots, double rate)
+      throws IOException, InterruptedException {
+    var steps = new ArrayList<Step>();
+    for (FaultTable.Slot slot : slots) {
+      FaultTable.Row row = slot.row();
+      var step =
+          new Driver.OpenLoop(
+              row.name(), rate, slot.startNanos(), slot.leadIn(), row.length(), false);
+      steps.add(shown(driver.run(step, row.faults(), slot.seed())));
+    }
+    driver.audit();
     return steps;
   }
 

@@ -37,6 +37,7 @@ final class Recorder {
   private final long startNanos;
   private final List<OpenSecond> seconds = new ArrayList<>();
   private final Map<QueryClass, Tally> classes = new EnumMap<>(QueryClass.class);
+  private final Tally hugeQueries = new Tally();
   private final Tally lateness = new Tally();
   private final List<Audit.Sample> samples = new ArrayList<>();
   private int queriesOut;
@@ -61,6 +62,12 @@ final class Recorder {
     second.leastCoverage = Math.min(second.leastCoverage, coverage);
     classes.computeIfAbsent(queryClass, _ -> new Tally()).record(outcome, latencyNanos);
     queryMisses += outcome == Outcome.GOOD ? 0 : 1;
+    queriesOut--;
+    notifyAll();
+  }
+
+  synchronized void hugeQuery(Outcome outcome, long latencyNanos) {
+    hugeQueries.record(outcome, latencyNanos);
     queriesOut--;
     notifyAll();
   }
@@ -115,6 +122,7 @@ final class Recorder {
         lengthNanos / 1e9,
         classes,
         Tally.sum(seconds.stream().map(second -> second.writes).toList()),
+        hugeQueries,
         used.repeats(),
         lateness,
         used.serverCpuSeconds(),

@@ -14,6 +14,7 @@ import quillstone.bench.report.Outcome;
 import quillstone.bench.report.Step;
 import quillstone.bench.workload.Clause;
 import quillstone.bench.workload.Corpus;
+import quillstone.bench.workload.HugeQuery;
 import quillstone.bench.workload.QueryClass;
 import quillstone.bench.workload.TextQuery;
 import quillstone.bench.workload.WriteMix;
@@ -68,6 +69,23 @@ final class Traffic {
                   }
                   Outcome outcome = outcome(response, answer, latencyNanos);
                   recorder.query(query.queryClass(), outcome, dueNanos, latencyNanos, coverage);
+                });
+  }
+
+  void hugeQuery(long dueNanos, Recorder recorder) {
+    long sentNanos = System.nanoTime();
+    recorder.sent(false, sentNanos - dueNanos);
+    var _ =
+        target
+            .search(HugeQuery.requestBody(corpus))
+            .whenComplete(
+                (response, _) -> {
+                  long latencyNanos = System.nanoTime() - dueNanos;
+                  SearchAnswer answer =
+                      response != null && response.ok()
+                          ? inspector.inspect(response, sentNanos)
+                          : null;
+                  recorder.hugeQuery(outcome(response, answer, latencyNanos), latencyNanos);
                 });
   }
 

@@ -38,6 +38,7 @@ public record Report(
     LOAD,
     FIXED_RATE,
     GOODPUT,
+    FAULTS,
     PROFILE,
     AUDIT
   }

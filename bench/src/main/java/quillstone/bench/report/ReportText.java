@@ -43,6 +43,9 @@ public final class ReportText {
     if (rated) {
       lines.addAll(details(shown(report)));
     }
+    if (report.kind() == Report.Kind.FAULTS) {
+      lines.addAll(FaultText.table(report.steps()));
+    }
     if (report.kind() != Report.Kind.LOAD) {
       lines.addAll(findings(report));
     }
@@ -158,6 +161,10 @@ public final class ReportText {
               shown(report).offeredRate(),
               goodShare(shown(report).queries()));
       case GOODPUT -> format("goodput %.1f queries/s", report.goodput());
+      case FAULTS ->
+          format(
+              "held %d of %d rows",
+              report.steps().stream().filter(FaultText::held).count(), report.steps().size());
       case PROFILE ->
           format("idle median %.2f ms", report.steps().getFirst().queries().p50Millis())
               + disk(report);
@@ -222,7 +229,7 @@ public final class ReportText {
   }
 
   @SuppressWarnings("AnnotateFormatMethod") // The annotation would be a new dependency.
-  private static String format(String pattern, Object... values) {
+  static String format(String pattern, Object... values) {
     return String.format(Locale.ROOT, pattern, values);
   }
 }

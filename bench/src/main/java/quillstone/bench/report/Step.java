@@ -9,6 +9,7 @@ import quillstone.bench.workload.QueryClass;
  * One stretch of load.
  *
  * @param offeredRate queries a second, or 0 for a closed loop
+ * @param hugeQueries those of a fault, which count in no other tally
  * @param repeats how many of the queries had been asked before
  * @param lateness how long after it was due each request was handed to the client
  * @param serverCpuSeconds 0 where the servers' processes are not known
@@ -19,6 +20,7 @@ public record Step(
     double seconds,
     Map<QueryClass, Tally> classes,
     Tally writes,
+    Tally hugeQueries,
     long repeats,
     Tally lateness,
     double serverCpuSeconds,
@@ -61,6 +63,7 @@ public record Step(
         Math.max(seconds, other.seconds),
         Merging.byKey(classes, other.classes, Tally::plus),
         writes.plus(other.writes),
+        hugeQueries.plus(other.hugeQueries),
         repeats + other.repeats,
         lateness.plus(other.lateness),
         serverCpuSeconds + other.serverCpuSeconds,

@@ -14,7 +14,18 @@ class StepTest {
   void oneQueryInAThousandAndOneWriteInAHundredMayMiss(int queries, int writes, boolean met) {
     var classes = Map.of(QueryClass.OR, ofTenThousand(queries));
     var step =
-        new Step("", 1000, 10, classes, ofTenThousand(writes), 0, new Tally(), 0, 0, List.of());
+        new Step(
+            "",
+            1000,
+            10,
+            classes,
+            ofTenThousand(writes),
+            new Tally(),
+            0,
+            new Tally(),
+            0,
+            0,
+            List.of());
 
     assertThat(step.met()).isEqualTo(met);
   }

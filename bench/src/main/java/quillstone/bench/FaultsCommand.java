@@ -1,0 +1,71 @@
+package quillstone.bench;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import quillstone.bench.cluster.Fault;
+import quillstone.bench.cluster.FaultTable;
+import quillstone.bench.drive.Experiments;
+import quillstone.bench.report.Report;
+import quillstone.bench.report.Step;
+import quillstone.bench.workload.Share;
+
+@Command(
+    name = "faults",
+    description =
+        "Runs each standard fault in turn at 60%% of goodput, and judges it. With --url, `bench"
+            + " pause` must run on every host.")
+final class FaultsCommand extends DrivingCommand {
+  @Option(
+      names = "--goodput",
+      required = true,
+      paramLabel = "N",
+      description = "The cluster's goodput with no fault, in queries a second.")
+  private double goodput;
+
+  @Mixin private TimetableOptions timetable = new TimetableOptions();
+  @Mixin private StartOption start = new StartOption();
+  @Mixin private ShareOption driver = new ShareOption();
+
+  @Override
+  Report.Kind kind() {
+    return Report.Kind.FAULTS;
+  }
+
+  @Override
+  WriteOptions writes() {
+    return new WriteOptions();
+  }
+
+  @Override
+  Set<Fault> faults() {
+    var all = EnumSet.noneOf(Fault.class);
+    timetable.rows().forEach(row -> all.addAll(row.faults()));
+    return all;
+  }
+
+  @Override
+  boolean hostsPauseThemselves() {
+    return true;
+  }
+
+  @Override
+  Share share() {
+    return driver.share();
+  }
+
+  @Override
+  List<Step> run(Experiments experiments, Duration warmUp)
+      throws IOException, InterruptedException {
+    require(goodput > 0 && goodput <= 1e7, "--goodput must be from 0 to 1e7");
+    boolean stopsNodes = faults().stream().anyMatch(Fault::stopsNodes);
+    long startNanos = start.nanos(share().count() == 1 && (isLocal() || !stopsNodes));
+    return experiments.faultTable(
+        timetable.slots(startNanos, warmUp), FaultTable.LOAD * goodput / share().count());
+  }
+}
