@@ -3,7 +3,9 @@ package quillstone.http.status;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.Locale;
+import java.util.Map;
 import quillstone.http.status.ClusterStatus.Node;
 import quillstone.http.status.ClusterStatus.ReplicaState;
 import quillstone.http.status.ClusterStatus.Snapshot;
@@ -24,9 +26,8 @@ final class Health {
   private final Snapshot snapshot;
   private final int[] assignedByShard;
   private final int[] startedByShard;
-  private final int[] replicasByState = new int[ReplicaState.values().length];
+  private final Map<ReplicaState, Integer> replicasByState = new EnumMap<>(ReplicaState.class);
 
-  @SuppressWarnings("EnumOrdinal") // An index into a private array.
   Health(Snapshot snapshot) {
     int shardCount = snapshot.archive().shardCount();
     this.snapshot = snapshot;
@@ -37,7 +38,7 @@ final class Health {
         ReplicaState state = node.stateOf(shard);
         assignedByShard[shard]++;
         startedByShard[shard] += state == ReplicaState.STARTED ? 1 : 0;
-        replicasByState[state.ordinal()]++;
+        replicasByState.merge(state, 1, Integer::sum);
       }
     }
   }
@@ -88,8 +89,7 @@ final class Health {
     json.writeEndArray();
   }
 
-  @SuppressWarnings("EnumOrdinal") // An index into a private array.
   private int replicas(ReplicaState state) {
-    return replicasByState[state.ordinal()];
+    return replicasByState.getOrDefault(state, 0);
   }
 }

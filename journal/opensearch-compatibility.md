@@ -1,0 +1,39 @@
+# Answering as OpenSearch does
+
+Clients and one load driver must work on both engines, so the same request has to give the same hits and scores.
+
+## Options
+
+1. Parse requests with OpenSearch's own server library. Exact, but its query builders need a live shard's context, and it pins its own Lucene.
+2. Write grammars for `query_string` and `simple_query_string`. Their precedence rules are odd enough that a copy would drift.
+3. Use Lucene's two parsers for the structure, build the leaves ourselves, and test against a running OpenSearch.
+
+Only the third was built. Every query then goes through `LuceneRewrite`, so that both of our rankers score one normal form.
+A first version had its own simplifier (commit c380f0a); Lucene's rewrite made it redundant.
+
+## What the comparison found
+
+`OpenSearchComparisonTest` sends about 4,800 requests to OpenSearch 3.9 with one shard and to us with 16. Its first run showed 10 unexpected differences.
+
+| difference | outcome |
+| --- | --- |
+| `minimum_should_match` on `estate gift "income tax"`: OpenSearch counts three clauses, and the parser of Lucene 10.6 gave two | Fixed. It was the only one that changed the hits. |
+| `max_score` under a sort that starts with `_score` (2 requests) | Fixed |
+| A `_source` path both included and excluded | Fixed: a 400 |
+| Where a long sentence is cut into snippets (3 requests) | Kept |
+| Empty objects in a filtered array; the shape of a 405; a 500 for `from` with `search_after` | Kept |
+
+We had expected `term` on a keyword to score by BM25. OpenSearch 3.9 gives it a constant 1, and so do we.
+
+## What fuzzing and the limit tests found
+
+- `simple_query_string` nests one level at each change of operator, with no parenthesis in sight: `a|b+` repeated 7,000 times overflowed the stack. Those signs are now counted before parsing.
+- The JDK throws `ClassCastException` for some date patterns that start with `p`, which was a 500.
+- `/metrics` was taken for the name of an index.
+
+After the fixes, 40 seeds of `FuzzTest` gave no 5xx.
+
+## One bad line in a bulk
+
+A bad document fails only its item. For a broken action line we weighed skipping to the next line that looks like an action. But the skipped action's document
+may itself look like one, such as `{"takedown": ...}`, so the whole request is refused with the line's number, and nothing is written.
