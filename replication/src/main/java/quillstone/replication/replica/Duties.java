@@ -79,7 +79,7 @@ final class Duties {
   }
 
   private boolean mayBegin(ShardSet shards) {
-    return !shards.isEmpty() && !local.imports.isReplacingAnyOf(shards);
+    return !shards.isEmpty() && !local.imports.replacing().intersects(shards);
   }
 
   private @Nullable Post postIn(Group group) {

@@ -35,7 +35,7 @@ final class Shelving {
     if (busy || seating.superseded()) {
       return;
     }
-    ShardSet surplus = held.minus(seating.wanted());
+    ShardSet surplus = held.minus(seating.wanted()).minus(local.imports.replacing());
     if (!surplus.isEmpty()) {
       local.holdings.release(surplus);
       lastHeld = local.holdings.held();
@@ -55,8 +55,8 @@ final class Shelving {
         return;
       }
     }
-    if (!missing.isEmpty()) {
-      ShardSet created = missing;
+    ShardSet created = missing.minus(local.imports.replacing());
+    if (!created.isEmpty()) {
       change(created, () -> local.store.create(created), () -> hold(created));
     }
   }

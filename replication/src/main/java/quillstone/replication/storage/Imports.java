@@ -29,8 +29,8 @@ public final class Imports {
     onReplaced = listener;
   }
 
-  public boolean isReplacingAnyOf(ShardSet shards) {
-    return replacing.intersects(shards);
+  public ShardSet replacing() {
+    return replacing;
   }
 
   /** Finishes the import, and says whether the files were sound. */
