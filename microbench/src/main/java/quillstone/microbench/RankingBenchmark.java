@@ -33,7 +33,7 @@ import quillstone.postings.NodePostings;
     showDefaultValues = true,
     description = "Times one node's ranking beside plain Lucene on the same indexes.")
 public final class RankingBenchmark implements Callable<Integer> {
-  private static final int WARM_UP_ROUNDS = 3;
+  private static final int WARM_UP_QUERIES = 30_000;
 
   @Option(names = "--dir", required = true, description = "Keeps Lucene's indexes between runs.")
   private Path folder = Path.of("");
@@ -156,10 +156,8 @@ public final class RankingBenchmark implements Callable<Integer> {
             throw new IllegalStateException(e);
           }
         };
-    for (int round = 0; round < WARM_UP_ROUNDS; round++) {
-      var _ = comparison.run(queries / 2, 0, heldShards, write);
-    }
     for (int count : searched.isEmpty() ? List.of(heldShards) : searched) {
+      var _ = comparison.run(WARM_UP_QUERIES, 0, count, write);
       comparison.run(queries, Math.min(queries, luceneQueries), count, write).print(out);
     }
   }

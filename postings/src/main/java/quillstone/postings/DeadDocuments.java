@@ -1,7 +1,6 @@
 package quillstone.postings;
 
 import java.util.function.IntFunction;
-import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.FixedBitSet;
 import quillstone.model.cluster.ShardSet;
 import quillstone.postings.segment.Keys;
@@ -26,7 +25,7 @@ final class DeadDocuments {
   }
 
   /** The set as it is now, which will never change. */
-  Bits share() {
+  FixedBitSet share() {
     shared = true;
     return bits;
   }

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Key;
@@ -176,7 +176,7 @@ final class Holdings {
   private PostingsSnapshot.Layout layout() {
     int count = segments.size() + (tail.isEmpty() ? 0 : 1);
     var searched = new Segment[count];
-    var dead = new Bits[count];
+    var dead = new FixedBitSet[count];
     for (int i = 0; i < count; i++) {
       HeldSegment held = i < segments.size() ? segments.get(i) : tail.freeze(totals);
       searched[i] = held.segment();

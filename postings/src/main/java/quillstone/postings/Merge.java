@@ -1,7 +1,7 @@
 package quillstone.postings;
 
 import java.util.List;
-import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 import quillstone.postings.row.FieldNumbers;
 import quillstone.postings.segment.PackedSegment;
@@ -11,7 +11,7 @@ import quillstone.postings.segment.Totals;
 /** Packs the live documents of some segments into one. Only {@link #pack} runs outside the lock. */
 final class Merge {
   private final List<HeldSegment> sources;
-  private final List<Bits> deadAtStart;
+  private final List<FixedBitSet> deadAtStart;
   private final Totals others;
   private final Packing packing;
 
@@ -30,7 +30,7 @@ final class Merge {
   /** Null if no document is left. */
   @Nullable PackedSegment pack() {
     for (int i = 0; i < sources.size(); i++) {
-      Bits dead = deadAtStart.get(i);
+      FixedBitSet dead = deadAtStart.get(i);
       packing.add(sources.get(i).segment(), document -> !dead.get(document));
     }
     return packing.isEmpty() ? null : packing.pack(others);

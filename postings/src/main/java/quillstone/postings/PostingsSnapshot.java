@@ -1,10 +1,9 @@
 package quillstone.postings;
 
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import org.apache.lucene.util.Bits;
+import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.search.Query;
@@ -30,7 +29,7 @@ public final class PostingsSnapshot {
    * @param complete the shards whose documents are all there
    * @param onlyComplete whether every live document is of one of those
    */
-  record Layout(Segment[] segments, Bits[] dead, ShardSet complete, boolean onlyComplete) {}
+  record Layout(Segment[] segments, FixedBitSet[] dead, ShardSet complete, boolean onlyComplete) {}
 
   private final FieldNumbers fields;
   private volatile Layout layout;
@@ -53,11 +52,11 @@ public final class PostingsSnapshot {
     return search(shards, scope -> Ranker.rank(fields, scope, task, abandoned));
   }
 
-  /** How many live documents of these shards hold the term. Empty if it declines. */
-  public OptionalLong documentFrequency(Query.Term term, ShardSet shards) {
-    Long count =
-        search(shards, scope -> scope.count(Word.of(fields.of(term.field()), term.text())));
-    return count == null ? OptionalLong.empty() : OptionalLong.of(count);
+  /** How many live documents of these shards hold each term. Null if it declines. */
+  public long @Nullable [] documentFrequencies(List<Query.Term> terms, ShardSet shards) {
+    List<Word> words =
+        terms.stream().map(term -> Word.of(fields.of(term.field()), term.text())).toList();
+    return search(shards, scope -> scope.count(words));
   }
 
   void follow(Layout merged) {

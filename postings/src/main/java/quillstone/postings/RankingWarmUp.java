@@ -65,8 +65,8 @@ public final class RankingWarmUp {
       ShardSet shards = i % 8 == 7 ? ShardSet.of(1, 4) : all;
       var matches = postings.snapshot().rank(task, shards, () -> false);
       hits += matches == null ? 0 : matches.size();
-      if (i % 8 == 0) {
-        var _ = postings.snapshot().documentFrequency(new Query.Term("body", word()), all);
+      if (i % 5 == 0) {
+        var _ = postings.snapshot().documentFrequencies(List.copyOf(frequencies.keySet()), shards);
       }
     }
     return hits;

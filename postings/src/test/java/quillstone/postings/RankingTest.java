@@ -98,13 +98,11 @@ class RankingTest {
       node.apply(corpus.churn(600));
       for (int i = 0; i < 20; i++) {
         ShardSet shards = someShards();
-        node.bruteForce
-            .statistics(queries.any(), node.documents(shards))
-            .documentFrequencies()
-            .forEach(
-                (term, count) ->
-                    assertThat(node.postings.snapshot().documentFrequency(term, shards))
-                        .hasValue(count));
+        var expected =
+            node.bruteForce.statistics(anyQuery(), node.documents(shards)).documentFrequencies();
+        var terms = List.copyOf(expected.keySet());
+        assertThat(node.postings.snapshot().documentFrequencies(terms, shards))
+            .containsExactly(terms.stream().mapToLong(expected::get).toArray());
       }
     }
   }

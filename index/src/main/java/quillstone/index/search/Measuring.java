@@ -3,11 +3,9 @@ package quillstone.index.search;
 import static org.apache.lucene.search.DocIdSetIterator.NO_MORE_DOCS;
 
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Terms;
@@ -45,15 +43,11 @@ final class Measuring implements Tally {
 
   @Override
   public boolean takeShortcut(ShardSet shards, BooleanSupplier stop) {
-    for (int i = 0; i < holders.length; i++) {
-      OptionalLong count = snapshot.derived().documentFrequency(terms.get(i), shards);
-      if (count.isEmpty() || stop.getAsBoolean()) {
-        Arrays.fill(holders, 0);
-        return false;
-      }
-      holders[i] = count.getAsLong();
+    long[] counts = snapshot.derived().documentFrequencies(terms, shards);
+    if (counts != null) {
+      System.arraycopy(counts, 0, holders, 0, holders.length);
     }
-    return true;
+    return counts != null;
   }
 
   @Override

@@ -1,7 +1,8 @@
 package quillstone.postings.rank;
 
 import java.util.Arrays;
-import org.apache.lucene.util.Bits;
+import java.util.List;
+import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
 import quillstone.postings.segment.Batch;
@@ -13,12 +14,12 @@ import quillstone.postings.segment.Word;
 /** The documents that one search is over: the live ones of some shards in some segments. */
 public final class Scope {
   private final Segment[] segments;
-  private final Bits[] dead;
+  private final FixedBitSet[] dead;
 
   /** Null for a segment all of whose documents are wanted. */
   private final @Nullable ShardMask[] masks;
 
-  private Scope(Segment[] segments, Bits[] dead, @Nullable ShardMask[] masks) {
+  private Scope(Segment[] segments, FixedBitSet[] dead, @Nullable ShardMask[] masks) {
     this.segments = segments;
     this.dead = dead;
     this.masks = masks;
@@ -29,7 +30,7 @@ public final class Scope {
    *
    * @param dead for each segment, the documents that have been replaced or removed
    */
-  public static Scope all(Segment[] segments, Bits[] dead) {
+  public static Scope all(Segment[] segments, FixedBitSet[] dead) {
     return new Scope(segments, dead, new ShardMask[segments.length]);
   }
 
@@ -43,27 +44,38 @@ public final class Scope {
       if (mask.from() < mask.to()) {
         kept.segments[count] = segments[segment];
         kept.dead[count] = dead[segment];
-        kept.masks[count++] = mask;
+        kept.masks[count++] = mask.isWhole(segments[segment].size()) ? null : mask;
       }
     }
     return new Scope(Arrays.copyOf(kept.segments, count), kept.dead, kept.masks);
   }
 
-  /** How many of the documents hold the word. */
-  public long count(Word word) {
-    var batch = new Batch();
-    long count = 0;
+  /** How many of the documents hold each word. */
+  public long[] count(List<Word> words) {
+    var lookups = new Lookup[words.size()];
+    Arrays.setAll(lookups, i -> new Lookup(words.get(i), segments.length));
+    Lookup.resolve(lookups, segments, Workspace.get());
+    long[] counts = new long[lookups.length];
     for (int segment = 0; segment < segments.length; segment++) {
-      Postings postings = segments[segment].find(word);
-      if (postings == null) {
-        continue;
+      for (int i = 0; i < counts.length; i++) {
+        Postings.OfTerm postings = lookups[i].in(segment);
+        counts[i] += postings == null ? 0 : count(segment, postings);
       }
-      postings.rewind(from(segment));
-      for (boolean more = true; more; ) {
-        more = scan(segment, postings, 1, batch);
-        for (int i = 0; i < batch.size; i++) {
-          count += isDead(segment, batch.documents[i]) ? 0 : 1;
-        }
+    }
+    return counts;
+  }
+
+  private int count(int segment, Postings.OfTerm postings) {
+    if (masks[segment] == null) {
+      return postings.countExcept(dead[segment]);
+    }
+    Batch batch = Workspace.get().wave.next();
+    int count = 0;
+    postings.rewind(from(segment));
+    for (boolean more = true; more; ) {
+      more = scan(segment, postings, 1, batch);
+      for (int i = 0; i < batch.size; i++) {
+        count += isDead(segment, batch.documents[i]) ? 0 : 1;
       }
     }
     return count;

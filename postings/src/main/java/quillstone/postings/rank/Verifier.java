@@ -59,7 +59,7 @@ final class Verifier {
 
   void flush() {
     for (int count = takeBest(); count > 0; count = takeBest()) {
-      for (int step = 0; step < Segment.TOUCH_STEPS; step++) {
+      for (int step = 0; step < 2; step++) {
         for (int i = 0; i < count; i++) {
           workspace.touched +=
               segments[addresses[i] >>> 16].touchDocument(addresses[i] & 0xFFFF, step);

@@ -112,22 +112,25 @@ public final class Row {
 
   /** How often the part holds these {@link Codes}: a term's frequency, or an exact phrase's. */
   public int count(short[] codes, int size) {
-    int last = size - 1;
-    int stop = end - last;
-    int wholeVectorsStop = Math.min(stop, units.length - last - UNITS.length() + 1);
+    int stop = end - (size - 1);
     int count = 0;
     int from = start;
-    for (; from < wholeVectorsStop; from += UNITS.length()) {
-      long hits =
-          ShortVector.fromArray(UNITS, units, from).eq(codes[0]).toLong()
-              & ShortVector.fromArray(UNITS, units, from + last).eq(codes[last]).toLong()
-              & -1L >>> Math.max(0, Long.SIZE - (stop - from));
-      if (size <= 2) {
-        count += Long.bitCount(hits);
-        continue;
+    if (size == 1) {
+      for (; from <= stop - UNITS.length(); from += UNITS.length()) {
+        count += ShortVector.fromArray(UNITS, units, from).eq(codes[0]).trueCount();
       }
+    }
+    // Where the first and the last unit both fit, those between nearly always do too.
+    int lastVector = Math.min(stop - 1, units.length - (size - 1) - UNITS.length());
+    for (; from <= lastVector; from += UNITS.length()) {
+      long hits =
+          ShortVector.fromArray(UNITS, units, from)
+              .eq(codes[0])
+              .and(ShortVector.fromArray(UNITS, units, from + size - 1).eq(codes[size - 1]))
+              .toLong();
       for (; hits != 0; hits &= hits - 1) {
-        count += occurs(codes, size, from + Long.numberOfTrailingZeros(hits));
+        int found = from + Long.numberOfTrailingZeros(hits);
+        count += found < stop ? occurs(codes, size, found) : 0;
       }
     }
     for (; from < stop; from++) {
@@ -137,7 +140,7 @@ public final class Row {
   }
 
   private int occurs(short[] codes, int size, int from) {
-    return Arrays.equals(units, from, from + size, codes, 0, size) ? 1 : 0;
+    return size == 1 || Arrays.equals(units, from, from + size, codes, 0, size) ? 1 : 0;
   }
 
   private Row open(short[] row, int size) {

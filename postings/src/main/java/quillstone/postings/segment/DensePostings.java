@@ -7,6 +7,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.VectorSpecies;
+import org.apache.lucene.util.FixedBitSet;
 
 /** A common term's impact in every document, or 0. A probe is one load, and loads overlap. */
 final class DensePostings implements Postings.OfTerm {
@@ -33,6 +34,18 @@ final class DensePostings implements Postings.OfTerm {
   }
 
   @Override
+  public int countExcept(FixedBitSet dead) {
+    long[] words = dead.getBits();
+    int live = count;
+    for (int at = 0; at < dead.length(); at += BYTES.length()) {
+      // A word with no dead document spares the load, and has no bit set past the segment's end.
+      long gone = words[at >>> 6] >>> at;
+      live -= gone == 0 ? 0 : Long.bitCount(gone & atLeast(1, at));
+    }
+    return live;
+  }
+
+  @Override
   public int cost() {
     return count;
   }
@@ -52,11 +65,7 @@ final class DensePostings implements Postings.OfTerm {
     int at = next;
     batch.size = 0;
     for (; at < to && batch.hasRoom(); at += BYTES.length()) {
-      long hits =
-          ByteVector.fromMemorySegment(BYTES, memory, start + at, ByteOrder.nativeOrder())
-                  .compare(UGE, (byte) minImpact)
-                  .toLong()
-              & Batch.firstLanes(to - at);
+      long hits = atLeast(minImpact, at) & Batch.firstLanes(to - at);
       for (; hits != 0; hits &= hits - 1) {
         int document = at + Long.numberOfTrailingZeros(hits);
         batch.add(document, impactOf(document));
@@ -80,6 +89,13 @@ final class DensePostings implements Postings.OfTerm {
       sum += impactOf(batch.documents[i]);
     }
     return sum;
+  }
+
+  /** A bit for each document of a vector that has at least this impact. */
+  private long atLeast(int impact, int from) {
+    return ByteVector.fromMemorySegment(BYTES, memory, start + from, ByteOrder.nativeOrder())
+        .compare(UGE, (byte) impact)
+        .toLong();
   }
 
   private int impactOf(int document) {

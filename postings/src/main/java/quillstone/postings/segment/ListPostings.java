@@ -8,6 +8,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorSpecies;
+import org.apache.lucene.util.FixedBitSet;
 
 /** A list of {@link Entries}, less those that lack some bits of signature. */
 final class ListPostings implements Postings.OfTerm {
@@ -20,6 +21,9 @@ final class ListPostings implements Postings.OfTerm {
 
   /** About how far a guess is off in a list of a thousand entries. */
   private static final int SPREAD = ENTRIES_PER_LINE;
+
+  /** With more entries than this between documents, jumping ahead beats walking. */
+  private static final int MAX_WALK_PER_DOCUMENT = 48;
 
   private final MemorySegment memory;
   private final long start;
@@ -57,6 +61,17 @@ final class ListPostings implements Postings.OfTerm {
   @Override
   public int term() {
     return term;
+  }
+
+  @Override
+  public int countExcept(FixedBitSet dead) {
+    long[] words = dead.getBits();
+    int live = count;
+    for (int at = 0; at < count; at++) {
+      int document = documentAt(at);
+      live -= (int) (words[document >>> 6] >>> document) & 1;
+    }
+    return live;
   }
 
   @Override
@@ -104,21 +119,46 @@ final class ListPostings implements Postings.OfTerm {
   @Override
   public void probe(Batch batch, int[] impacts) {
     int last = Math.max(0, count - LANES);
-    long lanes = Batch.firstLanes(count);
-    int at = 0;
-    int greatest = -1;
-    for (int i = 0; i < batch.size; i++) {
-      int document = batch.documents[i];
-      if (document > greatest) {
-        at = Math.min(last, near(document, at));
-        greatest = at == last ? Integer.MAX_VALUE : documentAt(at + LANES - 1);
-      }
-      long hit = vectorAt(at).lanewise(LSHR, Entries.DOCUMENT_SHIFT).eq(document).toLong() & lanes;
-      int entry = entryAt(at + (Long.numberOfTrailingZeros(hit) & (LANES - 1)));
-      // All ones if there was a hit and it has the signature. Both are too random to branch on.
-      int found = (int) (-hit >> 63) & ((signature & ~entry) - 1) >> 31;
-      impacts[i] = Entries.impact(entry) & found;
+    int span = guess(batch.documents[batch.size - 1] - batch.documents[0]);
+    if (last > 0 && span < MAX_WALK_PER_DOCUMENT * batch.size) {
+      walk(batch, impacts, last);
+      return;
     }
+    int at = 0;
+    for (int i = 0; i < batch.size; i++) {
+      at = Math.min(last, near(batch.documents[i], at));
+      impacts[i] = impactIn(at, batch.documents[i]);
+    }
+  }
+
+  /**
+   * Moves on either to the next vector or to the next document. Which one is too random to predict,
+   * so it is settled by arithmetic, and a document's result is overwritten until it is final.
+   */
+  private void walk(Batch batch, int[] impacts, int last) {
+    int at = Math.min(last, near(batch.documents[0], 0));
+    int i = 0;
+    while (i < batch.size && at < last) {
+      int document = batch.documents[i];
+      impacts[i] = impactIn(at, document);
+      int behind = (documentAt(at + LANES - 1) - document) >>> 31;
+      at += behind * LANES;
+      i += 1 - behind;
+    }
+    for (; i < batch.size; i++) {
+      impacts[i] = impactIn(last, batch.documents[i]);
+    }
+  }
+
+  /** The document's impact if the vector at this index holds it with the signature, or else 0. */
+  private int impactIn(int at, int document) {
+    long hit =
+        vectorAt(at).lanewise(LSHR, Entries.DOCUMENT_SHIFT).eq(document).toLong()
+            & Batch.firstLanes(count);
+    int entry = entryAt(at + (Long.numberOfTrailingZeros(hit) & (LANES - 1)));
+    // All ones if there was a hit and it has the signature.
+    int found = (int) (-hit >> 63) & ((signature & ~entry) - 1) >> 31;
+    return Entries.impact(entry) & found;
   }
 
   @Override

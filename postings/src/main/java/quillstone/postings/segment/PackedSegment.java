@@ -135,7 +135,11 @@ public final class PackedSegment implements Segment, AutoCloseable {
 
   @Override
   public int touchWords(int[] hashes, int step) {
-    return step == 0 ? terms.touchSlots(hashes) : terms.touchRecords(hashes);
+    return switch (step) {
+      case 0 -> terms.touchSlots(hashes);
+      case 1 -> terms.touchRecords(hashes);
+      default -> 0;
+    };
   }
 
   @Override

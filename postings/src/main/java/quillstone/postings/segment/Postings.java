@@ -1,5 +1,7 @@
 package quillstone.postings.segment;
 
+import org.apache.lucene.util.FixedBitSet;
+
 /**
  * The documents of one segment that may meet one condition, each with an impact from 1 to {@link
  * Impacts#MAX}. Dead documents are among them. One search owns it.
@@ -39,5 +41,8 @@ public interface Postings {
   interface OfTerm extends Postings {
     /** The term's number in the segment's rows. */
     int term();
+
+    /** How many documents hold the term and are not in the set. */
+    int countExcept(FixedBitSet dead);
   }
 }

@@ -8,7 +8,8 @@ public sealed interface Segment extends Rows permits PackedSegment, TailSegment 
   /** A list entry has 16 bits for its document. */
   int MAX_DOCUMENTS = 1 << 16;
 
-  int TOUCH_STEPS = 2;
+  /** How many pointers in a row a look-up may follow. */
+  int TOUCH_STEPS = 3;
 
   Keys keys();
 
@@ -48,6 +49,6 @@ public sealed interface Segment extends Rows permits PackedSegment, TailSegment 
    */
   int touchWords(int[] hashes, int step);
 
-  /** Like {@link #touchWords}, for a document's label and row. */
+  /** Like {@link #touchWords}, for a document's label and row, in steps 0 and 1. */
   int touchDocument(int document, int step);
 }

@@ -14,6 +14,11 @@ public sealed interface ShardMask {
   /** Drops the other shards' documents from a batch that lies between those two. */
   void restrict(Batch batch);
 
+  /** Whether it is plain that all the documents of a segment of this size are wanted. */
+  default boolean isWhole(int size) {
+    return false;
+  }
+
   /** For documents in any order. */
   record Unordered(Keys keys, int to, ShardSet shards) implements ShardMask {
     @Override
@@ -63,6 +68,11 @@ public sealed interface ShardMask {
     @Override
     public int to() {
       return edges.length == 0 ? 0 : edges[edges.length - 1];
+    }
+
+    @Override
+    public boolean isWhole(int size) {
+      return edges.length == 2 && to() - from() == size;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package quillstone.postings.segment;
 
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.SmallFloat;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
@@ -115,7 +116,11 @@ public final class TailSegment implements Segment {
 
   @Override
   public int touchWords(int[] hashes, int step) {
-    return 0;
+    int sum = 0;
+    for (int hash : hashes) {
+      sum += recent.touch(hash, step);
+    }
+    return sum;
   }
 
   @Override
@@ -145,6 +150,15 @@ public final class TailSegment implements Segment {
     @Override
     public int term() {
       return term;
+    }
+
+    @Override
+    public int countExcept(FixedBitSet dead) {
+      int live = 0;
+      for (int i = 0; i < holders.count(); i++) {
+        live += dead.get(holders.document(i)) ? 0 : 1;
+      }
+      return live;
     }
 
     @Override
