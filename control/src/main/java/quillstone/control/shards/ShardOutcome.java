@@ -5,8 +5,8 @@ import quillstone.model.cluster.ShardSet;
 
 /** What became of a {@link ShardCommand}. */
 public sealed interface ShardOutcome {
-  /** The node's boot number. */
-  record Booted(long boot) implements ShardOutcome {}
+  /** The node's boot number, and whether its log ends before its last report. */
+  record Booted(long boot, boolean diskIsOld) implements ShardOutcome {}
 
   /** For each mark in order, whether it was committed. One from an old view is not. */
   record Marked(List<Boolean> committed) implements ShardOutcome {}

@@ -84,7 +84,7 @@ final class Transition {
         g -> g.inView(nextView).withSeat(node, s -> s.booted(nextView, false)));
     ledger = ledger.with(node, new NodeLog(nextView, log.reported()));
     setGroups(nextView, ledger.groups().list());
-    return new Booted(nextView);
+    return new Booted(nextView, diskIsOld);
   }
 
   private ShardOutcome recovered(Recovered done) {

@@ -101,7 +101,7 @@ public final class Replica implements Prover {
                         ATTEMPT_NANOS)),
         receipt -> {
           switch (receipt.outcome()) {
-            case ShardOutcome.Booted(long boot) -> begin(log, boot);
+            case ShardOutcome.Booted booted -> begin(log, booted);
             case ShardOutcome.Rejected(String why) -> bootLater(log, "cannot start: " + why);
             case ShardOutcome.Marked _, ShardOutcome.Changed _ ->
                 throw new IllegalStateException("a boot gave " + receipt.outcome());
@@ -115,17 +115,18 @@ public final class Replica implements Prover {
     outside.loop().schedule(PAUSE_NANOS, () -> boot(log));
   }
 
-  private void begin(Opened opened, long boot) {
-    var local = new Local(outside, opened, boot, holdings, history);
-    holdings.learn(opened.knowledge().vouchedAt(local.self, opened.end()));
-    // A disk that is known to be old may have been copied file by file, and a recovery may have
-    // been cut short just after taking a peer's files. The data is of use, but not the log's
-    // claims.
-    ShardSet doubtful = local.seating().blank().intersect(holdings.held());
-    holdings.forget(doubtful);
+  private void begin(Opened opened, ShardOutcome.Booted booted) {
+    var local = new Local(outside, opened, booted.boot(), holdings, history);
+    // An old disk may have been copied file by file, so that its log and its index are of different
+    // moments. Its data is of use, but not what its log claims.
+    if (!booted.diskIsOld()) {
+      holdings.learn(opened.knowledge().vouchedAt(local.self, opened.end()));
+    }
+    // A blank seat's recovery may have been cut short just after it took a peer's files.
+    boolean suspect = booted.diskIsOld() || opened.damaged();
     waitFor("writing to its log");
     local.intake.recordRebuilt(
-        opened.damaged() ? holdings.held() : doubtful,
+        suspect ? holdings.held() : local.seating().blank(),
         () -> {
           duties = new Duties(local, this::publish);
           duties.start();

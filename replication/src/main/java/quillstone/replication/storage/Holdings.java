@@ -61,11 +61,7 @@ public final class Holdings {
   /** Stops holding the shards. The log must record this before their files change. */
   public void release(ShardSet shards) {
     held = held.minus(shards);
-    forget(shards);
-  }
 
-  /** Gives up every claim about the shards. Their data stays. */
-  public void forget(ShardSet shards) {
     knowledge = knowledge.without(shards);
     places = places.without(shards, _ -> true);
   }
