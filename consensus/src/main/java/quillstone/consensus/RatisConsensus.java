@@ -54,28 +54,30 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   private volatile long cluster;
   private int watchesUntilOpening;
 
-  private RatisConsensus(LogFolder folder, Network network, Loop loop, List<NodeId> controllers) {
+  private RatisConsensus(
+      LogFolder folder, Network network, Loop loop, Loop wire, List<NodeId> controllers) {
     this.folder = folder;
     this.loop = loop;
     this.controllers = List.copyOf(controllers);
     this.admission = new Admission(loop, network, controllers);
-    this.calls = new Calls(network, loop, folder::cluster);
+    this.calls = new Calls(network, wire, folder::cluster);
   }
 
   /**
    * Claims the folder. The log itself opens in the background, once the controller has started.
    *
    * @param loop the controller's
+   * @param wire for Raft's messages alone, so that a busy controller is not taken for a dead one
    */
   public static RatisConsensus open(
-      Path folder, Network network, Loop loop, List<NodeId> controllers, DiskGate gate)
+      Path folder, Network network, Loop loop, Loop wire, List<NodeId> controllers, DiskGate gate)
       throws IOException {
     if (!controllers.contains(network.self())) {
       throw new IllegalArgumentException(
           network.self() + " is not one of the controllers " + controllers);
     }
     return new RatisConsensus(
-        LogFolder.open(folder, controllers, gate), network, loop, controllers);
+        LogFolder.open(folder, controllers, gate), network, loop, wire, controllers);
   }
 
   @Override

@@ -1,6 +1,8 @@
 package quillstone.consensus;
 
 import java.io.IOException;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.AccessDeniedException;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.ratis.protocol.ClientId;
@@ -98,6 +100,11 @@ final class Session {
       for (Throwable cause : Throwables.getCausalChain(failure)) {
         if (cause instanceof UnknownVersionException refusal) {
           throw refusal;
+        }
+        if (cause instanceof Error
+            || cause instanceof OverlappingFileLockException
+            || cause instanceof AccessDeniedException) {
+          throw new IOException(cause);
         }
       }
       // Only on a disk that works does the failure show that the files are at fault.

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeoutException;
+import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -138,6 +139,19 @@ class DisksTest {
     damage(cluster.files(second, "log_").getFirst());
     cluster.start(second);
 
+    assertCarriesTheLog(second, revision);
+  }
+
+  @Test
+  void aLogThatFailsWhileRunningIsOpenedAgainAndMadeGood() throws IOException {
+    cluster.change();
+    eventually("it has a log", () -> cluster.node(second).standing().bound() >= position());
+    IOUtils.rm(cluster.files(second, "log_").getFirst().getParent());
+
+    long revision = cluster.change();
+
+    eventually(
+        "it stops counting", () -> cluster.node(second).standing().rank() == Standing.Rank.UNSURE);
     assertCarriesTheLog(second, revision);
   }
 

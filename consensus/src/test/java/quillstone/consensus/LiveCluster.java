@@ -50,7 +50,9 @@ import quillstone.transport.thread.ThreadLoop;
  */
 final class LiveCluster implements AutoCloseable {
   static final List<NodeId> CONTROLLERS =
-      IntStream.rangeClosed(1, 3).mapToObj(i -> new NodeId("c" + i)).toList();
+      IntStream.rangeClosed(1, Integer.getInteger("controllers", 3))
+          .mapToObj(i -> new NodeId("c" + i))
+          .toList();
   static final NodeId COORDINATOR = new NodeId("front");
   static final long PATIENCE_NANOS = SECONDS.toNanos(60);
 
@@ -67,6 +69,7 @@ final class LiveCluster implements AutoCloseable {
     final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
     final Faults faults = new Faults();
     final ThreadLoop loop;
+    final ThreadLoop wire;
     final FileDisk disk;
     final RatisConsensus consensus;
     final ControlClient client;
@@ -75,12 +78,13 @@ final class LiveCluster implements AutoCloseable {
     private Node(NodeId id) throws IOException {
       this.id = id;
       loop = new ThreadLoop(id.name(), failures::add);
+      wire = new ThreadLoop(id + "-raft", failures::add);
       disk = new FileDisk(folder(id).resolve("membership"), faults.diskGate());
       var meters = new SimpleMeterRegistry();
       boolean controls = CONTROLLERS.contains(id);
       consensus =
           controls
-              ? RatisConsensus.open(logFolder(id), this, loop, CONTROLLERS, faults.diskGate())
+              ? RatisConsensus.open(logFolder(id), this, loop, wire, CONTROLLERS, faults.diskGate())
               : null;
       if (controls) {
         Controller.start(loop, this, consensus, FOUNDING, ControlSettings.DEFAULT, meters);
@@ -156,6 +160,7 @@ final class LiveCluster implements AutoCloseable {
       node.consensus.close();
     }
     node.loop.close();
+    node.wire.close();
     node.disk.close();
   }
 

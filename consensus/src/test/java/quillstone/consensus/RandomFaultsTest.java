@@ -27,7 +27,7 @@ import quillstone.transport.fault.Fault;
 /**
  * One controller at a time is cut off, stalled, restarted, rolled back or wiped, while commands and
  * reads stream in. The seed picks the faults. The threads' timing is real, so no two runs are
- * alike. For a long run, give {@code -Dseeds=N}.
+ * alike. For a long run, give {@code -Dseeds=N}, and for five controllers {@code -Dcontrollers=5}.
  */
 class RandomFaultsTest {
   private static final int FAULTS = 6;
@@ -53,7 +53,9 @@ class RandomFaultsTest {
       var _ = load.scheduleWithFixedDelay(() -> writeAndRead(cluster), 0, 4, MILLISECONDS);
       for (int i = 0; i < FAULTS; i++) {
         NodeId victim =
-            random.nextBoolean() ? cluster.leader() : CONTROLLERS.get(random.nextInt(3));
+            random.nextBoolean()
+                ? cluster.leader()
+                : CONTROLLERS.get(random.nextInt(CONTROLLERS.size()));
         strike(cluster, victim, random.nextInt(6));
         for (int commits = 0; commits < 20; commits++) {
           cluster.change();

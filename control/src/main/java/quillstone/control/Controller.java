@@ -29,7 +29,6 @@ import quillstone.model.runtime.Network;
  */
 public final class Controller {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
-  private static final String NO_LEADER = "a controller has no leader: it needs a majority of them";
 
   private final Loop loop;
   private final NodeId self;
@@ -167,7 +166,7 @@ public final class Controller {
       termsLed.increment();
       LOG.info("{} leads the controllers in term {}", self, ledTerm);
       proposals.startTerm();
-      attendance.alive().forEach(member -> publisher.update(member.id(), true));
+      publisher.announceLead();
     }
     return leading;
   }
@@ -188,7 +187,12 @@ public final class Controller {
     NodeId leader = leads() ? self : consensus.leader();
     Ledger ledger = publisher.ledger();
     var waits = new ArrayList<>(consensus.waits());
-    waits.addAll(leader == null ? List.of(NO_LEADER) : caretaker.waits(ledger));
+    if (leader != null) {
+      waits.addAll(caretaker.waits(ledger));
+    } else if (waits.isEmpty()) {
+      waits.add(
+          "controller " + self + " has no leader: it must reach a majority of the controllers");
+    }
     return new StatusReport(attendance).of(leader, ledger, waits);
   }
 }

@@ -35,7 +35,12 @@ final class Membership {
     if (config.self().has(Role.CONTROLLER)) {
       var raft =
           RatisConsensus.open(
-              machine.folder().raft(), machine.network(), loop, controllers, machine.diskGate());
+              machine.folder().raft(),
+              machine.network(),
+              loop,
+              machine.newLoop("raft"),
+              controllers,
+              machine.diskGate());
       var founding =
           new Founding(config.archive(), config.foundingNodes(), config.copysetsPerNode());
       Controller.start(loop, machine.network(), raft, founding, settings, machine.metrics());

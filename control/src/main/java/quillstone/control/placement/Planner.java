@@ -41,8 +41,8 @@ public final class Planner {
   /** A target that has been silent for this long no longer holds up its shards. */
   private static final long CANCEL_AFTER_NANOS = TimeUnit.MINUTES.toNanos(1);
 
-  /** Bounds a round's time on the controller's loop. */
-  private static final int MAX_RECEIVERS = 32;
+  /** Bounds a round's time on the controller's loop, to about 10 ms. */
+  private static final int CANDIDATES_PER_ROUND = 20_000;
 
   private final Ledger ledger;
   private final ControlSettings settings;
@@ -52,6 +52,8 @@ public final class Planner {
 
   /** The groups from which a move has begun in this round, by their first shard. */
   private final Set<Integer> taken = new HashSet<>();
+
+  private int candidatesWeighed;
 
   private Planner(Ledger ledger, ToLongFunction<NodeId> silentNanos, ControlSettings settings) {
     this.ledger = ledger;
@@ -127,7 +129,7 @@ public final class Planner {
   /** Picks the target by racks, then by room, and then so as to make no new copyset. */
   private void evacuate(Group group, NodeId from, int leastRacks) {
     List<NodeId> members = group.members();
-    if (!isFree(group)) {
+    if (!isFree(group) || !mayWeigh(census.targets().size())) {
       return;
     }
     Set<String> racks = new HashSet<>();
@@ -165,7 +167,7 @@ public final class Planner {
     targets.stream()
         .filter(node -> excess(node) < 0 && picture.canReceive(node))
         .sorted(comparingInt(this::excess))
-        .limit(MAX_RECEIVERS)
+        .takeWhile(_ -> mayWeigh(offers.size()))
         .forEach(receiver -> fill(receiver, offers));
   }
 
@@ -223,6 +225,14 @@ public final class Planner {
     taken.add(group.shards().next(0));
     picture.begin(group.members(), move);
     plan.commands.add(new Command.OnShards(move));
+  }
+
+  private boolean mayWeigh(int candidates) {
+    if (candidatesWeighed >= CANDIDATES_PER_ROUND) {
+      return false;
+    }
+    candidatesWeighed += candidates;
+    return true;
   }
 
   /** A move that is not a repair waits until it puts no majority at risk. */

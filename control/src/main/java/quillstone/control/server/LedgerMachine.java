@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import quillstone.control.log.Consensus;
 import quillstone.control.log.Position;
 import quillstone.control.log.StoredFormat;
@@ -32,6 +34,7 @@ public final class LedgerMachine implements Consensus.Machine {
 
   private record Snapshot(Position position, @Nullable Ledger ledger) {}
 
+  private static final Logger LOG = LoggerFactory.getLogger(LedgerMachine.class);
   static final Codec<Order> ORDER = Codec.of(Order.class);
   static final StoredFormat<Batch> ENTRY =
       new StoredFormat<>("an entry of the controllers' log", 1, Codec.of(Batch.class));
@@ -77,9 +80,15 @@ public final class LedgerMachine implements Consensus.Machine {
 
   private ShardOutcome apply(Command command) {
     if (ledger != null) {
-      Ledger.Applied applied = ledger.apply(command);
-      ledger = applied.ledger();
-      return applied.outcome();
+      try {
+        Ledger.Applied applied = ledger.apply(command);
+        ledger = applied.ledger();
+        return applied.outcome();
+      } catch (RuntimeException e) {
+        // The ledger is untouched. To stop here would stop every controller, at every start.
+        LOG.error("Refused a command that breaks the ledger's rules: {}", command, e);
+        return new ShardOutcome.Rejected(e.toString());
+      }
     }
     if (command instanceof Command.Found found) {
       ledger = Ledger.of(found);

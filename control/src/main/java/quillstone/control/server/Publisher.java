@@ -1,9 +1,11 @@
 package quillstone.control.server;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.log.Position;
 import quillstone.control.log.Standing;
@@ -14,6 +16,7 @@ import quillstone.control.state.Ledger;
 import quillstone.control.wire.Order.Ticket;
 import quillstone.control.wire.Reply;
 import quillstone.control.wire.Request;
+import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Network;
 
@@ -21,6 +24,8 @@ import quillstone.model.runtime.Network;
 public final class Publisher {
   /** A node that has read, and may need entries that are in the log but not applied yet. */
   private record Reader(Position known, long bound) {}
+
+  private static final int TICKS_BETWEEN_WHOLE_STATES = 4;
 
   private final Network.Port<Reply> replies;
   private final Attendance attendance;
@@ -31,6 +36,12 @@ public final class Publisher {
 
   private Map<Ticket, Position> earlierAskers = new HashMap<>();
 
+  /**
+   * Nodes lately sent the whole state. Heartbeats queued meanwhile must not each fetch it again.
+   */
+  private final Set<NodeId> sentWhole = new HashSet<>();
+
+  private long ticks;
   private Position position = Position.START;
   private Position positionAtLastTick = Position.START;
   private Position positionAtTickBefore = Position.START;
@@ -58,7 +69,7 @@ public final class Publisher {
       history = null;
     } else if (history == null || !step.continuous()) {
       history = new History(position, ledger);
-      affected = List.copyOf(ledger.roster().keySet());
+
     } else {
       affected = List.copyOf(history.advance(position, ledger));
     }
@@ -70,10 +81,26 @@ public final class Publisher {
   /** Sends the node whatever is new since it last spoke or was told. */
   public void update(NodeId node, boolean asLeader) {
     Attendee attendee = attendance.of(node);
-    Delta delta = attendee == null ? null : delta(node, attendee.known);
-    if (attendee != null && delta != null) {
+    if (attendee == null || (attendee.known.equals(Position.START) && sentWhole.contains(node))) {
+      return;
+    }
+    Delta delta = delta(node, attendee.known);
+    if (delta != null) {
+      if (delta.archive() != null) {
+        sentWhole.add(node);
+      }
       replies.send(node, new Reply.Update(asLeader, delta));
       attendee.known = attendee.known.max(position);
+    }
+  }
+
+  /** Tells the nodes that have joined, and so may have commands waiting, of a new leader. */
+  public void announceLead() {
+    for (Member member : attendance.alive()) {
+      Attendee attendee = attendance.of(member.id());
+      if (attendee != null && !attendee.known.equals(Position.START)) {
+        update(member.id(), true);
+      }
     }
   }
 
@@ -97,8 +124,11 @@ public final class Publisher {
     askers.put(submit.order().ticket(), submit.known());
   }
 
-  /** Forgets orders that their senders have stopped repeating. */
+  /** Call it once a heartbeat period. It forgets orders that their senders no longer repeat. */
   public void tick() {
+    if (++ticks % TICKS_BETWEEN_WHOLE_STATES == 0) {
+      sentWhole.clear();
+    }
     earlierAskers = askers;
     askers = new HashMap<>();
     positionAtTickBefore = positionAtLastTick;

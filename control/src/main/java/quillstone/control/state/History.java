@@ -1,10 +1,8 @@
 package quillstone.control.state;
 
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,19 +19,26 @@ import quillstone.model.cluster.Role;
  * {@link Delta} follows. It must be shown every entry. Owned by the controller's loop.
  */
 public final class History {
+  /**
+   * A group, and when it last changed.
+   *
+   * @param movedAt when the nodes that it concerns last changed, which every node must hear of
+   */
+  private record Dated(Group group, long changedAt, long movedAt) {}
+
   private Position position;
   private Ledger ledger;
 
   /** By shard. */
-  private final Group[] groupOf;
+  private final Dated[] groupOf;
 
-  private final long[] changedAt;
-
-  /** When the nodes that a shard concerns last changed. Every node must hear of that. */
-  private final long[] movedAt;
+  /**
+   * Every group by its first shard, the latest changed last, so that a delta costs what it holds.
+   */
+  private final LinkedHashMap<Integer, Dated> byAge = new LinkedHashMap<>();
 
   private final Map<NodeId, Long> enrolledAt = new HashMap<>();
-  private long groupsChangedAt;
+
   private long rosterChangedAt;
 
   /** A node from before this needs the whole list of members, to see who is no longer on it. */
@@ -43,14 +48,8 @@ public final class History {
   public History(Position position, Ledger ledger) {
     this.position = position;
     this.ledger = ledger;
-    int shards = ledger.archive().shardCount();
-    groupOf = new Group[shards];
-    changedAt = new long[shards];
-    movedAt = new long[shards];
-    ledger.groups().list().forEach(group -> group.shards().forEach(s -> groupOf[s] = group));
-    Arrays.fill(changedAt, position.index());
-    Arrays.fill(movedAt, position.index());
-    groupsChangedAt = position.index();
+    groupOf = new Dated[ledger.archive().shardCount()];
+    ledger.groups().list().forEach(group -> date(group, position.index()));
     rosterCutAt = position.index();
   }
 
@@ -69,13 +68,7 @@ public final class History {
     ledger = after;
     var affected = new TreeSet<NodeId>();
     noteRoster(before.roster(), affected);
-    Set<Group> unchanged = Collections.newSetFromMap(new IdentityHashMap<>());
-    unchanged.addAll(before.groups().list());
-    for (Group group : after.groups().list()) {
-      if (!unchanged.contains(group)) {
-        noteGroup(group, affected);
-      }
-    }
+    after.groups().list().forEach(group -> noteGroup(group, affected));
     return affected;
   }
 
@@ -106,16 +99,14 @@ public final class History {
   }
 
   private List<Group> groupsSince(long seen, Member node) {
-    if (groupsChangedAt <= seen) {
-      return List.of();
-    }
     boolean needsAll = node.has(Role.COORDINATOR);
     var groups = new ArrayList<Group>();
-    for (Group group : ledger.groups().list()) {
-      int first = group.shards().next(0);
-      if (changedAt[first] > seen
-          && (needsAll || movedAt[first] > seen || group.concerns(node.id()))) {
-        groups.add(group);
+    for (Dated dated : byAge.sequencedValues().reversed()) {
+      if (dated.changedAt <= seen) {
+        break;
+      }
+      if (needsAll || dated.movedAt > seen || dated.group.concerns(node.id())) {
+        groups.add(dated.group);
       }
     }
     return groups;
@@ -141,29 +132,31 @@ public final class History {
     }
   }
 
-  @SuppressWarnings("ReferenceEquality") // Only saves comparing the same former group again.
+  @SuppressWarnings("ReferenceEquality") // An untouched group is the same instance.
   private void noteGroup(Group group, Set<NodeId> affected) {
+    if (groupOf[group.shards().next(0)].group == group) {
+      return;
+    }
     List<NodeId> concerned = concerned(group);
     affected.addAll(concerned);
-    long moved = -1;
-    Group compared = null;
+    long movedAt = -1;
+    Dated former = null;
     for (int shard : group.shards()) {
-      moved = Math.max(moved, movedAt[shard]);
-      if (groupOf[shard] != compared) {
-        compared = groupOf[shard];
-        List<NodeId> formerly = concerned(compared);
-        if (!formerly.equals(concerned)) {
-          moved = position.index();
-          affected.addAll(formerly);
-        }
+      if (groupOf[shard] != former) {
+        former = groupOf[shard];
+        byAge.remove(shard);
+        List<NodeId> formerly = concerned(former.group);
+        affected.addAll(formerly);
+        movedAt = Math.max(movedAt, formerly.equals(concerned) ? former.movedAt : position.index());
       }
     }
-    for (int shard : group.shards()) {
-      groupOf[shard] = group;
-      changedAt[shard] = position.index();
-      movedAt[shard] = moved;
-    }
-    groupsChangedAt = position.index();
+    date(group, movedAt);
+  }
+
+  private void date(Group group, long movedAt) {
+    var dated = new Dated(group, position.index(), movedAt);
+    group.shards().forEach(shard -> groupOf[shard] = dated);
+    byAge.putLast(group.shards().next(0), dated);
   }
 
   private static List<NodeId> concerned(Group group) {
