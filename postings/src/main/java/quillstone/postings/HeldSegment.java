@@ -1,5 +1,6 @@
 package quillstone.postings;
 
+import java.util.List;
 import quillstone.model.cluster.ShardSet;
 import quillstone.postings.segment.Label;
 import quillstone.postings.segment.Segment;
@@ -16,6 +17,10 @@ final class HeldSegment {
     this.segment = segment;
     this.dead = dead;
     tokens = segment.totals().allTokens();
+  }
+
+  static long bytes(List<HeldSegment> segments) {
+    return segments.stream().mapToLong(held -> held.segment.bytesUsed()).sum();
   }
 
   Segment segment() {

@@ -36,6 +36,7 @@ final class Holdings {
 
   private final FieldNumbers fields;
   private final PostingsSettings settings;
+  private final Runnable onSearch;
   private final List<HeldSegment> segments = new ArrayList<>();
   private final List<Load> loads = new ArrayList<>();
   private ShardSet complete = ShardSet.EMPTY;
@@ -45,7 +46,8 @@ final class Holdings {
   /** The last snapshot, for as long as it shows the current documents. */
   private @Nullable PostingsSnapshot current;
 
-  Holdings(FieldNumbers fields, PostingsSettings settings) {
+  Holdings(FieldNumbers fields, PostingsSettings settings, Runnable onSearch) {
+    this.onSearch = onSearch;
     this.fields = fields;
     this.settings = settings;
     totals = Totals.none(fields.size());
@@ -151,7 +153,7 @@ final class Holdings {
 
   PostingsSnapshot snapshot() {
     if (current == null) {
-      current = new PostingsSnapshot(fields, layout());
+      current = new PostingsSnapshot(fields, layout(), onSearch);
     }
     return current;
   }

@@ -19,13 +19,25 @@ record MergePolicy(PostingsSettings settings) {
    * The segments to pack into one, or none.
    *
    * @param totals of all the node's documents
+   * @param searched whether searches are running. If not, as in a bulk load, full tails wait for
+   *     one another, and a document is packed once or twice instead of once at every size.
    */
-  List<HeldSegment> choose(List<HeldSegment> segments, Totals totals) {
+  List<HeldSegment> choose(List<HeldSegment> segments, Totals totals, boolean searched) {
     List<HeldSegment> idle =
         segments.stream()
             .filter(held -> !held.isMerging())
             .sorted(Comparator.comparingDouble(this::fullness))
             .toList();
+    List<HeldSegment> tails = idle.stream().filter(HeldSegment::isTail).toList();
+    boolean tailsAreDue =
+        searched
+            || tails.stream().mapToDouble(this::fullness).sum() >= 1
+            || HeldSegment.bytes(tails) >= settings.idleTailBytes();
+    return choose(
+        tailsAreDue ? idle : idle.stream().filter(held -> !held.isTail()).toList(), totals);
+  }
+
+  private List<HeldSegment> choose(List<HeldSegment> idle, Totals totals) {
     int best = 0;
     double total = 0;
     for (int count = 1; count <= idle.size(); count++) {

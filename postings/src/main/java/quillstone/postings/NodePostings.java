@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,9 +37,10 @@ public final class NodePostings implements AutoCloseable {
   /** With two, small merges go on while a large one runs. */
   public static final int MERGE_THREADS = 2;
 
-  /** Writes wait beyond this. A tail takes about 8 MB of heap. */
-  private static final int MAX_UNPACKED_TAILS = 32;
+  /** This many searches since a tail last filled make it worth packing at once. */
+  private static final int SEARCHES_PER_TAIL = 16;
 
+  private final AtomicInteger searches = new AtomicInteger();
   private final FieldNumbers fields;
   private final PostingsSettings settings;
   private final Executor mergeThreads;
@@ -50,7 +52,7 @@ public final class NodePostings implements AutoCloseable {
     this.settings = settings;
     this.mergeThreads = mergeThreads;
     fields = new FieldNumbers(mapping);
-    holdings = new Holdings(fields, settings);
+    holdings = new Holdings(fields, settings, this::noteSearch);
   }
 
   /** Starts to hold these shards, empty. */
@@ -96,6 +98,7 @@ public final class NodePostings implements AutoCloseable {
       holdings.kill(key);
     }
     if (holdings.add(key, document, payload)) {
+      searches.set(0);
       startMerges();
     }
   }
@@ -106,13 +109,14 @@ public final class NodePostings implements AutoCloseable {
 
   /** Waits while packing is far behind. Call it before a batch of puts, holding no other lock. */
   public synchronized void awaitRoom() throws InterruptedException {
-    while (merges > 0 && unpackedTails() > MAX_UNPACKED_TAILS) {
+    while (merges > 0 && HeldSegment.bytes(tails()) > 2 * settings.idleTailBytes()) {
       wait();
     }
   }
 
   /** Waits until there is nothing left to merge. */
   public synchronized void awaitMerges() throws InterruptedException {
+    searches.set(SEARCHES_PER_TAIL);
     startMerges();
     while (merges > 0) {
       wait();
@@ -129,7 +133,7 @@ public final class NodePostings implements AutoCloseable {
 
   /** Nearly all of it is off the heap. */
   public synchronized long bytesUsed() {
-    return holdings.segments().stream().mapToLong(held -> held.segment().bytesUsed()).sum();
+    return HeldSegment.bytes(holdings.segments());
   }
 
   /** Frees the memory. Merges and loads that are running free theirs when they end. */
@@ -140,17 +144,28 @@ public final class NodePostings implements AutoCloseable {
     startMerges();
   }
 
-  private long unpackedTails() {
-    return holdings.segments().stream().filter(HeldSegment::isTail).count();
+  private List<HeldSegment> tails() {
+    return holdings.segments().stream().filter(HeldSegment::isTail).toList();
   }
 
-  private void startMerges() {
+  /** Takes no lock, and nearly always only reads. */
+  private void noteSearch() {
+    if (searches.get() < SEARCHES_PER_TAIL && searches.incrementAndGet() == SEARCHES_PER_TAIL) {
+      mergeThreads.execute(this::startMerges);
+    }
+  }
+
+  private synchronized void startMerges() {
     retire(
         holdings.segments().stream().filter(held -> held.live() == 0 && !held.isMerging()).toList(),
         null);
     while (!closed && merges < MERGE_THREADS) {
       List<HeldSegment> sources =
-          new MergePolicy(settings).choose(holdings.segments(), holdings.totalsWithout(List.of()));
+          new MergePolicy(settings)
+              .choose(
+                  holdings.segments(),
+                  holdings.totalsWithout(List.of()),
+                  searches.get() >= SEARCHES_PER_TAIL);
       if (sources.isEmpty()) {
         return;
       }

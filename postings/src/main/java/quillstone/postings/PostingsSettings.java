@@ -10,11 +10,13 @@ import quillstone.postings.segment.Segment;
  *
  * @param tailDocuments how many documents a tail takes before it is packed
  * @param segmentDocuments the most that are packed together
+ * @param idleTailBytes the heap that full tails may take while nobody searches. As much again holds
+ *     those being packed, and then writes wait.
  * @param maxBytes past this the index gives up shards, which Lucene then searches
  * @param grace how long a segment stays readable after it has been replaced
  */
 public record PostingsSettings(
-    int tailDocuments, int segmentDocuments, long maxBytes, Duration grace) {
+    int tailDocuments, int segmentDocuments, long idleTailBytes, long maxBytes, Duration grace) {
   public PostingsSettings {
     if (tailDocuments < 1
         || tailDocuments > segmentDocuments
@@ -32,7 +34,12 @@ public record PostingsSettings(
   }
 
   public static PostingsSettings standard(long maxBytes) {
-    return new PostingsSettings(2048, Segment.MAX_DOCUMENTS, maxBytes, Duration.ofSeconds(2));
+    return new PostingsSettings(
+        2048,
+        Segment.MAX_DOCUMENTS,
+        Runtime.getRuntime().maxMemory() / 16,
+        maxBytes,
+        Duration.ofSeconds(2));
   }
 
   /** Long documents fill a tail or segment by their tokens, to bound the heap that packing uses. */

@@ -32,9 +32,11 @@ public final class PostingsSnapshot {
   record Layout(Segment[] segments, FixedBitSet[] dead, ShardSet complete, boolean onlyComplete) {}
 
   private final FieldNumbers fields;
+  private final Runnable onSearch;
   private volatile Layout layout;
 
-  PostingsSnapshot(FieldNumbers fields, Layout layout) {
+  PostingsSnapshot(FieldNumbers fields, Layout layout, Runnable onSearch) {
+    this.onSearch = onSearch;
     this.fields = fields;
     this.layout = layout;
   }
@@ -64,6 +66,7 @@ public final class PostingsSnapshot {
   }
 
   private <T> @Nullable T search(ShardSet shards, Function<Scope, @Nullable T> work) {
+    onSearch.run();
     Layout at = layout;
     boolean all = shards.equals(at.complete);
     if (!all && (shards.isEmpty() || !at.complete.containsAll(shards))) {

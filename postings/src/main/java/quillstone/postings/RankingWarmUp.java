@@ -40,7 +40,7 @@ public final class RankingWarmUp {
 
   /** Blocks for up to two seconds, and returns how many hits it found. */
   public static long run() {
-    var settings = new PostingsSettings(512, 2048, Long.MAX_VALUE, Duration.ZERO);
+    var settings = new PostingsSettings(512, 2048, 0, Long.MAX_VALUE, Duration.ZERO);
     try (var postings = new NodePostings(Mapping.DEFAULT, settings, Runnable::run)) {
       return new RankingWarmUp().exercise(postings, System.nanoTime() + LONGEST.toNanos());
     }

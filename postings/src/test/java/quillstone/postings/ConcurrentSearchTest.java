@@ -25,7 +25,8 @@ class ConcurrentSearchTest {
     var corpus = new RandomCorpus(random, RICH_MAPPING, Node.SHARDS);
     var queries = new RandomQueries(random, corpus);
     var searches = new ArrayList<Future<Boolean>>();
-    try (var node = new Node(RICH_MAPPING, new PostingsSettings(32, 256, 1 << 30, Duration.ZERO));
+    try (var node =
+            new Node(RICH_MAPPING, new PostingsSettings(32, 256, 0, 1 << 30, Duration.ZERO));
         var threads = Executors.newFixedThreadPool(4)) {
       node.apply(corpus.add(500));
       for (int i = 0; i < 300; i++) {

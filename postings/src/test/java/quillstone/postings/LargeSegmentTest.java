@@ -21,7 +21,8 @@ import quillstone.postings.segment.Segment;
 
 /** The limits of the packed formats, which small corpora never reach. */
 class LargeSegmentTest {
-  private static final PostingsSettings STANDARD = PostingsSettings.standard(Long.MAX_VALUE);
+  private static final PostingsSettings SETTINGS =
+      new PostingsSettings(2048, 4096, 0, Long.MAX_VALUE, Duration.ofMinutes(1));
 
   private final Random random = new Random(3);
 
@@ -29,7 +30,7 @@ class LargeSegmentTest {
   void aFullSegmentWithLongListsAndTwoUnitTerms() {
     var bodies = new ArrayList<List<String>>();
     int full = Segment.MAX_DOCUMENTS;
-    var settings = new PostingsSettings(full, full, Long.MAX_VALUE, Duration.ofMinutes(1));
+    var settings = new PostingsSettings(full, full, 0, Long.MAX_VALUE, Duration.ofMinutes(1));
     try (var node = new Node(Mapping.DEFAULT, settings)) {
       for (int number = 0; number < full; number++) {
         bodies.add(IntStream.range(0, random.nextInt(3, 12)).mapToObj(_ -> word()).toList());
@@ -55,7 +56,7 @@ class LargeSegmentTest {
 
   @Test
   void aTermThatOccursMoreOftenThanAPostingCanCount() {
-    try (var node = new Node(Mapping.DEFAULT, STANDARD)) {
+    try (var node = new Node(Mapping.DEFAULT, SETTINGS)) {
       node.apply(List.of(put(0, "echo ".repeat(70_000)), put(1, "echo ".repeat(66_000))));
       assertEchoesAreRanked(node);
 

@@ -46,7 +46,11 @@ final class Node implements AutoCloseable {
   static PostingsSettings smallSettings(RandomGenerator random) {
     int tail = 1 << random.nextInt(2, 8);
     return new PostingsSettings(
-        tail, tail << random.nextInt(1, 7), Long.MAX_VALUE, Duration.ofSeconds(30));
+        tail,
+        tail << random.nextInt(1, 7),
+        random.nextInt(3) * 200_000L,
+        Long.MAX_VALUE,
+        Duration.ofSeconds(30));
   }
 
   static Task.Rank task(Query query, int limit, Statistics statistics) {

@@ -62,7 +62,7 @@ class NodePostingsTest {
 
   @Test
   void aShardDroppedWhileItLoadsComesBackEmpty() throws IOException {
-    try (var node = new Node(RICH_MAPPING, new PostingsSettings(16, 64, Long.MAX_VALUE, LONG))) {
+    try (var node = new Node(RICH_MAPPING, new PostingsSettings(16, 64, 0, Long.MAX_VALUE, LONG))) {
       node.apply(corpus.add(500));
       node.runBackground(Integer.MAX_VALUE);
       var _ = load(node, ALL);
@@ -99,7 +99,8 @@ class NodePostingsTest {
 
   @Test
   void aSnapshotKeepsShowingItsOwnMoment() {
-    try (var node = new Node(RICH_MAPPING, new PostingsSettings(16, 128, Long.MAX_VALUE, LONG))) {
+    try (var node =
+        new Node(RICH_MAPPING, new PostingsSettings(16, 128, 0, Long.MAX_VALUE, LONG))) {
       node.apply(corpus.add(300));
       node.runBackground(2);
       PostingsSnapshot before = node.postings.snapshot();
@@ -116,7 +117,7 @@ class NodePostingsTest {
 
   @Test
   void aSnapshotPastItsGraceDeclinesAndTheLatestNeverDoes() {
-    var settings = new PostingsSettings(16, 128, Long.MAX_VALUE, Duration.ZERO);
+    var settings = new PostingsSettings(16, 128, 0, Long.MAX_VALUE, Duration.ZERO);
     try (var node = new Node(RICH_MAPPING, settings)) {
       node.apply(corpus.add(40));
       node.runBackground(Integer.MAX_VALUE);
@@ -133,7 +134,8 @@ class NodePostingsTest {
 
   @Test
   void endlessUpdatesLeaveFewSegmentsAndBoundedMemory() {
-    try (var node = new Node(RICH_MAPPING, new PostingsSettings(16, 256, Long.MAX_VALUE, LONG))) {
+    try (var node =
+        new Node(RICH_MAPPING, new PostingsSettings(16, 256, 0, Long.MAX_VALUE, LONG))) {
       List<Change> first = corpus.add(1000);
       node.apply(first);
       node.runBackground(Integer.MAX_VALUE);
@@ -151,7 +153,7 @@ class NodePostingsTest {
   @Test
   void pastItsBudgetItGivesUpShardsAndStaysRightForTheRest() {
     long budget = 150_000;
-    try (var node = new Node(RICH_MAPPING, new PostingsSettings(16, 128, budget, LONG))) {
+    try (var node = new Node(RICH_MAPPING, new PostingsSettings(16, 128, 0, budget, LONG))) {
       while (node.postings.snapshot().shards().equals(ALL)) {
         node.apply(corpus.add(16));
         node.runBackground(Integer.MAX_VALUE);
@@ -167,11 +169,31 @@ class NodePostingsTest {
 
   @Test
   void anAbandonedSearchStopsWithNoAnswer() {
-    try (var node = new Node(RICH_MAPPING, new PostingsSettings(16, 128, Long.MAX_VALUE, LONG))) {
+    try (var node =
+        new Node(RICH_MAPPING, new PostingsSettings(16, 128, 0, Long.MAX_VALUE, LONG))) {
       node.apply(corpus.add(3000));
       node.runBackground(Integer.MAX_VALUE);
       assertThat(node.postings.snapshot().rank(node.task(COURT, 3000), ALL, () -> true)).isNull();
       assertThat(node.check(node.task(COURT, 20), ALL)).hasSize(20);
+    }
+  }
+
+  @Test
+  void aBulkLoadIsPackedOnceAndItsRestWhenSearchesBegin() {
+    try (var node =
+        new Node(RICH_MAPPING, new PostingsSettings(16, 256, 1L << 30, 1L << 30, LONG))) {
+      node.apply(corpus.add(255));
+      assertThat(node.background).isEmpty();
+      node.apply(corpus.add(1 + 64));
+      assertThat(node.background).hasSize(1);
+      node.runBackground(Integer.MAX_VALUE);
+      assertThat(node.postings.segmentCount()).isEqualTo(1 + 4);
+
+      for (int i = 0; i < 16; i++) {
+        node.check(node.task(COURT, 20), ALL);
+      }
+      node.runBackground(Integer.MAX_VALUE);
+      assertThat(node.postings.segmentCount()).isEqualTo(2);
     }
   }
 
