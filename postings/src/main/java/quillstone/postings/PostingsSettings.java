@@ -26,11 +26,16 @@ public record PostingsSettings(
     }
   }
 
-  /** Takes up to half of the memory that the heap leaves. */
+  /**
+   * Takes up to three quarters of the memory that the heap leaves. Where nodes share a machine, the
+   * system property {@code quillstone.nodesOnMachine} says how many do. Their heaps may then add up
+   * to more than there is, but are seldom full, so each node is allowed a quarter of its share.
+   */
   public static PostingsSettings standard() {
-    long memory =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    return standard(Math.max(0, memory - Runtime.getRuntime().maxMemory()) / 2);
+    long share =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+            / Math.max(1, Integer.getInteger("quillstone.nodesOnMachine", 1));
+    return standard(Math.max(share / 4, (share - Runtime.getRuntime().maxMemory()) / 4 * 3));
   }
 
   public static PostingsSettings standard(long maxBytes) {

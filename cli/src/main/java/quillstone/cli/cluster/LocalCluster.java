@@ -93,7 +93,9 @@ final class LocalCluster implements AutoCloseable {
     int cores = Runtime.getRuntime().availableProcessors();
     Process process =
         node.launch(
-            file.heap(), Math.clamp(2L * cores / file.nodes().size(), 2, Math.clamp(cores, 2, 12)));
+            file.heap(),
+            Math.clamp(2L * cores / file.nodes().size(), 2, Math.clamp(cores, 2, 12)),
+            file.nodes().size());
     save(
         file.withNodes(
             file.nodes().stream()

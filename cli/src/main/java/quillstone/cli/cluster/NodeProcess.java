@@ -36,7 +36,7 @@ record NodeProcess(Path folder, ClusterFile.Entry entry) {
                     .anyMatch(settings().toString()::equals));
   }
 
-  Process launch(String heap, int processors) throws IOException {
+  Process launch(String heap, int processors, int nodes) throws IOException {
     var command = new ArrayList<String>();
     if (Files.isExecutable(SETSID)) {
       command.add(SETSID.toString());
@@ -54,7 +54,7 @@ record NodeProcess(Path folder, ClusterFile.Entry entry) {
     environment.put("QUILLSTONE_HEAP", heap);
     environment.merge(
         "QUILLSTONE_JAVA_OPTS",
-        "-XX:ActiveProcessorCount=" + processors,
+        "-XX:ActiveProcessorCount=" + processors + " -Dquillstone.nodesOnMachine=" + nodes,
         (theirs, ours) -> ours + " " + theirs);
     return builder.start();
   }

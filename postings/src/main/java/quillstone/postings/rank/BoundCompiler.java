@@ -2,7 +2,9 @@ package quillstone.postings.rank;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quillstone.postings.segment.Impacts;
 import quillstone.postings.segment.Postings;
@@ -18,6 +20,7 @@ final class BoundCompiler {
 
   private final Segment[] segments;
   private final double unitsPerScore;
+  private final Map<Integer, float[]> driftsByField = new HashMap<>();
   private final List<Leaf> drivers = new ArrayList<>();
 
   BoundCompiler(Scorer scorer, Segment[] segments) {
@@ -170,12 +173,21 @@ final class BoundCompiler {
   private Leaf text(Source source, Scorer.Words words, double share) {
     Bm25 bm25 = words.bm25();
     int unitsPerImpact = (int) Math.ceil(bm25.weight() * share * unitsPerScore / Impacts.MAX);
-    int[] drifts = new int[segments.length];
+    float[] drifts =
+        driftsByField.computeIfAbsent(words.words()[0].field(), field -> drifts(field, bm25));
+    int[] units = new int[segments.length];
     for (int segment = 0; segment < segments.length; segment++) {
-      Impacts impacts = segments[segment].impacts(words.words()[0].field());
-      drifts[segment] = (int) Math.ceil(unitsPerImpact * impacts.drift(bm25.averageLength()));
+      units[segment] = (int) (unitsPerImpact * drifts[segment]) + Integer.signum(unitsPerImpact);
     }
-    return new Leaf(gather(source), unitsPerImpact, drifts);
+    return new Leaf(gather(source), unitsPerImpact, units);
+  }
+
+  private float[] drifts(int field, Bm25 bm25) {
+    float[] drifts = new float[segments.length];
+    for (int segment = 0; segment < segments.length; segment++) {
+      drifts[segment] = segments[segment].impacts(field).drift(bm25.averageLength());
+    }
+    return drifts;
   }
 
   private Leaf constant(Source source, double score) {
