@@ -47,6 +47,7 @@ public final class Simulation {
     world.fabric().setThroughCodecs(dice.oneIn(10));
     var cluster = new SimCluster(world, shape);
     cluster.setStoreLatency(Delay.anyScale(10 * MICROS, dice.oneOf(100, 3_000) * MICROS));
+    cluster.setAudited(!dice.oneIn(3));
     var convalescence = new Convalescence(cluster);
     var nemesis = new Nemesis(cluster, dice, weather);
     var workload = new Workload(cluster, dice, nemesis::spares);

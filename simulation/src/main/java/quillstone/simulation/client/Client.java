@@ -7,11 +7,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.model.freshness.Evidence;
-import quillstone.model.freshness.Prover;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Search;
 import quillstone.simulation.cluster.SimCluster;
@@ -24,7 +22,6 @@ import quillstone.testkit.world.World;
 /** Calls one coordinator. A future completes once its answer has passed the oracle. */
 public final class Client {
   public static final long SEARCH_NANOS = 250 * MILLIS;
-  private static final long PROOF_PATIENCE_NANOS = 20 * MILLIS;
 
   private final SimCluster cluster;
   private final World world;
@@ -69,18 +66,16 @@ public final class Client {
         timeoutNanos);
   }
 
-  public CompletableFuture<Answer> search(Search search, boolean freshStatistics) {
+  public CompletableFuture<Answer> search(
+      Search search, boolean freshStatistics, long timeoutNanos) {
     return call(
         () -> "search for the top " + search.limit() + " of " + search.query(),
         oracle.search(search),
-        front.searches().search(search, freshStatistics, node.machine().nanos() + SEARCH_NANOS),
-        SEARCH_NANOS);
+        front.searches().search(search, freshStatistics, node.machine().nanos() + timeoutNanos),
+        timeoutNanos);
   }
 
-  /**
-   * Shows fresh evidence to every data node after the delay, as a router with no sense might. Real
-   * searches avoid the replicas that are behind, and so seldom put their proofs to the test.
-   */
+  /** Gathers evidence as a search would, and shows it to every data node after the delay. */
   public void challenge(boolean byMarks, long delayNanos) {
     Oracle.Floors floors = oracle.floors();
     CompletableFuture<Evidence> gathered =
@@ -90,33 +85,7 @@ public final class Client {
     var _ =
         gathered.thenAccept(
             evidence ->
-                world.after(
-                    delayNanos,
-                    () ->
-                        cluster.running().forEach(asked -> demandProof(asked, evidence, floors))));
-  }
-
-  private void demandProof(SimNode asked, Evidence evidence, Oracle.Floors floors) {
-    SimNode.Data data = asked.data();
-    if (data == null) {
-      return;
-    }
-    var verdict =
-        new Prover.Verdict() {
-          @Override
-          public void fresh(ShardSet shards) {
-            floors.checkHeld(
-                Promise.ONLY_FRESH_REPLICAS_ANSWER,
-                () -> asked.id() + ", fresh " + evidence + ",",
-                shards.filter(data.store()::holds),
-                data.store()::peek);
-          }
-
-          @Override
-          public void unproven(ShardSet shards) {}
-        };
-    ShardSet all = ShardSet.range(0, cluster.shape().shards());
-    data.loop().execute(() -> data.replica().prove(all, evidence, PROOF_PATIENCE_NANOS, verdict));
+                world.after(delayNanos, () -> cluster.examiner().challengeAll(evidence, floors)));
   }
 
   private <T> CompletableFuture<T> call(
@@ -144,6 +113,9 @@ public final class Client {
                     T value = answer.join();
                     world.trace(() -> "CLIENT of " + request.get() + " is told " + value);
                     judge.accept(value);
+                    if (cluster.isAudited()) {
+                      cluster.examiner().auditAll();
+                    }
                     judged.complete(value);
                   });
             });

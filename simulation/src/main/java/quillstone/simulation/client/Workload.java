@@ -63,7 +63,8 @@ public final class Workload {
     var put = client.write(List.of(put(dice.among(ids), 0)), FULL_TIMEOUT_NANOS);
     return got.thenCombine(put.thenApply(Workload::served), Boolean::logicalAnd)
         .thenCombine(
-            client.search(search(), false).thenApply(Workload::complete), Boolean::logicalAnd);
+            client.search(search(), false, Client.SEARCH_NANOS).thenApply(Workload::complete),
+            Boolean::logicalAnd);
   }
 
   /** Sends one request to any coordinator. Half of the answered writes are checked at once. */
@@ -114,7 +115,10 @@ public final class Workload {
       case 0 ->
           demand(
               client, client.get(List.of(dice.among(ids)), timeoutNanos(client)), Workload::served);
-      case 1 -> demand(client, client.search(search(), dice.oneIn(4)), Workload::complete);
+      case 1 -> {
+        long nanos = Math.min(Client.SEARCH_NANOS, timeoutNanos(client));
+        demand(client, client.search(search(), dice.oneIn(4), nanos), Workload::complete);
+      }
       default -> client.challenge(dice.oneIn(2), dice.nanos(CHALLENGE_DELAY));
     }
   }

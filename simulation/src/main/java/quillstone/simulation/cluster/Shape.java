@@ -26,12 +26,12 @@ public record Shape(
     ControlSettings control,
     Tuning tuning) {
 
-  /** Data nodes a, b, c and so on, coordinators x and y, and controller k. Three hold one shard. */
-  public static Shape oneShard(int dataNodes) {
+  /** Data nodes a, b, c and so on, coordinators x and y, and controller k. Three are founders. */
+  public static Shape withDefaults(int dataNodes, int shards) {
     return new Shape(
         members(dataNodes, /* mixedRoles= */ false),
         3,
-        1,
+        shards,
         ReplicationSettings.DEFAULT,
         ControlSettings.DEFAULT,
         Tuning.DEFAULT);

@@ -31,6 +31,8 @@ public final class SimCluster {
   private final BruteForce bruteForce = new BruteForce(Mapping.DEFAULT);
   private final Map<NodeId, SimNode> nodes = new LinkedHashMap<>();
   private final List<NodeId> isolated = new ArrayList<>();
+  private final List<NodeId> destroyed = new ArrayList<>();
+  private boolean audited;
   private Delay storeLatency = Delay.between(10 * MICROS, 200 * MICROS);
 
   /** Starts the controllers, the coordinators and the founding data nodes. */
@@ -63,6 +65,22 @@ public final class SimCluster {
     return oracle;
   }
 
+  public Examiner examiner() {
+    return new Examiner(this);
+  }
+
+  /**
+   * Has every replica examined after each answer and each change of its state. That prods replicas
+   * that are behind into catching up, so some runs must go without.
+   */
+  public void setAudited(boolean audited) {
+    this.audited = audited;
+  }
+
+  public boolean isAudited() {
+    return audited;
+  }
+
   /** For stores and searchers that start from now on. */
   public void setStoreLatency(Delay latency) {
     storeLatency = latency;
@@ -71,10 +89,16 @@ public final class SimCluster {
   /** Starts the node on whatever its drive holds, unless it is up. */
   public void start(NodeId id) {
     for (Member member : shape.members()) {
-      if (member.id().equals(id) && !world.machine(id).isUp()) {
+      if (member.id().equals(id) && !destroyed.contains(id) && !world.machine(id).isUp()) {
         nodes.put(id, new SimNode(this, member));
       }
     }
+  }
+
+  /** Stops the node, and keeps it from ever starting again. */
+  public void destroy(NodeId id) {
+    world.machine(id).crash();
+    destroyed.add(id);
   }
 
   /** The node's process, unless it is down. */

@@ -135,6 +135,9 @@ public final class SimNode {
       SearchLeaf.start(loop, boot.network(), replica, searcher, meters);
       SearchRelay.start(boot.newLoop(), boot.network(), maps, shape.tuning(), meters);
       data = new Data(replica, loop, store);
+      if (cluster.isAudited()) {
+        control.watch(loop, _ -> cluster.examiner().audit(this));
+      }
     }
     if (member.has(Role.COORDINATOR)) {
       var evidence = new MarkReader(control, shape.replication(), meters);

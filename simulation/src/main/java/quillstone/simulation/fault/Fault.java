@@ -1,5 +1,7 @@
 package quillstone.simulation.fault;
 
+import java.util.List;
+
 /** One thing that can happen to a node. */
 enum Fault {
   PAUSE,
@@ -17,13 +19,43 @@ enum Fault {
   ISOLATION,
   ONE_WAY_CUT,
   LAG,
+  /** The controllers' news does not reach it, so it goes on in an old view. */
+  OUT_OF_TOUCH,
   // The rest reach beyond one node.
   BLACKOUT,
   PARTITION,
+  /** Data nodes cannot copy from each other, though coordinators reach them all. */
+  ESTRANGEMENT,
+  ECHOES,
   CONTROLLER_OUTAGE,
   ELECTION,
+  DRAIN,
   MOVE,
   CANCEL_MOVE;
+
+  /** Those that set replicas at odds, where the others mostly slow things down. */
+  static final List<Fault> SHARP =
+      List.of(
+          EMPTY_DISK,
+          OLD_DISK,
+          OLD_DISK,
+          STALLED_DISK,
+          LAG,
+          LAG,
+          OUT_OF_TOUCH,
+          ESTRANGEMENT,
+          ESTRANGEMENT,
+          ECHOES,
+          MOVE,
+          MOVE);
+
+  boolean stopsTheProcess() {
+    return this == BLACKOUT || (compareTo(KILL) >= 0 && compareTo(FLIPPED_BIT) <= 0);
+  }
+
+  boolean needsASpareNode() {
+    return compareTo(DRAIN) >= 0;
+  }
 
   boolean isOfOneNode() {
     return compareTo(BLACKOUT) < 0;

@@ -1,21 +1,29 @@
 package quillstone.simulation.fault;
 
+import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import quillstone.control.ControlClient;
+import quillstone.control.Operator;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.ShardCommand;
+import quillstone.control.wire.Reply;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
-import quillstone.model.runtime.Disk;
 import quillstone.model.runtime.Protocol.Traffic;
+import quillstone.replication.message.Request;
 import quillstone.simulation.Dice;
 import quillstone.simulation.client.Client;
 import quillstone.simulation.cluster.SimCluster;
+import quillstone.simulation.cluster.SimNode;
+import quillstone.testkit.world.Delay;
 import quillstone.testkit.world.Drive;
 import quillstone.testkit.world.Fabric;
 import quillstone.testkit.world.Machine;
@@ -23,22 +31,22 @@ import quillstone.testkit.world.World;
 
 /** Makes each fault happen, and end. */
 final class Injector {
+  private static final Delay POWER_UP = Delay.between(0, 20 * MILLIS);
 
   private final SimCluster cluster;
   private final World world;
   private final Fabric fabric;
   private final Dice dice;
-  private final Weather weather;
-  private final DiskLosses losses;
-  private final Map<NodeId, List<Drive.Snapshot>> backups = new LinkedHashMap<>();
+  private final Disks disks;
+  private final Echoes echoes;
 
-  Injector(SimCluster cluster, Dice dice, Weather weather) {
+  Injector(SimCluster cluster, Dice dice, Disks disks, Echoes echoes) {
     this.cluster = cluster;
     this.world = cluster.world();
     this.fabric = world.fabric();
     this.dice = dice;
-    this.weather = weather;
-    this.losses = new DiskLosses(cluster);
+    this.disks = disks;
+    this.echoes = echoes;
   }
 
   /** Starts the fault, and returns the action that ends it. */
@@ -50,12 +58,11 @@ final class Injector {
       case STARVE_ONE_THREAD -> once(() -> starveOneThread(machine, nanos));
       case CLOCK_JUMP -> once(() -> machine.jumpClock(nanos * dice.oneOf(1, 10, 100_000)));
       case KILL -> during(machine::kill, () -> cluster.start(node));
-      case POWER_LOSS -> restart(machine, () -> {});
-      case EMPTY_DISK -> restart(machine, () -> lose(node, drive::wipe));
-      case OLD_DISK -> restart(machine, () -> rollBack(machine));
-      case FLIPPED_BIT -> restart(machine, () -> flipBit(machine));
-      case CORRUPT_SHARD ->
-          once(() -> lose(node, () -> drive.corruptShard(dice.below(cluster.shape().shards()))));
+      case POWER_LOSS -> restart(node, _ -> {});
+      case EMPTY_DISK -> restart(node, disks::wipe);
+      case OLD_DISK -> restart(node, disks::rollBack);
+      case FLIPPED_BIT -> restart(node, disks::flipBit);
+      case CORRUPT_SHARD -> once(() -> disks.corruptShard(node));
       case STALLED_DISK -> during(() -> drive.setStalled(true), () -> drive.setStalled(false));
       case FULL_DISK ->
           during(() -> drive.fillUp(dice.oneOf(0, 40, 400, 1 << 30)), drive::makeRoom);
@@ -64,19 +71,18 @@ final class Injector {
       case ISOLATION -> cluster.isolate(node);
       case ONE_WAY_CUT -> cutOneWay(node)::lift;
       case LAG -> fabric.starve(node, Traffic.CHANGES)::lift;
+      case OUT_OF_TOUCH ->
+          fabric.drop(sent -> sent.to().equals(node) && sent.message() instanceof Reply)::lift;
       case BLACKOUT -> blackout();
       case PARTITION -> partition()::lift;
+      case ESTRANGEMENT -> estrange(node)::lift;
+      case ECHOES -> echoes.begin();
       case CONTROLLER_OUTAGE -> cluster.register().suspend();
       case ELECTION -> once(cluster.register()::elect);
+      case DRAIN -> during(() -> drain(node, true), () -> drain(node, false));
       case MOVE -> once(() -> move(node));
       case CANCEL_MOVE -> once(() -> order(new ShardCommand.CancelMove(someShards())));
     };
-  }
-
-  void backUp(NodeId node) {
-    backups
-        .computeIfAbsent(node, _ -> new ArrayList<>())
-        .add(world.machine(node).drive().snapshot());
   }
 
   private static Runnable once(Runnable act) {
@@ -88,43 +94,15 @@ final class Injector {
     return end;
   }
 
-  private Runnable restart(Machine machine, Runnable whileDown) {
-    machine.crash();
-    whileDown.run();
-    return () -> cluster.start(machine.id());
+  private Runnable restart(NodeId node, Consumer<NodeId> whileDown) {
+    world.machine(node).crash();
+    whileDown.accept(node);
+    return () -> cluster.start(node);
   }
 
   private void starveOneThread(Machine machine, long nanos) {
     if (machine.isUp()) {
       dice.among(machine.boot().loops()).starve(nanos);
-    }
-  }
-
-  /** A loss that the node cannot fail to notice. */
-  private void lose(NodeId node, Runnable loss) {
-    if (weather == Weather.DISASTER || losses.tryDamage(node)) {
-      loss.run();
-    }
-  }
-
-  /** A loss that the node may take for an ordinary crash. Two at once are past the promises. */
-  private boolean mayLoseUnnoticed(NodeId node) {
-    return weather != Weather.DISASTER && losses.tryDamage(node);
-  }
-
-  private void rollBack(Machine machine) {
-    List<Drive.Snapshot> snapshots = backups.get(machine.id());
-    if (snapshots != null && mayLoseUnnoticed(machine.id())) {
-      machine.drive().restore(dice.oneOf(snapshots.getLast(), dice.among(snapshots)));
-    }
-  }
-
-  private void flipBit(Machine machine) {
-    List<Disk.FileInfo> files =
-        machine.drive().files().stream().filter(file -> file.bytes() > 0).toList();
-    if (!files.isEmpty() && mayLoseUnnoticed(machine.id())) {
-      Disk.FileInfo file = dice.among(files);
-      machine.drive().flipBit(file.name(), dice.random().nextLong(file.bytes() * Byte.SIZE));
     }
   }
 
@@ -134,30 +112,38 @@ final class Injector {
   }
 
   private Runnable blackout() {
-    List<NodeId> nodes = cluster.running().stream().map(node -> node.id()).toList();
+    List<NodeId> nodes = cluster.running().stream().map(SimNode::id).toList();
     nodes.forEach(node -> world.machine(node).crash());
     return () ->
-        nodes.forEach(node -> world.after(dice.below(20_000_000), () -> cluster.start(node)));
+        nodes.forEach(node -> world.after(dice.nanos(POWER_UP), () -> cluster.start(node)));
   }
 
-  /** Splits the nodes in two. Now and then a node reaches both sides. */
+  /** Splits the nodes in two. Now and then a node, on side 0, reaches both. */
   private Fabric.Rule partition() {
     var sides = new LinkedHashMap<NodeId, Integer>();
-    cluster
-        .shape()
-        .members()
-        .forEach(member -> sides.put(member.id(), dice.oneOf(-1, -1, 0, 1, 1)));
+    cluster.shape().members().forEach(each -> sides.put(each.id(), dice.oneOf(-1, -1, 0, 1, 1)));
     world.trace(() -> "the network splits " + sides);
     return fabric.drop(
         sent -> sides.getOrDefault(sent.from(), 0) * sides.getOrDefault(sent.to(), 0) < 0);
   }
 
+  private Fabric.Rule estrange(NodeId node) {
+    List<NodeId> others =
+        cluster.shape().withRole(Role.DATA).stream().filter(_ -> !dice.oneIn(3)).toList();
+    world.trace(() -> node + " is estranged from " + others);
+    return fabric.drop(
+        sent ->
+            MessageKind.payload(sent) instanceof Request.FromPeer
+                && ((sent.from().equals(node) && others.contains(sent.to()))
+                    || (sent.to().equals(node) && others.contains(sent.from()))));
+  }
+
   private void move(NodeId from) {
     ShardSet shards = someShards();
     for (Group group : cluster.groups()) {
-      var outsiders = new ArrayList<>(cluster.shape().withRole(Role.DATA));
-      outsiders.removeAll(group.members());
-      if (group.shards().intersects(shards) && !outsiders.isEmpty()) {
+      if (group.shards().intersects(shards)) {
+        var outsiders = new ArrayList<>(cluster.shape().withRole(Role.DATA));
+        outsiders.removeAll(group.members());
         NodeId leaver = group.seatOf(from) == null ? dice.among(group.members()) : from;
         order(new ShardCommand.BeginMove(shards, leaver, dice.among(outsiders)));
         return;
@@ -170,10 +156,18 @@ final class Injector {
     return dice.oneOf(ShardSet.range(0, shards), ShardSet.of(dice.below(shards)));
   }
 
+  private void drain(NodeId node, boolean draining) {
+    operate(control -> new Operator(control).drain(node, draining));
+  }
+
   private void order(ShardCommand command) {
+    operate(control -> control.submit(command, SECONDS / 2));
+  }
+
+  private void operate(Function<ControlClient, CompletableFuture<?>> request) {
     List<Client> operators = Client.all(cluster);
     if (!operators.isEmpty()) {
-      var _ = dice.among(operators).node().control().submit(command, SECONDS / 2);
+      var _ = request.apply(dice.among(operators).node().control());
     }
   }
 }

@@ -4,12 +4,14 @@ import static quillstone.testkit.world.Delay.MICROS;
 import static quillstone.testkit.world.Delay.MILLIS;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import quillstone.control.shards.Group;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
@@ -21,10 +23,11 @@ import quillstone.testkit.world.Fabric.Envelope;
 import quillstone.testkit.world.World;
 
 /**
- * Picks faults and their moments, with three biases towards rare interleavings.
+ * Picks faults and their moments, with four biases towards rare interleavings.
  *
  * <ul>
  *   <li>A seed uses only a few kinds of fault, so that they pile up and don't mask each other.
+ *   <li>Each kind lasts about as long all through a seed, and some outlast the run.
  *   <li>Half of the faults strike one favourite victim, often while it recovers from the last.
  *   <li>Faults lie in ambush for messages, and a kind that has been sent n times sets one off with
  *       a chance of about 1/n. So the few messages of a recovery draw as many as all heartbeats.
@@ -32,44 +35,45 @@ import quillstone.testkit.world.World;
  */
 public final class Nemesis {
   private static final Delay AMBUSH_DELAY = Delay.anyScale(MICROS, 3 * MILLIS);
+  private static final Delay BRIEF = Delay.anyScale(MILLIS, 20 * MILLIS);
+  private static final Delay MIDDLING = Delay.anyScale(10 * MILLIS, 400 * MILLIS);
+  private static final Delay LASTING = Delay.anyScale(200 * MILLIS, 2_000 * MILLIS);
   private static final int MAX_AMBUSHES = 30;
 
   private final SimCluster cluster;
   private final World world;
   private final Dice dice;
   private final Weather weather;
+  private final Disks disks;
   private final Injector injector;
   private final List<Fault> kinds = new ArrayList<>();
   private final List<NodeId> dataNodes;
   private final NodeId victim;
-  private final Delay duration;
+  private final Map<Fault, Delay> durations = new EnumMap<>(Fault.class);
   private final long meanGapNanos;
   private final double ambushRate;
   private final Map<Class<?>, Integer> timesSent = new HashMap<>();
   private final Set<Runnable> cures = new LinkedHashSet<>();
   private int ambushes;
   private boolean raging;
+  private boolean beganAtRest;
 
   public Nemesis(SimCluster cluster, Dice dice, Weather weather) {
     this.cluster = cluster;
     this.world = cluster.world();
     this.dice = dice;
     this.weather = weather;
-    injector = new Injector(cluster, dice, weather);
     dataNodes = cluster.shape().withRole(Role.DATA);
     victim = dice.among(dataNodes);
-    duration = Delay.anyScale(dice.oneOf(MILLIS, 20 * MILLIS), dice.oneOf(100, 800) * MILLIS);
     meanGapNanos = dice.oneOf(20, 50, 150) * MILLIS;
     ambushRate = weather == Weather.ONE_BAD_NODE ? 0 : dice.oneOf(0.0, 0.1, 0.3, 0.6);
-    for (int wanted = dice.oneOf(2, 3, 4, 6, 12); kinds.size() < wanted; ) {
-      Fault fault =
-          dice.oneIn(3)
-              ? dice.oneOf(Fault.EMPTY_DISK, Fault.OLD_DISK, Fault.LAG, Fault.MOVE)
-              : dice.oneOf(Fault.values());
-      if (weather != Weather.ONE_BAD_NODE || fault.isOfOneNode()) {
-        kinds.add(fault);
-      }
+    drawKinds();
+    disks = new Disks(cluster, dice, weather);
+    var echoes = new Echoes(world.fabric(), dice);
+    if (kinds.contains(Fault.ECHOES)) {
+      echoes.record();
     }
+    injector = new Injector(cluster, dice, disks, echoes);
     world.fabric().watch(this::lieInWait);
   }
 
@@ -81,17 +85,24 @@ public final class Nemesis {
   public void begin() {
     world.trace(() -> "FAULTS begin: %s of %s, mostly on %s".formatted(weather, kinds, victim));
     raging = true;
-    if (weather != Weather.ONE_BAD_NODE) {
+    beganAtRest = !cluster.groups().isEmpty();
+    if (weather != Weather.ONE_BAD_NODE && dice.oneIn(2)) {
       degradeEverything();
     }
     dataNodes.forEach(cluster::start);
+    dataNodes.forEach(disks::backUp);
     strikeNowAndThen();
   }
 
-  /** Ends every fault. Disks that lost data stay as they are. */
+  /** Ends every fault. Disks that lost data stay as they are, and one node may never return. */
   public void heal() {
     world.trace(() -> "FAULTS end");
     raging = false;
+    NodeId doomed = dice.oneOf(victim, dice.among(dataNodes));
+    if (dice.oneIn(2) && isReplaceable(doomed) && disks.mayLose(doomed, /* noticed= */ false)) {
+      world.trace(() -> "FAULT " + doomed + " is gone for good");
+      cluster.destroy(doomed);
+    }
     List.copyOf(cures).forEach(this::cure);
     world.fabric().heal();
     world.fabric().setLatency(Delay.between(100 * MICROS, 500 * MICROS));
@@ -99,6 +110,37 @@ public final class Nemesis {
     for (Member member : cluster.shape().members()) {
       world.machine(member.id()).drive().setLatency(Delay.fixed(200 * MICROS));
     }
+  }
+
+  /**
+   * An order to drain may arrive late and leave no node to rebuild on. In a cluster that was struck
+   * before it formed, a member may have been replaced before it had a copy, which is a loss
+   * already.
+   */
+  private boolean isReplaceable(NodeId node) {
+    return beganAtRest
+        && !kinds.contains(Fault.DRAIN)
+        && dataNodes.size() > Group.REPLICAS
+        && !cluster.shape().withRole(Role.CONTROLLER).contains(node)
+        && cluster.shape().control().repairAfterNanos() <= Delay.SECONDS;
+  }
+
+  private void drawKinds() {
+    boolean sharp = dice.oneIn(2);
+    for (int wanted = dice.oneOf(3, 4, 5, 6, 10); kinds.size() < wanted; ) {
+      Fault fault = sharp || dice.oneIn(4) ? dice.among(Fault.SHARP) : dice.oneOf(Fault.values());
+      if ((weather != Weather.ONE_BAD_NODE || fault.isOfOneNode())
+          && (dataNodes.size() > Group.REPLICAS || !fault.needsASpareNode())) {
+        kinds.add(fault);
+      }
+    }
+  }
+
+  /** Stories run deepest when nodes come back quickly, into a network that stays broken. */
+  private Delay drawDuration(Fault fault) {
+    return fault.stopsTheProcess()
+        ? dice.oneOf(BRIEF, BRIEF, BRIEF, MIDDLING, MIDDLING, LASTING)
+        : dice.oneOf(BRIEF, MIDDLING, MIDDLING, LASTING, LASTING);
   }
 
   private void degradeEverything() {
@@ -120,7 +162,7 @@ public final class Nemesis {
         (long) (meanGapNanos * dice.random().nextExponential()),
         () -> {
           if (raging) {
-            strike(drawTarget());
+            strikeFrom(drawTarget());
             strikeNowAndThen();
           }
         });
@@ -133,15 +175,23 @@ public final class Nemesis {
     return dice.oneIn(4) ? dice.among(cluster.shape().members()).id() : dice.among(dataNodes);
   }
 
+  /** Now and then others follow in the same instant, before anything can be made up for. */
+  private void strikeFrom(NodeId first) {
+    strike(first);
+    for (int more = dice.oneOf(0, 0, 0, 1, 2); more > 0; more--) {
+      strike(drawTarget());
+    }
+  }
+
   private void strike(NodeId node) {
     if (!raging) {
       return;
     }
     if (kinds.contains(Fault.OLD_DISK)) {
-      injector.backUp(drawTarget());
+      disks.backUp(drawTarget());
     }
     Fault fault = dice.among(kinds);
-    long nanos = dice.nanos(duration);
+    long nanos = dice.nanos(durations.computeIfAbsent(fault, this::drawDuration));
     world.trace(() -> "FAULT %s on %s for %d ms".formatted(fault, node, nanos / MILLIS));
     cureAfter(nanos, injector.inject(fault, node, nanos));
   }
@@ -158,7 +208,7 @@ public final class Nemesis {
       }
       if (!dice.oneIn(3)) {
         NodeId target = dice.oneOf(sent.from(), sent.from(), sent.to(), drawTarget());
-        world.after(dice.nanos(AMBUSH_DELAY), () -> strike(target));
+        world.after(dice.nanos(AMBUSH_DELAY), () -> strikeFrom(target));
       }
     }
   }
@@ -174,7 +224,7 @@ public final class Nemesis {
                 && (anyReceiver || sent.to().equals(first.to()))
                 && MessageKind.of(sent) == kind;
     Fabric.Rule rule = dice.oneIn(3) ? world.fabric().drop(alike) : world.fabric().hold(alike);
-    cureAfter(dice.nanos(duration), rule::lift);
+    cureAfter(dice.nanos(dice.oneOf(BRIEF, MIDDLING, MIDDLING, LASTING)), rule::lift);
   }
 
   private void cureAfter(long nanos, Runnable cure) {

@@ -6,6 +6,6 @@ public enum Weather {
   ONE_BAD_NODE,
   /** Anything happens to every node, but only one at a time has lost data. It must recover. */
   STORM,
-  /** As a storm, and any number of disks are emptied. It may wait for ever, but not be wrong. */
+  /** Any number of disks lose data, noticeably. The cluster may wait for ever, but not be wrong. */
   DISASTER
 }

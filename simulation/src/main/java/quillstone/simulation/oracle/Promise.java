@@ -3,6 +3,7 @@ package quillstone.simulation.oracle;
 /** What a run can break. */
 public enum Promise {
   ACKNOWLEDGED_WRITES_SURVIVE,
+  CONFIRMED_MEANS_DURABLE,
   NO_STALE_HIT,
   NO_MISSING_HIT,
   EXACT_RANKING,

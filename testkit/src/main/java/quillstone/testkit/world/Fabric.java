@@ -128,6 +128,11 @@ public final class Fabric {
     rules.forEach(Rule::lift);
   }
 
+  /** Delivers the message past every rule, perhaps once more. */
+  public void carry(Envelope envelope) {
+    world.after(latency.nanos(random), () -> arrive(envelope));
+  }
+
   <M> void send(NodeId from, NodeId to, Protocol<M> protocol, M message) {
     M sent = throughCodecs ? protocol.codec().decode(protocol.codec().encode(message)) : message;
     var envelope = new Envelope(from, to, protocol, sent);
@@ -156,10 +161,6 @@ public final class Fabric {
 
   private boolean happens(double share) {
     return share > 0 && random.nextDouble() < share;
-  }
-
-  private void carry(Envelope envelope) {
-    world.after(latency.nanos(random), () -> arrive(envelope));
   }
 
   private void arrive(Envelope envelope) {

@@ -1,0 +1,144 @@
+package quillstone.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.simulation.Script.A;
+import static quillstone.simulation.Script.B;
+import static quillstone.simulation.Script.C;
+import static quillstone.simulation.Script.D;
+import static quillstone.simulation.Script.any;
+import static quillstone.simulation.Script.from;
+import static quillstone.simulation.Script.to;
+import static quillstone.testkit.world.Delay.MICROS;
+import static quillstone.testkit.world.Delay.MILLIS;
+import static quillstone.testkit.world.Delay.SECONDS;
+
+import org.junit.jupiter.api.Test;
+import quillstone.control.shards.ShardCommand;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Write;
+import quillstone.model.runtime.Protocol.Traffic;
+import quillstone.model.search.Answer;
+import quillstone.replication.message.Request;
+import quillstone.simulation.client.Client;
+import quillstone.simulation.cluster.Shape;
+import quillstone.testkit.world.Drive;
+import quillstone.testkit.world.Fabric;
+
+/** Failures that seeds found. A seed's run shifts with any change to the code, and these do not. */
+class FoundBySimulationTest {
+  private final Script script = new Script();
+  private final Fabric fabric = script.fabric;
+
+  @Test
+  void aMoveKeepsTheLastGoodCopyWhileAnotherDiskIsOldAndNobodyKnows() {
+    script.world.runFor(5 * SECONDS);
+    Drive.Snapshot old = script.drive(B).snapshot();
+    fabric.drop(any(ShardCommand.Report.class));
+    Write put = script.put();
+    script.acknowledgeWithout(A, put);
+    fabric.drop(from(B, D).and(to(C)));
+    fabric.drop(any(Request.Hello.class).and(from(B)));
+    script.restart(B, () -> script.drive(B).restore(old));
+
+    script.beginMove(C, D);
+    script.await(() -> script.group().seatOf(D) != null);
+
+    assertThat(script.comesToServe(D)).as("D has copied only A and B, who lack the put").isFalse();
+    script.healAndRecover();
+    assertThat(script.get().body()).isEqualTo(put.body());
+  }
+
+  @Test
+  void aSyncThatFailsAtStartAndShortensTheLogDoesNotHangTheReplay() {
+    for (int round = 0; round < 20; round++) {
+      long before = logBytes();
+      var write = script.begin(Script.X, script.put());
+      script.await(() -> logBytes() > before);
+      script.world.machine(A).kill();
+      script.drive(A).failSyncs(2);
+
+      script.healAndRecover();
+
+      assertThat(script.world.await(write)).isInstanceOf(Outcome.Written.class);
+    }
+  }
+
+  @Test
+  void aNodeThatDiesInTheMiddleOfTwoHandoversIsStillReplaced() {
+    var twoShards = new Script(Shape.withDefaults(4, 2));
+    twoShards.fabric.drop(any(ShardCommand.Recovered.class));
+    for (int shard = 0; shard < 2; shard++) {
+      twoShards.beginMove(ShardSet.of(shard), C, D);
+      int handovers = shard + 1;
+      twoShards.await(
+          () ->
+              twoShards.cluster.groups().stream().filter(g -> g.leaving() != null).count()
+                  == handovers);
+    }
+    twoShards.cluster.destroy(D);
+    twoShards.fabric.heal();
+    twoShards.world.runFor(twoShards.cluster.shape().control().repairAfterNanos());
+
+    twoShards.healAndRecover();
+
+    assertThat(twoShards.cluster.groups()).noneMatch(group -> group.concerns(D));
+  }
+
+  @Test
+  void aMoveWaitsWhileAMemberThatStaysIsEmpty() {
+    fabric.drop(any(ShardCommand.Recovered.class).and(from(A)));
+    script.restartEmpty(A);
+    script.beginMove(B, D);
+    script.world.runFor(5 * SECONDS);
+
+    assertThat(script.group().members()).as("or only C would serve").containsExactly(A, B, C);
+    script.healAndRecover();
+    assertThat(script.group().members()).containsExactly(A, C, D);
+  }
+
+  @Test
+  void aNodeThatDiesEmptyIsReplacedThoughAnotherMoveWaitsForIt() {
+    fabric.drop(any(ShardCommand.Recovered.class).and(from(A)));
+    script.restartEmpty(A);
+    script.beginMove(B, D);
+    script.cluster.destroy(A);
+    fabric.heal();
+    script.world.runFor(script.cluster.shape().control().repairAfterNanos());
+
+    script.healAndRecover();
+
+    assertThat(script.group().members()).doesNotContain(A);
+  }
+
+  @Test
+  void aSearchWithAlmostNoTimeLeftIsStillAnsweredInTime() {
+    fabric.drop(sent -> sent.protocol().traffic() == Traffic.SEARCH);
+    for (long micros = 250; micros <= 5_000; micros += 250) {
+      var answer = script.client(Script.X).search(Script.EVERYTHING, false, micros * MICROS);
+
+      assertThat(((Answer.Found) script.world.await(answer)).coverage().partial()).isTrue();
+      script.world.runFor(SECONDS);
+    }
+  }
+
+  @Test
+  void aSearchThatANodeNeverReceivedIsSentAgainThoughTheNodeAnswersPings() {
+    var wide = new Script(Shape.withDefaults(4, 8));
+    wide.beginMove(ShardSet.of(0), C, D);
+    wide.healAndRecover();
+    for (int round = 0; round < 20; round++) {
+      Fabric.Rule reset = wide.fabric.drop(from(Script.X).and(to(C)));
+      var answer = wide.client(Script.X).search(Script.EVERYTHING, false, Client.SEARCH_NANOS);
+      wide.world.runFor(5 * MILLIS);
+      reset.lift();
+
+      assertThat(((Answer.Found) wide.world.await(answer)).coverage().partial()).isFalse();
+      wide.world.runFor(SECONDS);
+    }
+  }
+
+  private long logBytes() {
+    return script.drive(A).files().stream().mapToLong(file -> file.bytes()).sum();
+  }
+}
