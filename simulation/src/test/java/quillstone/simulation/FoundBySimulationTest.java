@@ -6,7 +6,7 @@ import static quillstone.simulation.Script.B;
 import static quillstone.simulation.Script.C;
 import static quillstone.simulation.Script.D;
 import static quillstone.simulation.Script.any;
-import static quillstone.simulation.Script.from;
+import static quillstone.simulation.Script.sentBy;
 import static quillstone.simulation.Script.to;
 import static quillstone.testkit.world.Delay.MICROS;
 import static quillstone.testkit.world.Delay.MILLIS;
@@ -37,8 +37,8 @@ class FoundBySimulationTest {
     fabric.drop(any(ShardCommand.Report.class));
     Write put = script.put();
     script.acknowledgeWithout(A, put);
-    fabric.drop(from(B, D).and(to(C)));
-    fabric.drop(any(Request.Hello.class).and(from(B)));
+    fabric.drop(sentBy(B, D).and(to(C)));
+    fabric.drop(any(Request.Hello.class).and(sentBy(B)));
     script.restart(B, () -> script.drive(B).restore(old));
 
     script.beginMove(C, D);
@@ -87,7 +87,7 @@ class FoundBySimulationTest {
 
   @Test
   void aMoveWaitsWhileAMemberThatStaysIsEmpty() {
-    fabric.drop(any(ShardCommand.Recovered.class).and(from(A)));
+    fabric.drop(any(ShardCommand.Recovered.class).and(sentBy(A)));
     script.restartEmpty(A);
     script.beginMove(B, D);
     script.world.runFor(5 * SECONDS);
@@ -99,7 +99,7 @@ class FoundBySimulationTest {
 
   @Test
   void aNodeThatDiesEmptyIsReplacedThoughAnotherMoveWaitsForIt() {
-    fabric.drop(any(ShardCommand.Recovered.class).and(from(A)));
+    fabric.drop(any(ShardCommand.Recovered.class).and(sentBy(A)));
     script.restartEmpty(A);
     script.beginMove(B, D);
     script.cluster.destroy(A);
@@ -128,7 +128,7 @@ class FoundBySimulationTest {
     wide.beginMove(ShardSet.of(0), C, D);
     wide.healAndRecover();
     for (int round = 0; round < 20; round++) {
-      Fabric.Rule reset = wide.fabric.drop(from(Script.X).and(to(C)));
+      Fabric.Rule reset = wide.fabric.drop(sentBy(Script.X).and(to(C)));
       var answer = wide.client(Script.X).search(Script.EVERYTHING, false, Client.SEARCH_NANOS);
       wide.world.runFor(5 * MILLIS);
       reset.lift();

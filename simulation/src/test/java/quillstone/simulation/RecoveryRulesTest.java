@@ -8,7 +8,7 @@ import static quillstone.simulation.Script.D;
 import static quillstone.simulation.Script.E;
 import static quillstone.simulation.Script.K;
 import static quillstone.simulation.Script.any;
-import static quillstone.simulation.Script.from;
+import static quillstone.simulation.Script.sentBy;
 import static quillstone.simulation.Script.to;
 import static quillstone.testkit.world.Delay.SECONDS;
 
@@ -104,8 +104,8 @@ class RecoveryRulesTest {
     script.beginMove(C, D);
     script.await(() -> seating.count() > 0);
     script.acknowledgeWithout(C, script.takedown());
-    Fabric.Rule notYet = fabric.drop(from(D).and(to(B, C)));
-    fabric.drop(from(A).and(to(B, D)));
+    Fabric.Rule notYet = fabric.drop(sentBy(D).and(to(B, C)));
+    fabric.drop(sentBy(A).and(to(B, D)));
     seating.lift();
     script.await(() -> script.group().seatOf(D) != null);
 
@@ -149,13 +149,13 @@ class RecoveryRulesTest {
     Write takedown = script.takedown();
     Fabric.Rule noCopies = script.strandOn(A, takedown);
     Fabric.Rule report = fabric.hold(any(ShardCommand.ClearMark.class));
-    fabric.drop(any(Request.Fetch.class).and(from(B)));
+    fabric.drop(any(Request.Fetch.class).and(sentBy(B)));
     noCopies.lift();
     lag.lift();
     script.world.runFor(5 * SECONDS);
     assertThat(report.count()).as("C reports that it has all that A has").isPositive();
 
-    fabric.drop(from(A).and(to(C)));
+    fabric.drop(sentBy(A).and(to(C)));
     script.restartEmpty(C);
     assertThat(script.comesToServe(C)).as("from B, who lacks the takedown").isTrue();
     fabric.starve(C, Traffic.CHANGES);
@@ -170,9 +170,9 @@ class RecoveryRulesTest {
 
   private void seatDInPlaceOfCKnownOnlyToB() {
     script.acknowledge(script.put());
-    fabric.drop(from(K).and(to(A, C)));
+    fabric.drop(sentBy(K).and(to(A, C)));
     script.beginMove(C, D);
     script.await(() -> script.group().leaving() != null);
-    fabric.drop(from(D).and(to(A, C)));
+    fabric.drop(sentBy(D).and(to(A, C)));
   }
 }

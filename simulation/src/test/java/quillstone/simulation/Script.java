@@ -201,7 +201,7 @@ final class Script {
                 .anyMatch(change -> Arrays.equals(change.body(), write.body()));
   }
 
-  static Predicate<Envelope> from(NodeId... nodes) {
+  static Predicate<Envelope> sentBy(NodeId... nodes) {
     return sent -> List.of(nodes).contains(sent.from());
   }
 

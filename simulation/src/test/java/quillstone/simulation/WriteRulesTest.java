@@ -8,7 +8,7 @@ import static quillstone.simulation.Script.X;
 import static quillstone.simulation.Script.Y;
 import static quillstone.simulation.Script.any;
 import static quillstone.simulation.Script.carrying;
-import static quillstone.simulation.Script.from;
+import static quillstone.simulation.Script.sentBy;
 import static quillstone.simulation.Script.to;
 import static quillstone.testkit.world.Delay.SECONDS;
 
@@ -64,7 +64,7 @@ class WriteRulesTest {
   void aGetReadsAMajority() {
     Write put = script.put();
     script.acknowledgeWithout(C, put);
-    Fabric.Rule slow = fabric.hold(any(Reply.Surveyed.class).and(from(A, B)));
+    Fabric.Rule slow = fabric.hold(any(Reply.Surveyed.class).and(sentBy(A, B)));
     script.world.after(SECONDS, slow::lift);
 
     assertThat(script.get().body()).isEqualTo(put.body());
@@ -133,7 +133,7 @@ class WriteRulesTest {
     Fabric.Rule mark = fabric.hold(any(ShardCommand.AddMarks.class));
     var write = script.begin(X, script.put());
     script.await(() -> mark.count() > 0);
-    fabric.drop(any(Request.Store.class).or(from(B).and(to(A))));
+    fabric.drop(any(Request.Store.class).or(sentBy(B).and(to(A))));
     script.restartEmpty(A);
     assertThat(script.comesToServe(A)).as("from C, who lacks the put").isTrue();
 
@@ -166,17 +166,17 @@ class WriteRulesTest {
 
   @Test
   void a504StaysBelowALaterWriteThoughAReplicaHasForgottenItsClock() {
-    Fabric.Rule withoutC = fabric.drop(from(X).and(to(C)));
+    Fabric.Rule withoutC = fabric.drop(sentBy(X).and(to(C)));
     List.of(script.put(), script.put(), script.put()).forEach(script::acknowledge);
     Write abandoned = script.put();
     fabric.drop(carrying(abandoned).and(to(B)));
-    fabric.drop(from(A).and(to(B, C)));
+    fabric.drop(sentBy(A).and(to(B, C)));
     assertThat(script.send(abandoned)).isInstanceOf(Outcome.Unknown.class);
     script.world.runFor(5 * SECONDS);
 
     script.restartEmpty(B);
     assertThat(script.comesToServe(B)).isTrue();
-    fabric.drop(from(Y).and(to(A)));
+    fabric.drop(sentBy(Y).and(to(A)));
     Write last = script.put();
     assertThat(script.world.await(script.begin(Y, last))).isInstanceOf(Outcome.Written.class);
     script.healAndRecover();
