@@ -21,7 +21,7 @@ public final class Trimmer {
   private final ReplicationSettings settings;
   private boolean trimming;
   private boolean holdsChanges;
-  private long oldestChangeNanos;
+  private long dueNanos;
 
   public Trimmer(
       Loop loop, Intake intake, LogWriter log, ShardStore store, ReplicationSettings settings) {
@@ -40,13 +40,15 @@ public final class Trimmer {
   public void changed() {
     if (!holdsChanges) {
       holdsChanges = true;
-      oldestChangeNanos = loop.nanos();
+      // At random, so that a shard's three replicas do not all slow down at the same moment.
+      long ageNanos = settings.checkpointNanos();
+      dueNanos = loop.nanos() + ageNanos - loop.random().nextLong(ageNanos / 3 + 1);
     }
     trimIfDue();
   }
 
   public void trimIfDue() {
-    boolean old = holdsChanges && loop.nanos() - oldestChangeNanos >= settings.checkpointNanos();
+    boolean old = holdsChanges && loop.nanos() - dueNanos >= 0;
     if (trimming || !(old || log.bytes() >= settings.checkpointBytes())) {
       return;
     }
