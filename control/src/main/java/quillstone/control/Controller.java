@@ -7,7 +7,6 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.control.log.Consensus;
-import quillstone.control.log.Position;
 import quillstone.control.log.Standing;
 import quillstone.control.server.Attendance;
 import quillstone.control.server.Caretaker;
@@ -117,7 +116,10 @@ public final class Controller {
     Ledger ledger = publisher.ledger();
     long cluster = ledger == null ? 0 : ledger.cluster();
     if (heartbeat.memory().cluster() != 0 && heartbeat.memory().cluster() != cluster) {
-      if (leading && hasAppliedAllCommitted()) {
+      if (ledger == null) {
+        // This turns nobody away: a later leader may have created that very cluster.
+        caretaker.noteVeteran(from);
+      } else if (leading) {
         replies.send(from, new Reply.Foreign(cluster));
       }
       return;
@@ -169,13 +171,6 @@ public final class Controller {
       publisher.announceLead();
     }
     return leading;
-  }
-
-  /** Nodes are turned away only by a leader that is sure what cluster it holds, if any. */
-  private boolean hasAppliedAllCommitted() {
-    Position position = publisher.position();
-    Standing standing = consensus.standing();
-    return position.term() == standing.term() && position.index() >= standing.bound();
   }
 
   private boolean isOfThisCluster(long cluster) {

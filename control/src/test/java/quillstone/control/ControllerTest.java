@@ -91,6 +91,18 @@ class ControllerTest {
   }
 
   @Test
+  void aLeaderThatKnowsOfNoClusterTurnsNobodyAway() {
+    found(3, 12);
+    world.machine(CONTROLLER).crash();
+
+    startController(3, 12);
+    world.runFor(3 * SECOND);
+
+    assertThat(status(1).waits()).anyMatch(wait -> wait.contains("restore their folders"));
+    assertThat(status(1).nodes()).isEmpty();
+  }
+
+  @Test
   void aReadSeesACommandWhoseNewsWasLost() {
     found(6, 12);
     world.fabric().drop(envelope -> envelope.message() instanceof Reply.Update);

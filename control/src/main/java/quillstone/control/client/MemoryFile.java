@@ -90,10 +90,10 @@ public final class MemoryFile {
   }
 
   public String describeRefusal(long cluster) {
-    String theirs = cluster == 0 ? "no cluster" : "cluster " + Long.toHexString(cluster);
-    return ("the data folder of %s belongs to cluster %s, but its controllers hold %s:"
+
+    return ("the data folder of %s belongs to cluster %s, but its controllers hold cluster %s:"
             + " give it the right controllers, restore their folders, or give it an empty folder")
-        .formatted(self, Long.toHexString(stored.cluster()), theirs);
+        .formatted(self, Long.toHexString(stored.cluster()), Long.toHexString(cluster));
   }
 
   private void rest() {

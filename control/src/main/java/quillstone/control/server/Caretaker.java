@@ -31,6 +31,7 @@ public final class Caretaker {
   private final Attendance attendance;
   private final Consumer<Command> propose;
   private boolean foundedThisTick;
+  private @Nullable NodeId veteran;
   private long ticksLed;
   private boolean busy;
   private List<NodeId> stranded = List.of();
@@ -61,6 +62,11 @@ public final class Caretaker {
     }
   }
 
+  /** Notes a node that belongs to a cluster, while this controller knows of none. */
+  public void noteVeteran(NodeId node) {
+    veteran = node;
+  }
+
   public void tick(boolean leading, @Nullable Ledger ledger) {
     foundedThisTick = false;
     ticksLed = leading ? ticksLed + 1 : 0;
@@ -81,9 +87,15 @@ public final class Caretaker {
 
   public List<String> waits(@Nullable Ledger ledger) {
     if (ledger == null) {
-      return List.of(
-          "the cluster is created once %d data nodes are up, and %d are"
-              .formatted(founding.dataNodes(), dataNodes().size()));
+      String creation =
+          "the cluster is created once %d data nodes with empty folders are up, and %d are"
+              .formatted(founding.dataNodes(), dataNodes().size());
+      return veteran == null
+          ? List.of(creation)
+          : List.of(
+              creation,
+              veteran
+                  + " belongs to a cluster that these controllers do not know: restore their folders");
     }
     return stranded.stream()
         .map(node -> "the replicas of " + node + " have nowhere to go: add a data node")
