@@ -23,6 +23,7 @@ final class Attempt {
   private int probes;
   private boolean lost;
   private boolean late;
+  private boolean parked;
 
   Attempt(long id, Gather gather, Router.Leg leg, Reason reason, long sentNanos) {
     this.id = id;
@@ -86,6 +87,14 @@ final class Attempt {
     return !pending.isEmpty() && !isLost() && !peer.hasReached(id);
   }
 
+  /** An old attempt that its peer has passed over is costly or slow, and no part of a backlog. */
+  void parkIfPassedOver() {
+    if (!parked && peer.hasReached(id)) {
+      parked = true;
+      peer.attemptParked();
+    }
+  }
+
   void markLost() {
     lost = true;
   }
@@ -122,5 +131,6 @@ final class Attempt {
 
   void close() {
     pending = ShardSet.EMPTY;
+    peer.attemptClosed(parked);
   }
 }

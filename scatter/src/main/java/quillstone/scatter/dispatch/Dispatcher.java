@@ -1,5 +1,6 @@
 package quillstone.scatter.dispatch;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -32,6 +33,12 @@ public final class Dispatcher {
 
   /** The time after such a pause in which to read what has arrived, before judging anyone. */
   private static final long GRACE_NANOS = MILLISECONDS.toNanos(6);
+
+  /** A coordinator then sends at most about 1,500 batches' messages a second. */
+  private static final double GAP_NANOS_PER_PEER = MICROSECONDS.toNanos(650);
+
+  /** A leaf then gets a third of at most about 1,500 batches a second. */
+  private static final double GAP_NANOS_PER_COORDINATOR = MICROSECONDS.toNanos(650);
 
   private final Level level;
   private final Loop loop;
@@ -93,9 +100,17 @@ public final class Dispatcher {
     return router.width();
   }
 
-  /** How long peers have taken of late to begin answering. */
-  public double paceNanos() {
-    return paceNanos;
+  /**
+   * The time to leave between batches. Messages, not searches, are the main cost of small shards,
+   * so it bounds the rate at which they leave a coordinator and reach a leaf. It also grows with
+   * the queues, where waiting a little longer costs least.
+   */
+  public double batchGapNanos() {
+    double sparing =
+        Math.max(
+            GAP_NANOS_PER_PEER * router.fanOut(),
+            GAP_NANOS_PER_COORDINATOR * router.coordinators());
+    return Math.max(sparing, paceNanos / 4);
   }
 
   /** Where gathers are handed in. */

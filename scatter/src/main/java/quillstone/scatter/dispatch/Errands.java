@@ -75,7 +75,6 @@ final class Errands {
         post.to(attempt.peer()).cancel(attempt.id());
       }
       attempt.close();
-      attempt.peer().attemptClosed();
     }
   }
 

@@ -42,13 +42,17 @@ final class HedgePolicy {
     if (!tuning.relative()) {
       return delayNanos();
     }
+    boolean relayed = attempt.peer().target().level() == Level.RELAY;
     // A costly task is slow on every replica, and a hedge would only double it. So a shard is late
-    // only beside the task's other shards, unless a single peer has them all.
+    // only beside the task's other shards. If one leaf has them all, there is nothing to compare,
+    // but a leaf that passes over a task of many shards has found it costly.
     if (!gather.hasPace()) {
-      return gather.hasSoleAttempt() ? tuning.delay().maxNanos() : Long.MAX_VALUE;
+      boolean incomparable =
+          gather.hasSoleAttempt() && !relayed && (attempt.isQueued() || gather.size() == 1);
+      return incomparable ? tuning.delay().maxNanos() : Long.MAX_VALUE;
     }
     long paced = 2 * gather.paceNanos();
-    if (attempt.peer().target().level() == Level.RELAY) {
+    if (relayed) {
       // A relay that has begun to answer hedges for itself.
       return Math.max(paced, attempt.hasAnswered() ? 3 * tuning.delay().maxNanos() : delayNanos());
     }

@@ -28,7 +28,7 @@ final class Layout {
    */
   record Source(Target target, String rack, ShardSet shards, List<ShardSet> groups) {}
 
-  private static final int RELAYS_PER_SLICE = 4;
+  static final int RELAYS_PER_SLICE = 4;
 
   private final List<Source> sources = new ArrayList<>();
   private final List<List<Source>> byShard;
@@ -67,18 +67,20 @@ final class Layout {
    */
   static Layout ofRelays(ShardMap map, NodeId coordinator) {
 
-    int rank =
-        map.members().stream()
-            .filter(member -> member.has(Role.COORDINATOR))
-            .map(Member::id)
-            .toList()
-            .indexOf(coordinator);
+    int rank = coordinators(map).indexOf(coordinator);
     Map<NodeId, String> racks = racks(map);
     var slices = new ArrayList<Copyset>();
     for (List<Copyset> slice : Slices.of(map.copysets())) {
       slices.add(new Copyset(relays(slice, rank, racks), ShardSet.unionOf(slice, Copyset::shards)));
     }
     return new Layout(map, slices, Level.RELAY);
+  }
+
+  static List<NodeId> coordinators(ShardMap map) {
+    return map.members().stream()
+        .filter(each -> each.has(Role.COORDINATOR))
+        .map(Member::id)
+        .toList();
   }
 
   List<Source> sources() {

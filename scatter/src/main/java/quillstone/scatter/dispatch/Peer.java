@@ -29,6 +29,7 @@ final class Peer {
   private Health health = Health.HEARD;
   private int warmthPercent = 100;
   private int openAttempts;
+  private int parkedAttempts;
   private boolean owesReply;
   private long quietSinceNanos;
   private boolean pinged;
@@ -103,7 +104,7 @@ final class Peer {
     double expected =
         isAwaited() ? Math.max(remembered, (double) quietNanos(nowNanos)) : remembered;
     double delay = 1 + expected / LATENCY_GRAIN_NANOS;
-    double backlog = 1 + openAttempts * 100.0 / warmthPercent;
+    double backlog = 1 + (openAttempts - parkedAttempts) * 100.0 / warmthPercent;
     return warmthPercent / (delay * backlog * backlog * backlog * backlog);
   }
 
@@ -116,8 +117,13 @@ final class Peer {
     openAttempts++;
   }
 
-  void attemptClosed() {
+  void attemptParked() {
+    parkedAttempts++;
+  }
+
+  void attemptClosed(boolean parked) {
     openAttempts--;
+    parkedAttempts -= parked ? 1 : 0;
   }
 
   void pingSent(long nowNanos) {

@@ -80,6 +80,9 @@ final class Reviewer {
           hedges.observe(true);
         }
       }
+      if (ageNanos > hedges.delayNanos()) {
+        attempt.parkIfPassedOver();
+      }
       if (ageNanos > (attempt.probes() + 1) * PROBE_NANOS) {
         errands.probe(attempt);
       }

@@ -39,7 +39,7 @@ final class Router {
   private @Nullable Chart chart;
 
   /** The layouts of one revision of the map. */
-  private record Chart(ShardMap map, Layout replicas, @Nullable Layout relays) {}
+  private record Chart(ShardMap map, Layout replicas, @Nullable Layout relays, int coordinators) {}
 
   Router(Level level, NodeId self, Loop loop, Supplier<ShardMap> maps, Peers peers, Tuning tuning) {
     this.level = level;
@@ -57,6 +57,18 @@ final class Router {
   /** About how many leaves a query over all shards reaches. */
   int width() {
     return Math.ceilDiv(chart().replicas.sources().size(), 3);
+  }
+
+  /** About how many peers a query over all shards is sent to. */
+  int fanOut() {
+    Layout relays = chart().relays;
+    return relays == null
+        ? width()
+        : Math.ceilDiv(relays.sources().size(), Layout.RELAYS_PER_SLICE);
+  }
+
+  int coordinators() {
+    return chart().coordinators;
   }
 
   /** Makes known the peers that a query would be sent to, so that their links are kept warm. */
@@ -193,7 +205,12 @@ final class Router {
       Layout replicas = Layout.ofReplicas(map);
       boolean relayed =
           level == Level.COORDINATOR && replicas.sources().size() > tuning.relayAbove();
-      chart = new Chart(map, replicas, relayed ? Layout.ofRelays(map, self) : null);
+      chart =
+          new Chart(
+              map,
+              replicas,
+              relayed ? Layout.ofRelays(map, self) : null,
+              Layout.coordinators(map).size());
     }
     return chart;
   }

@@ -16,10 +16,9 @@ import quillstone.scatter.dispatch.Dispatcher;
 
 /** Admits queries, and sends them on their way in batches. Owned by the coordinator's loop. */
 public final class Reception {
-  /**
-   * A batch costs a message to every leaf that it reaches, so a wide one is worth a longer wait.
-   */
-  private static final long WINDOW_NANOS_PER_LEAF = 100_000;
+
+  /** An idle coordinator may send this many batches before windows begin to hold queries back. */
+  private static final int BURST_BATCHES = 2;
 
   /** About how long evidence takes when all is well. */
   private static final long EVIDENCE_NANOS = MILLISECONDS.toNanos(3);
@@ -86,9 +85,11 @@ public final class Reception {
     List<Inquiry> inquiries = batch;
     batch = new ArrayList<>();
     long nowNanos = loop.nanos();
-    double wantedNanos =
-        Math.max(dispatcher.paceNanos() / 4, (double) WINDOW_NANOS_PER_LEAF * dispatcher.width());
-    nextBatchNanos = nowNanos + window.clamp(wantedNanos);
+    long windowNanos = window.clamp(dispatcher.batchGapNanos());
+    nextBatchNanos =
+        nowNanos
+            + Math.clamp(nextBatchNanos - nowNanos, -BURST_BATCHES * windowNanos, 0)
+            + windowNanos;
 
     // Invariant: the evidence is gathered after every query of the batch has arrived. Older
     // evidence could lack the mark of a write that was acknowledged before one of them.

@@ -13,7 +13,7 @@ import quillstone.scatter.message.Request;
 /** A node's network, on which one thread pays for each message sent and received, in turn. */
 final class CostlyNetwork implements Network {
   /** A system call and a wake-up. */
-  private static final long MESSAGE_NANOS = 20 * MICROS;
+  private static final long MESSAGE_NANOS = Long.getLong("messageMicros", 20) * MICROS;
 
   /** Coding one errand or piece, and the bookkeeping and merging that go with it. */
   private static final long ITEM_NANOS = 2 * MICROS;

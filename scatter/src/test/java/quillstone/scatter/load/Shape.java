@@ -2,7 +2,10 @@ package quillstone.scatter.load;
 
 import static quillstone.testkit.world.Delay.MICROS;
 
+import quillstone.control.Founding;
 import quillstone.model.cluster.ShardMap;
+import quillstone.model.schema.Archive;
+import quillstone.model.schema.Mapping;
 import quillstone.scatter.Maps;
 import quillstone.scatter.Tuning;
 
@@ -25,7 +28,13 @@ record Shape(
   static Shape of(int nodes, long shardMicros) {
     int coordinators = Math.clamp(nodes / 12, 3, 24);
     return new Shape(
-        nodes, Math.min(10, nodes), coordinators, 2, shardMicros * MICROS, 1, Tuning.DEFAULT);
+        nodes,
+        Math.min(10, nodes),
+        coordinators,
+        2,
+        shardMicros * MICROS,
+        Founding.AUTOMATIC,
+        Tuning.DEFAULT);
   }
 
   Shape with(Tuning other) {
@@ -41,7 +50,9 @@ record Shape(
   }
 
   ShardMap map() {
-    return Maps.of(nodes, racks, coordinators, SHARDS, copysetsPerNode);
+    var founding =
+        new Founding(new Archive("archive", SHARDS, Mapping.DEFAULT), nodes, copysetsPerNode);
+    return Maps.of(nodes, racks, coordinators, SHARDS, founding.copysetsPerNode());
   }
 
   /** Queries a second if the processors did nothing but search shards. */

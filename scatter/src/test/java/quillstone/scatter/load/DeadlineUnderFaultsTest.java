@@ -1,0 +1,52 @@
+package quillstone.scatter.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import quillstone.scatter.Tuning;
+
+/** Simulated time only: the outcome does not depend on the machine that runs it. */
+class DeadlineUnderFaultsTest {
+  private static final long SEED = 1;
+  private static final Shape FLAT = Shape.of(12, 20);
+  private static final double FLAT_GOODPUT = Trial.goodput(FLAT, 2, SEED);
+  private static final Shape RELAYED = Shape.of(48, 50).with(Tuning.DEFAULT.withRelayAbove(0));
+  private static final double RELAYED_GOODPUT = Trial.goodput(RELAYED, 2, SEED);
+
+  @ParameterizedTest
+  @EnumSource(Scenario.class)
+  void aFlatClusterHoldsTheDeadline(Scenario scenario) {
+    check(FLAT, FLAT_GOODPUT, scenario);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Scenario.class)
+  void aClusterWithRelaysHoldsTheDeadline(Scenario scenario) {
+    check(RELAYED, RELAYED_GOODPUT, scenario);
+  }
+
+  @Test
+  void aSeedRepeatsItsRun() {
+    assertThat(Trial.run(RELAYED, Scenario.RACK_AND_PAUSES, 200, 2, SEED))
+        .isEqualTo(Trial.run(RELAYED, Scenario.RACK_AND_PAUSES, 200, 2, SEED));
+  }
+
+  private static void check(Shape shape, double goodput, Scenario scenario) {
+    Trial trial = Trial.run(shape, scenario, Trial.LOAD * goodput, scenario.seconds, SEED);
+
+    assertThat(trial.good()).as("complete in time").isGreaterThanOrEqualTo(scenario.mustBeGood);
+    assertThat(trial.late()).as("late").isZero();
+    switch (scenario) {
+      case NONE -> assertThat(trial.hedged()).isLessThan(0.02);
+      case SLOW_SHARDS -> {
+        assertThat(trial.hedged()).isBetween(0.01, 0.05);
+        assertThat(trial.p99Millis()).isLessThan(100);
+      }
+      case RACK -> assertThat(trial.busiestSecond()).isLessThan(1.1);
+      case OVERLOAD -> assertThat(trial.goodAfterwards()).isEqualTo(1);
+      case PAUSES, RACK_AND_PAUSES, LAG, HUGE_QUERIES -> {}
+    }
+  }
+}
