@@ -7,6 +7,7 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.control.log.Consensus;
+import quillstone.control.log.Position;
 import quillstone.control.log.Standing;
 import quillstone.control.server.Attendance;
 import quillstone.control.server.Caretaker;
@@ -128,7 +129,7 @@ public final class Controller {
     if (leading) {
       caretaker.welcome(heartbeat.member(), ledger);
       publisher.update(from, true);
-    } else if (consensus.leader() != null) {
+    } else if (consensus.leader() != null && hasReachedEraOf(consensus.standing())) {
       publisher.updateIfNeglected(from);
     }
   }
@@ -162,7 +163,7 @@ public final class Controller {
   /** Whether this controller leads. When that is news, it tells the nodes at once. */
   private boolean leads() {
     Standing standing = consensus.standing();
-    boolean leading = standing.rank() == Standing.Rank.LEADER;
+    boolean leading = standing.rank() == Standing.Rank.LEADER && hasReachedEraOf(standing);
     if (leading && ledTerm != standing.term()) {
       ledTerm = standing.term();
       termsLed.increment();
@@ -171,6 +172,12 @@ public final class Controller {
       publisher.announceLead();
     }
     return leading;
+  }
+
+  /** A node that was handed a state from before an accepted loss would have to start again. */
+  private boolean hasReachedEraOf(Standing standing) {
+    return standing.rank() != Standing.Rank.UNSURE
+        && publisher.position().era() == Position.eraOf(standing.term());
   }
 
   private boolean isOfThisCluster(long cluster) {

@@ -103,6 +103,20 @@ class ControllerTest {
   }
 
   @Test
+  void aStartingNodeIsNotHandedTheStateOfAnEraThatHasEnded() {
+    found(3, 12);
+    clients.keySet().forEach(node -> world.machine(node).crash());
+    log.enterNextEra();
+
+    var joined = start(FRONT).joined();
+    world.runFor(3 * SECOND);
+    assertThat(joined).isNotDone();
+    world.machine(CONTROLLER).boot().loop().execute(() -> log.propose(new byte[0]));
+
+    assertThat(world.await(joined).position().era()).isEqualTo(1);
+  }
+
+  @Test
   void aReadSeesACommandWhoseNewsWasLost() {
     found(6, 12);
     world.fabric().drop(envelope -> envelope.message() instanceof Reply.Update);

@@ -11,6 +11,7 @@ import quillstone.model.runtime.Loop;
 final class SoloLog implements Consensus {
   private final Loop loop;
   private Machine machine;
+  private long term = 1;
   private long committed = -1;
 
   SoloLog(Loop loop) {
@@ -21,6 +22,11 @@ final class SoloLog implements Consensus {
     return committed + 1;
   }
 
+  /** Leads in a new era, of which nothing has been applied yet. */
+  void enterNextEra() {
+    term = Position.nextEra(term);
+  }
+
   @Override
   public void start(Machine fed) {
     machine = fed;
@@ -29,12 +35,12 @@ final class SoloLog implements Consensus {
 
   @Override
   public void propose(byte[] entry) {
-    loop.schedule(MILLIS, () -> machine.apply(new Position(1, ++committed), entry));
+    loop.schedule(MILLIS, () -> machine.apply(new Position(term, ++committed), entry));
   }
 
   @Override
   public Standing standing() {
     return new Standing(
-        committed < 0 ? Standing.Rank.FOLLOWER : Standing.Rank.LEADER, 1, committed);
+        committed < 0 ? Standing.Rank.FOLLOWER : Standing.Rank.LEADER, term, committed);
   }
 }

@@ -52,6 +52,10 @@ public final class Publisher {
     this.attendance = attendance;
   }
 
+  public Position position() {
+    return position;
+  }
+
   public @Nullable Ledger ledger() {
     return history == null ? null : history.ledger();
   }
