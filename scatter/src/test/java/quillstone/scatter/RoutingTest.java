@@ -20,6 +20,7 @@ import quillstone.model.search.Fetch;
 import quillstone.model.search.Query;
 import quillstone.model.search.Search;
 import quillstone.scatter.message.Request;
+import quillstone.testkit.search.MemorySearcher;
 import quillstone.testkit.world.Delay;
 import quillstone.testkit.world.Fabric;
 
@@ -155,6 +156,20 @@ class RoutingTest {
     searchExactly(1);
 
     assertThat(asked).hasSize(2);
+  }
+
+  @Test
+  void aStuckNodeIsHedgedEvenIfItHoldsMostOfTheShards() {
+    var uneven = new SearchCluster(1, 4, 6);
+    uneven.write(uneven.corpus.add(30));
+    for (MemorySearcher stuck : uneven.searchers.values()) {
+      stuck.setLatency(Delay.fixed(SECONDS));
+      for (int i = 0; i < 10; i++) {
+        uneven.assertExact(ALL, uneven.search(ALL));
+        uneven.world.runFor(SECONDS);
+      }
+      stuck.setLatency(Delay.fixed(MILLIS));
+    }
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +43,7 @@ final class SearchCluster {
   final RandomCorpus corpus;
   final RandomQueries queries;
   final BruteForce bruteForce = new BruteForce(Mapping.DEFAULT);
-  final Map<NodeId, MemorySearcher> searchers = new HashMap<>();
+  final Map<NodeId, MemorySearcher> searchers = new LinkedHashMap<>();
 
   /** The shards that each node cannot prove fresh. */
   final Map<NodeId, ShardSet> unproven = new HashMap<>();

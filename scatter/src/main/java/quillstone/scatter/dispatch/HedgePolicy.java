@@ -49,7 +49,13 @@ final class HedgePolicy {
     if (!gather.hasPace()) {
       boolean incomparable =
           gather.hasSoleAttempt() && !relayed && (attempt.isQueued() || gather.size() == 1);
-      return incomparable ? tuning.delay().maxNanos() : Long.MAX_VALUE;
+      if (incomparable) {
+        return tuning.delay().maxNanos();
+      }
+      // Too few shards have answered to set a pace, but they show that the task can be done.
+      return gather.missing().size() < gather.size()
+          ? 2 * tuning.delay().maxNanos()
+          : Long.MAX_VALUE;
     }
     long paced = 2 * gather.paceNanos();
     if (relayed) {
