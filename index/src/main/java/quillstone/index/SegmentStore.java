@@ -14,9 +14,9 @@ import quillstone.index.disk.Row;
 import quillstone.index.disk.Segments;
 import quillstone.index.state.Ledger;
 import quillstone.index.state.NotHeldException;
+import quillstone.index.state.Opened;
 import quillstone.index.state.Place;
 import quillstone.index.state.Prepared;
-import quillstone.index.state.Shard;
 import quillstone.index.state.Snapshot;
 import quillstone.index.upkeep.Upkeep;
 import quillstone.index.upkeep.Workers;
@@ -80,9 +80,9 @@ final class SegmentStore implements ShardStore, AutoCloseable {
         .commits()
         .commitAfter(
             () -> {
-              var empty = new ArrayList<Shard>();
+              var empty = new ArrayList<Opened>();
               for (int shard : shards) {
-                empty.add(Shard.of(shard, List.of(), archive.mapping()));
+                empty.add(Opened.of(shard, List.of(), archive.mapping()));
               }
               ledger.add(empty);
             });

@@ -13,7 +13,7 @@ import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.util.IOUtils;
 import quillstone.index.disk.Manifest;
 import quillstone.index.disk.Segments;
-import quillstone.index.state.Shard;
+import quillstone.index.state.Opened;
 import quillstone.index.upkeep.Commits;
 import quillstone.index.upkeep.Recovery;
 import quillstone.index.upkeep.Workers;
@@ -91,7 +91,7 @@ public final class Import implements ShardImport {
     return out;
   }
 
-  private Shard open() throws IOException {
+  private Opened open() throws IOException {
     IOUtils.close(outputs.values());
     Manifest manifest = over ? null : Manifest.read(memory);
     List<Manifest.Entry> sent = manifest == null ? null : manifest.shards().get(shard);
@@ -106,7 +106,7 @@ public final class Import implements ShardImport {
       }
       entries.add(new Manifest.Entry(out.getName(), entry.checksum(), entry.superseded()));
     }
-    Shard opened = new Recovery(archive, segments).open(shard, entries);
+    Opened opened = new Recovery(archive, segments).open(shard, entries);
     sent.forEach(entry -> outputs.remove(entry.file()));
     return opened;
   }

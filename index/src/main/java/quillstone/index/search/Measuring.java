@@ -91,15 +91,7 @@ final class Measuring implements Tally {
   }
 
   private Statistics.Field totals(String name, ShardSet covered) {
-    int field = mapping.fields().indexOf(mapping.field(name));
-    long documents = 0;
-    long length = 0;
-    for (int shard = covered.next(0); shard >= 0; shard = covered.next(shard + 1)) {
-      Statistics.Field totals = snapshot.shard(shard).totals().get(field);
-      documents += totals.documents();
-      length += totals.terms();
-    }
-    return new Statistics.Field(documents, length);
+    return snapshot.totals().sum(mapping.fields().indexOf(mapping.field(name)), covered);
   }
 
   private static int liveHolders(Leaf leaf, TermsEnum term) throws IOException {

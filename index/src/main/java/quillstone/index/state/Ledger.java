@@ -36,6 +36,7 @@ public final class Ledger {
 
   private Runnable onFrozen = () -> {};
   private ShardSet held = ShardSet.EMPTY;
+  private FieldTotals totals;
   private Recent recent;
   private @Nullable Recent frozen;
   private long sequence;
@@ -50,6 +51,7 @@ public final class Ledger {
     this.maxRecentBytes = maxRecentBytes;
     shards = new Shard[archive.shardCount()];
     recent = new Recent(archive.mapping(), maxRecentBytes);
+    totals = FieldTotals.none(archive);
     published = snapshot();
   }
 
@@ -134,8 +136,8 @@ public final class Ledger {
   }
 
   /** Starts to hold each shard that is not held yet. */
-  public synchronized void add(List<Shard> added) {
-    hold(added.stream().filter(shard -> !held.contains(shard.number())).toList());
+  public synchronized void add(List<Opened> added) {
+    hold(added.stream().filter(opened -> !held.contains(opened.shard().number())).toList());
     publish();
   }
 
@@ -154,9 +156,9 @@ public final class Ledger {
   }
 
   /** Holds the shard in place of whatever was held of it. */
-  public synchronized void replace(Shard shard) {
-    List<Segment> departed = forget(ShardSet.of(shard.number()));
-    hold(List.of(shard));
+  public synchronized void replace(Opened opened) {
+    List<Segment> departed = forget(ShardSet.of(opened.shard().number()));
+    hold(List.of(opened));
     publishWithout(departed);
   }
 
@@ -207,14 +209,15 @@ public final class Ledger {
     entries.put(id, recent.add(change, ++sequence, entries.get(id)));
     switch (place) {
       case null -> {}
-      case Place.OnDisk(Segment segment, int row) -> shard = shard.hiding(segment, row);
+      case Place.OnDisk(Segment segment, int row) ->
+          shards[shard.number()] = shard.hiding(segment, row);
       case Place.InMemory(Entry entry, boolean isFrozen) when isFrozen -> {
         requireNonNull(frozen).hide(entry);
         overtaken.add(entry);
       }
       case Place.InMemory(Entry entry, _) -> recent.hide(entry);
     }
-    shards[shard.number()] = shard.withTotals(shard.totals().replacing(old, change.row()));
+    totals = totals.replacing(shard.number(), old, change.row());
     derived.keep(change, old.live());
   }
 
@@ -245,8 +248,12 @@ public final class Ledger {
     return departed;
   }
 
-  private void hold(List<Shard> added) {
-    added.forEach(shard -> shards[shard.number()] = shard);
+  private void hold(List<Opened> opened) {
+    for (Opened each : opened) {
+      shards[each.shard().number()] = each.shard();
+      totals = totals.with(each.shard().number(), each.totals());
+    }
+    List<Shard> added = opened.stream().map(Opened::shard).toList();
     held = held.union(ShardSet.of(added.stream().mapToInt(Shard::number).toArray()));
     derived.hold(added, this::publish);
   }
@@ -270,6 +277,13 @@ public final class Ledger {
   private Snapshot snapshot() {
     Recent.View frozenView = frozen == null ? null : frozen.view();
     return new Snapshot(
-        shards.clone(), held, recent.view(), frozenView, derived.snapshot(), sequence, epoch);
+        shards.clone(),
+        held,
+        totals,
+        recent.view(),
+        frozenView,
+        derived.snapshot(),
+        sequence,
+        epoch);
   }
 }

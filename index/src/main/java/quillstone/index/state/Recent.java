@@ -90,6 +90,9 @@ public final class Recent {
 
   /** From 0 when empty to 1 or more when nothing more may be added. */
   double fill() {
+    if (isEmpty()) {
+      return 0;
+    }
     return index.isFull()
         ? 1
         : Math.max((double) bytes() / maxBytes, (double) documents / RecentIndex.MAX_DOCUMENTS);

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 import quillstone.index.disk.Held;
 import quillstone.index.disk.RowTable;
 import quillstone.index.disk.Segment;
-import quillstone.model.schema.Mapping;
 
 /**
  * One shard in one snapshot.
@@ -26,14 +25,7 @@ public record Shard(
     int number,
     List<MaskedSegment> segments,
     Map<String, Entry> frozen,
-    Map<String, Entry> recent,
-    FieldTotals totals) {
-
-  public static Shard of(int number, List<MaskedSegment> segments, Mapping mapping)
-      throws IOException {
-    return new Shard(
-        number, segments, Map.of(), new ConcurrentHashMap<>(), FieldTotals.of(mapping, segments));
-  }
+    Map<String, Entry> recent) {
 
   public List<Segment> files() {
     return segments.stream().map(MaskedSegment::segment).toList();
@@ -97,12 +89,8 @@ public record Shard(
     return first.size() <= limit || !first.pollLastEntry().getKey().equals(id);
   }
 
-  Shard withTotals(FieldTotals newTotals) {
-    return new Shard(number, segments, frozen, recent, newTotals);
-  }
-
   Shard withSegments(List<MaskedSegment> newSegments) {
-    return new Shard(number, newSegments, frozen, recent, totals);
+    return new Shard(number, newSegments, frozen, recent);
   }
 
   Shard hiding(Segment segment, int... rows) {
@@ -113,14 +101,13 @@ public record Shard(
   Shard afterFreeze() {
     return recent.isEmpty()
         ? this
-        : new Shard(
-            number, edited(MaskedSegment::afterFreeze), recent, new ConcurrentHashMap<>(), totals);
+        : new Shard(number, edited(MaskedSegment::afterFreeze), recent, new ConcurrentHashMap<>());
   }
 
   Shard afterFold(MaskedSegment folded) {
     List<MaskedSegment> all = edited(MaskedSegment::afterFold);
     all.add(folded);
-    return new Shard(number, all, Map.of(), recent, totals);
+    return new Shard(number, all, Map.of(), recent);
   }
 
   private List<MaskedSegment> edited(UnaryOperator<MaskedSegment> edit) {

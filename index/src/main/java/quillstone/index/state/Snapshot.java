@@ -18,6 +18,7 @@ import quillstone.postings.PostingsSnapshot;
 public final class Snapshot implements AutoCloseable {
   private final @Nullable Shard[] shards;
   private final ShardSet held;
+  private final FieldTotals totals;
   private final Recent.View recent;
   private final Recent.@Nullable View frozen;
   private final PostingsSnapshot derived;
@@ -27,6 +28,7 @@ public final class Snapshot implements AutoCloseable {
   Snapshot(
       @Nullable Shard[] shards,
       ShardSet held,
+      FieldTotals totals,
       Recent.View recent,
       Recent.@Nullable View frozen,
       PostingsSnapshot derived,
@@ -34,6 +36,7 @@ public final class Snapshot implements AutoCloseable {
       Epoch epoch) {
     this.shards = shards;
     this.held = held;
+    this.totals = totals;
     this.recent = recent;
     this.frozen = frozen;
     this.derived = derived;
@@ -55,6 +58,10 @@ public final class Snapshot implements AutoCloseable {
       throw new NotHeldException(number);
     }
     return shard;
+  }
+
+  public FieldTotals totals() {
+    return totals;
   }
 
   public Recent.View recent() {

@@ -14,6 +14,7 @@ import quillstone.index.disk.IndexFolder;
 import quillstone.index.disk.Manifest;
 import quillstone.index.disk.Segment;
 import quillstone.index.state.Ledger;
+import quillstone.index.state.Opened;
 import quillstone.index.state.Shard;
 import quillstone.index.state.Snapshot;
 import quillstone.model.cluster.ShardSet;
@@ -58,7 +59,8 @@ public final class Commits implements AutoCloseable {
   }
 
   /** Durably holds the shard in place of whatever was held of it. */
-  public CompletableFuture<Void> replace(Shard shard) {
+  public CompletableFuture<Void> replace(Opened opened) {
+    Shard shard = opened.shard();
     return thread.run(
         () -> {
           try {
@@ -69,7 +71,7 @@ public final class Commits implements AutoCloseable {
             shard.files().forEach(Segment::release);
             throw e;
           }
-          ledger.replace(shard);
+          ledger.replace(opened);
           write();
         });
   }

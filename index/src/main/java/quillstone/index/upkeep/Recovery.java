@@ -17,7 +17,7 @@ import quillstone.index.disk.Manifest;
 import quillstone.index.disk.Segment;
 import quillstone.index.disk.Segments;
 import quillstone.index.state.MaskedSegment;
-import quillstone.index.state.Shard;
+import quillstone.index.state.Opened;
 import quillstone.model.schema.Archive;
 
 /**
@@ -27,15 +27,15 @@ import quillstone.model.schema.Archive;
 public record Recovery(Archive archive, Segments segments) {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
 
-  public List<Shard> openAll(int threads) throws IOException {
+  public List<Opened> openAll(int threads) throws IOException {
     Map<Integer, List<Manifest.Entry>> committed = readManifest();
-    var opening = new ArrayList<CompletableFuture<Optional<Shard>>>();
+    var opening = new ArrayList<CompletableFuture<Optional<Opened>>>();
     try (var workers = new Workers("index-open", threads)) {
       committed.forEach(
           (number, entries) -> opening.add(workers.call(() -> openIfIntact(number, entries))));
-      List<Shard> shards = opening.stream().flatMap(shard -> shard.join().stream()).toList();
+      List<Opened> shards = opening.stream().flatMap(shard -> shard.join().stream()).toList();
       var names = new HashSet<String>();
-      shards.forEach(shard -> shard.files().forEach(segment -> names.add(segment.name())));
+      shards.forEach(each -> each.shard().files().forEach(segment -> names.add(segment.name())));
       segments.keepOnly(names);
       return shards;
     } catch (CompletionException e) {
@@ -44,7 +44,7 @@ public record Recovery(Archive archive, Segments segments) {
   }
 
   /** Opens a shard's segments, after verifying them. */
-  public Shard open(int number, List<Manifest.Entry> entries) throws IOException {
+  public Opened open(int number, List<Manifest.Entry> entries) throws IOException {
     var opened = new ArrayList<MaskedSegment>();
     try {
       for (Manifest.Entry entry : entries) {
@@ -55,10 +55,10 @@ public record Recovery(Archive archive, Segments segments) {
       opened.forEach(masked -> masked.segment().release());
       throw new CorruptIndexException("a file is damaged or missing", "shard " + number, e);
     }
-    return Shard.of(number, opened, archive.mapping());
+    return Opened.of(number, opened, archive.mapping());
   }
 
-  private Optional<Shard> openIfIntact(int number, List<Manifest.Entry> entries)
+  private Optional<Opened> openIfIntact(int number, List<Manifest.Entry> entries)
       throws IOException {
     try {
       return Optional.of(open(number, entries));

@@ -1,6 +1,5 @@
 package quillstone.postings.recent;
 
-import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.schema.Mapping;
@@ -30,14 +29,11 @@ public final class RecentIndex {
   private final RecentField[] byField;
   private final Row cursor = new Row();
   private final RowWriter writer = new RowWriter();
-  private int[][] postings = new int[0][];
+  private final GrowingLists postings = new GrowingLists();
   private short[][] rows = new short[0][];
   private int size;
   private long arrayBytes;
   private @Nullable RecentReader reader;
-
-  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
-  private int touched;
 
   public RecentIndex(Mapping mapping) {
     fields = new FieldNumbers(mapping);
@@ -52,14 +48,15 @@ public final class RecentIndex {
     if (size == MAX_DOCUMENTS) {
       throw new IllegalStateException("the index is full");
     }
+    int known = terms.size();
     int[] numbers = terms.addAll(document.terms());
-    if (terms.size() > postings.length) {
-      postings = Arrays.copyOf(postings, terms.size() + terms.size() / 2);
+    for (int term = known; term < terms.size(); term++) {
+      byField[terms.fieldOf(term)].addTerm(term);
     }
-    touched = GrowingList.touchEnds(postings, numbers);
     for (int local = 0; local < numbers.length; local++) {
-      post(numbers[local], document.terms().fieldOf(local), document.frequencies()[local]);
+      byField[document.terms().fieldOf(local)].addPosting();
     }
+    postings.append(size, numbers, document.frequencies(), terms.size());
     writer.renumber(cursor.wrap(document.row()), local -> numbers[local]);
     rows = ArrayUtil.grow(rows, size + 1);
     rows[size] = writer.finish();
@@ -77,7 +74,7 @@ public final class RecentIndex {
   }
 
   public synchronized long bytesUsed() {
-    return arrayBytes + terms.bytesUsed() + 8L * postings.length;
+    return arrayBytes + terms.bytesUsed() + postings.bytesUsed();
   }
 
   /** Every document added so far, for Lucene's queries. */
@@ -94,15 +91,6 @@ public final class RecentIndex {
     for (int field = 0; field < frozen.length; field++) {
       frozen[field] = byField[field].snapshot();
     }
-    return new RecentSnapshot(fields, terms.snapshot(), frozen, postings, rows, size);
-  }
-
-  private void post(int term, int field, int frequency) {
-    if (postings[term] == null) {
-      byField[field].addTerm(term);
-      arrayBytes += ARRAY_OVERHEAD_BYTES;
-    }
-    byField[field].addPosting();
-    arrayBytes += GrowingList.append(postings, term, size, frequency);
+    return new RecentSnapshot(fields, terms.snapshot(), frozen, postings.snapshot(), rows, size);
   }
 }

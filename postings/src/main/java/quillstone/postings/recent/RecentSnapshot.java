@@ -11,7 +11,7 @@ public final class RecentSnapshot {
   private final FieldNumbers fields;
   private final TermDictionary terms;
   private final RecentField[] byField;
-  private final int[][] postings;
+  private final GrowingLists postings;
   private final short[][] rows;
   private final int size;
   private @Nullable TermOrder order;
@@ -20,7 +20,7 @@ public final class RecentSnapshot {
       FieldNumbers fields,
       TermDictionary terms,
       RecentField[] byField,
-      int[][] postings,
+      GrowingLists postings,
       short[][] rows,
       int size) {
     this.fields = fields;
@@ -72,17 +72,12 @@ public final class RecentSnapshot {
    * the result, or the compiler drops the loads.
    */
   public int touch(int hash, int step) {
-    if (step == 0) {
-      return terms.touchSlot(hash);
-    }
     int term = terms.guess(hash);
-    if (term == TermDictionary.ABSENT) {
-      return 0;
+    if (step == 0 || term == TermDictionary.ABSENT || term >= terms.size()) {
+      return term;
     }
-    int[] list = postings[term];
-    return step == 1
-        ? terms.touchEntry(term) + (list == null ? 0 : 1)
-        : terms.touchText(term) + list.length;
+    long place = postings.placeOf(term);
+    return step == 1 ? (int) place : postings.page(place)[GrowingLists.start(place)];
   }
 
   synchronized TermOrder order() {
@@ -99,13 +94,18 @@ public final class RecentSnapshot {
   /** One term's documents, in rising order. */
   public final class Holders {
     private final int term;
-    private final int[] list;
+    private final int[] page;
+    private final int start;
     private final int count;
 
     private Holders(int term) {
       this.term = term;
-      list = GrowingList.of(postings, term);
-      count = GrowingList.count(list, size);
+      long place = postings.placeOf(term);
+      page = postings.page(place);
+      start = GrowingLists.start(place);
+      int end = start + GrowingLists.length(place);
+      boolean grown = GrowingLists.document(page[end - 1]) >= size;
+      count = (grown ? GrowingLists.seek(page, start, end, size) : end) - start;
     }
 
     public int count() {
@@ -113,17 +113,17 @@ public final class RecentSnapshot {
     }
 
     public int document(int index) {
-      return GrowingList.document(list[index + 1]);
+      return GrowingLists.document(page[start + index]);
     }
 
     public int frequency(int index) {
-      int frequency = GrowingList.frequency(list[index + 1]);
-      return frequency < GrowingList.MAX_FREQUENCY ? frequency : countInRow(document(index));
+      int frequency = GrowingLists.frequency(page[start + index]);
+      return frequency < GrowingLists.MAX_FREQUENCY ? frequency : countInRow(document(index));
     }
 
     /** The first index, not before {@code from}, whose document is not below the target. */
     public int seek(int from, int target) {
-      return GrowingList.seek(list, from + 1, count, target) - 1;
+      return GrowingLists.seek(page, start + from, start + count, target) - start;
     }
 
     private int countInRow(int document) {

@@ -26,7 +26,8 @@ final class Slice {
     fields = new RecentField[whole.fields().size()];
     Arrays.setAll(fields, _ -> RecentField.presorted());
     part =
-        new RecentSnapshot(whole.fields(), whole.terms(), fields, new int[0][], rows, rows.length);
+        new RecentSnapshot(
+            whole.fields(), whole.terms(), fields, GrowingLists.NONE, rows, rows.length);
     ranksPresent = new FixedBitSet(whole.terms().size() + 1);
     presentBeforeWord = new int[ranksPresent.getBits().length];
 

@@ -2,11 +2,11 @@ package quillstone.postings.row;
 
 import java.util.Arrays;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.StringHelper;
 
 /**
  * Numbers the terms of all fields from 0, in order of arrival. One thread adds. Others may read a
- * {@link #snapshot} meanwhile, which Lucene's {@code BytesRefHash} does not allow.
+ * {@link #snapshot} meanwhile, which Lucene's {@code BytesRefHash} does not allow. Finding all but
+ * the longest terms costs one cache miss.
  */
 public final class TermDictionary {
   public static final int ABSENT = -1;
@@ -14,7 +14,12 @@ public final class TermDictionary {
   /** For each term: its hash, its field, and where its bytes start. The next term's end them. */
   private static final int STRIDE = 3;
 
-  /** Open addressing. A slot holds a hash above a term's number plus one, or 0 if it is free. */
+  private static final long NUMBER_MASK = (1L << TermKeys.FREE_BITS) - 1;
+
+  /**
+   * Open addressing, two longs a slot: the head of a term's {@link TermKeys}, then the tail with
+   * the term's number plus one. The second is 0 in a free slot.
+   */
   private long[] slots;
 
   private int[] entries;
@@ -26,7 +31,7 @@ public final class TermDictionary {
 
   public TermDictionary(int expectedTerms) {
     this(
-        new long[Integer.highestOneBit(expectedTerms + 1) * 4],
+        new long[Integer.highestOneBit(expectedTerms + 1) * 8],
         new int[(expectedTerms + 2) * STRIDE],
         new byte[(expectedTerms + 1) * 8],
         0);
@@ -39,9 +44,11 @@ public final class TermDictionary {
     this.size = size;
   }
 
-  /** The seed differs in each process, so that no client can prepare terms that collide. */
+  /** It differs in each process. */
   public static int hash(int field, BytesRef text) {
-    return StringHelper.murmurhash3_x86_32(text, StringHelper.GOOD_FAST_HASH_SEED + field);
+    return TermKeys.hash(
+        TermKeys.head(field, text.bytes, text.offset, text.length),
+        TermKeys.tail(field, text.bytes, text.offset, text.length));
   }
 
   /** The terms so far, for reading only. It shares the arrays, whose old entries never change. */
@@ -71,26 +78,73 @@ public final class TermDictionary {
 
   /** The term's number, or {@link #ABSENT}. */
   public int find(int field, BytesRef text, int hash) {
-    return findAbove(ABSENT, field, text, hash);
+    long head = TermKeys.head(field, text.bytes, text.offset, text.length);
+    long tail = TermKeys.tail(field, text.bytes, text.offset, text.length);
+    return Math.max(ABSENT, probe(field, text, hash, head, tail));
   }
 
   /** The term's number, which is the old {@link #size} if the term is new. */
   public int add(int field, BytesRef text, int hash) {
-    int found = find(field, text, hash);
-    return found != ABSENT ? found : append(field, text, hash);
-  }
-
-  /** The greatest number of a term that {@link #append} may have repeated, or {@link #ABSENT}. */
-  public int findLast(int field, BytesRef text, int hash) {
-    int last = ABSENT;
-    for (int term; (term = findAbove(last, field, text, hash)) != ABSENT; ) {
-      last = term;
+    long head = TermKeys.head(field, text.bytes, text.offset, text.length);
+    long tail = TermKeys.tail(field, text.bytes, text.offset, text.length);
+    int found = probe(field, text, hash, head, tail);
+    if (found >= 0) {
+      return found;
     }
-    return last;
+    slots[-1 - found] = head;
+    slots[-found] = tail | (size + 1);
+    return append(field, text, hash);
   }
 
-  /** Gives the term the next number, even if it already has one. */
-  public int append(int field, BytesRef text, int hash) {
+  /** Adds a term of another dictionary, with {@code view} as scratch. */
+  public int add(TermDictionary other, int term, BytesRef view) {
+    return add(other.fieldOf(term), other.textOf(term, view), other.hashOf(term));
+  }
+
+  /**
+   * Adds every term of another dictionary, and returns their numbers here. Their slots are first
+   * loaded in a loop so short that the processor overlaps the cache misses.
+   */
+  public int[] addAll(TermDictionary other) {
+    int[] numbers = new int[other.size];
+    int loaded = 0;
+    for (int term = 0; term < numbers.length; term++) {
+      loaded += guess(other.hashOf(term));
+    }
+    touched = loaded;
+    var view = new BytesRef();
+    for (int term = 0; term < numbers.length; term++) {
+      numbers[term] = add(other, term, view);
+    }
+    return numbers;
+  }
+
+  /** The term in this hash's first slot, or {@link #ABSENT}. It may be newer than a snapshot. */
+  public int guess(int hash) {
+    return (int) (slots[home(hash, slots) + 1] & NUMBER_MASK) - 1;
+  }
+
+  public long bytesUsed() {
+    return 8L * slots.length + 4L * entries.length + bytes.length;
+  }
+
+  /** The term's number, or minus one minus the index of the free slot where it would go. */
+  private int probe(int field, BytesRef text, int hash, long head, long tail) {
+    for (int at = home(hash, slots); ; at = (at + 2) & (slots.length - 1)) {
+      long second = slots[at + 1];
+      if (second == 0) {
+        return -1 - at;
+      }
+      int term = (int) (second & NUMBER_MASK) - 1;
+      if (((slots[at] ^ head) | ((second & ~NUMBER_MASK) ^ tail)) == 0
+          && term < size
+          && (TermKeys.isSpelled(field, text.length) || holds(term, field, text))) {
+        return term;
+      }
+    }
+  }
+
+  private int append(int field, BytesRef text, int hash) {
     int start = start(size);
     int end = Math.addExact(start, text.length);
     if (end > bytes.length) {
@@ -103,87 +157,30 @@ public final class TermDictionary {
     entries[size * STRIDE] = hash;
     entries[size * STRIDE + 1] = field;
     entries[(size + 1) * STRIDE + 2] = end;
-    place(size++);
-    if (size * 2 > slots.length) {
-      slots = new long[slots.length * 2];
-      for (int term = 0; term < size; term++) {
-        place(term);
-      }
+    if (++size * 4 > slots.length) {
+      slots = doubled(slots);
     }
     return size - 1;
   }
 
-  /** Adds a term of another dictionary, with {@code view} as scratch. */
-  public int add(TermDictionary other, int term, BytesRef view) {
-    return add(other.fieldOf(term), other.textOf(term, view), other.hashOf(term));
-  }
-
-  /**
-   * Adds every term of another dictionary, and returns their numbers here. A look-up in a large
-   * dictionary waits for three cache misses in a row. Each step is first taken for all the terms,
-   * in a loop short enough that the processor overlaps their misses.
-   */
-  public int[] addAll(TermDictionary other) {
-    int[] numbers = new int[other.size];
-    int loaded = 0;
-    for (int term = 0; term < numbers.length; term++) {
-      loaded += touchSlot(other.hashOf(term));
-    }
-    for (int term = 0; term < numbers.length; term++) {
-      numbers[term] = Math.max(0, guess(other.hashOf(term)));
-    }
-    for (int guess : numbers) {
-      loaded += touchEntry(guess);
-    }
-    for (int guess : numbers) {
-      loaded += touchText(guess);
-    }
-    touched = loaded;
-    var view = new BytesRef();
-    for (int term = 0; term < numbers.length; term++) {
-      numbers[term] = add(other, term, view);
-    }
-    return numbers;
-  }
-
-  /** The first term with this hash, or {@link #ABSENT}. It reads only slots. */
-  public int guess(int hash) {
-    int mask = slots.length - 1;
-    long slot;
-    int at = hash & mask;
-    while ((slot = slots[at]) != 0 && (int) (slot >>> 32) != hash) {
-      at = (at + 1) & mask;
-    }
-    return (int) slot <= size ? (int) slot - 1 : ABSENT;
-  }
-
-  /** Like the next two, it only starts a load. Keep the result, or the compiler drops the load. */
-  public int touchSlot(int hash) {
-    return (int) slots[hash & (slots.length - 1)];
-  }
-
-  public int touchEntry(int term) {
-    return fieldOf(term) + start(term + 1);
-  }
-
-  public int touchText(int term) {
-    return bytes[Math.min(start(term), bytes.length - 1)];
-  }
-
-  public long bytesUsed() {
-    return 8L * slots.length + 4L * entries.length + bytes.length;
-  }
-
-  private int findAbove(int floor, int field, BytesRef text, int hash) {
-    int mask = slots.length - 1;
-    long slot;
-    for (int at = hash & mask; (slot = slots[at]) != 0; at = (at + 1) & mask) {
-      int term = (int) slot - 1;
-      if ((int) (slot >>> 32) == hash && term > floor && term < size && holds(term, field, text)) {
-        return term;
+  /** A slot's place rises with its hash, so this reads and writes from front to back. */
+  private static long[] doubled(long[] old) {
+    long[] slots = new long[old.length * 2];
+    for (int from = 0; from < old.length; from += 2) {
+      if (old[from + 1] != 0) {
+        int at = home(TermKeys.hash(old[from], old[from + 1] & ~NUMBER_MASK), slots);
+        while (slots[at + 1] != 0) {
+          at = (at + 2) & (slots.length - 1);
+        }
+        slots[at] = old[from];
+        slots[at + 1] = old[from + 1];
       }
     }
-    return ABSENT;
+    return slots;
+  }
+
+  private static int home(int hash, long[] slots) {
+    return (int) ((Integer.toUnsignedLong(hash) * slots.length) >>> Integer.SIZE) & ~1;
   }
 
   private int start(int term) {
@@ -191,22 +188,6 @@ public final class TermDictionary {
   }
 
   private boolean holds(int term, int field, BytesRef text) {
-    return fieldOf(term) == field
-        && Arrays.equals(
-            bytes,
-            start(term),
-            start(term + 1),
-            text.bytes,
-            text.offset,
-            text.offset + text.length);
-  }
-
-  private void place(int term) {
-    int mask = slots.length - 1;
-    int at = hashOf(term) & mask;
-    while (slots[at] != 0) {
-      at = (at + 1) & mask;
-    }
-    slots[at] = (long) hashOf(term) << 32 | (term + 1);
+    return fieldOf(term) == field && textOf(term, new BytesRef()).bytesEquals(text);
   }
 }
