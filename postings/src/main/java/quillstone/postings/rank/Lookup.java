@@ -8,6 +8,9 @@ import quillstone.postings.segment.Word;
 
 /** One word of a query, looked up at most once in each segment. */
 final class Lookup {
+  /** What is touched for this many is still in the first-level cache and TLB when it is read. */
+  private static final int SEGMENTS_AT_ONCE = 16;
+
   private final Word word;
   private final Postings.@Nullable OfTerm[] bySegment;
 
@@ -20,16 +23,20 @@ final class Lookup {
   static void resolve(Lookup[] lookups, Segment[] segments, Workspace workspace) {
     int[] hashes = new int[lookups.length];
     Arrays.setAll(hashes, i -> lookups[i].word.hash());
-    int touched = 0;
-    for (int step = 0; step < Segment.TOUCH_STEPS; step++) {
-      for (Segment segment : segments) {
-        touched += segment.touchWords(hashes, step);
+    int[][] notes = new int[Math.min(segments.length, SEGMENTS_AT_ONCE)][hashes.length];
+    for (int first = 0; first < segments.length; first += SEGMENTS_AT_ONCE) {
+      int end = Math.min(segments.length, first + SEGMENTS_AT_ONCE);
+      int touched = 0;
+      for (int step = 0; step < Segment.TOUCH_STEPS; step++) {
+        for (int segment = first; segment < end; segment++) {
+          touched += segments[segment].touchWords(hashes, step, notes[segment - first]);
+        }
       }
-    }
-    workspace.touched += touched;
-    for (int segment = 0; segment < segments.length; segment++) {
+      workspace.touched += touched;
       for (Lookup lookup : lookups) {
-        lookup.bySegment[segment] = segments[segment].find(lookup.word);
+        for (int segment = first; segment < end; segment++) {
+          lookup.bySegment[segment] = segments[segment].find(lookup.word);
+        }
       }
     }
   }

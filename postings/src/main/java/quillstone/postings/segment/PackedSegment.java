@@ -134,12 +134,12 @@ public final class PackedSegment implements Segment, AutoCloseable {
   }
 
   @Override
-  public int touchWords(int[] hashes, int step) {
-    return switch (step) {
-      case 0 -> terms.touchSlots(hashes);
-      case 1 -> terms.touchRecords(hashes);
-      default -> 0;
-    };
+  public int touchWords(int[] hashes, int step, int[] notes) {
+    if (step == 1) {
+      terms.guessRecords(hashes, notes);
+      return 0;
+    }
+    return step == 0 ? terms.touchSlots(hashes) : terms.touchRecords(notes);
   }
 
   @Override

@@ -120,16 +120,26 @@ final class PackedTerms {
     return sum;
   }
 
-  /** Takes two cache lines of each record, which is all of a rare term's. */
-  int touchRecords(int[] hashes) {
-    int sum = 0;
-    for (int hash : hashes) {
-      int at = home(hash);
-      while (slotAt(at) != 0 && (int) (slotAt(at) >>> 32) != hash) {
+  /** Notes where each hash's record probably is, from slots that are in the cache by now. */
+  void guessRecords(int[] hashes, int[] places) {
+    for (int i = 0; i < hashes.length; i++) {
+      int at = home(hashes[i]);
+      long slot;
+      while ((slot = slotAt(at)) != 0 && (int) (slot >>> 32) != hashes[i]) {
         at = after(at);
       }
-      long record = 4L * (int) slotAt(at);
-      sum += memory.get(JAVA_BYTE, record) + memory.get(JAVA_BYTE, record + 63);
+      places[i] = (int) slot;
+    }
+  }
+
+  /**
+   * Takes two cache lines of each record, which is all of a rare term's. The fewer instructions
+   * stand between loads, the more of their misses overlap, so this does nothing else.
+   */
+  int touchRecords(int[] places) {
+    int sum = 0;
+    for (int place : places) {
+      sum += memory.get(JAVA_BYTE, 4L * place) + memory.get(JAVA_BYTE, 4L * place + 63);
     }
     return sum;
   }

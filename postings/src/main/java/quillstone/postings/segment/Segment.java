@@ -46,8 +46,9 @@ public sealed interface Segment extends Rows permits PackedSegment, TailSegment 
    * it. Java has no prefetch instruction, but the misses of a tight loop of loads overlap as well.
    *
    * @param step below {@link #TOUCH_STEPS}. Each step follows the pointers that the last loaded.
+   * @param notes room for a number for each hash, which is kept from step to step
    */
-  int touchWords(int[] hashes, int step);
+  int touchWords(int[] hashes, int step, int[] notes);
 
   /** Like {@link #touchWords}, for a document's label and row, in steps 0 and 1. */
   int touchDocument(int document, int step);

@@ -115,7 +115,7 @@ public final class TailSegment implements Segment {
   }
 
   @Override
-  public int touchWords(int[] hashes, int step) {
+  public int touchWords(int[] hashes, int step, int[] notes) {
     int sum = 0;
     for (int hash : hashes) {
       sum += recent.touch(hash, step);
