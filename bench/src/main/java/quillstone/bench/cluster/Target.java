@@ -58,7 +58,8 @@ public final class Target implements AutoCloseable {
       String search = admin.collectionPath() + "/_search";
       byte[] nothing = "{\"size\":0,\"track_total_hits\":false}".getBytes(UTF_8);
       SearchAnswer answer =
-          SearchAnswer.parse(ok(admin.send(Request.read(search, nothing))).body());
+          SearchAnswer.parse(
+              ok(admin.send(Request.read(search, nothing).withTimeout(UPKEEP_TIMEOUT))).body());
       engine = answer.hasCoverage() ? Engine.QUILLSTONE : Engine.OPENSEARCH;
       shards = answer.shards();
       nodes =

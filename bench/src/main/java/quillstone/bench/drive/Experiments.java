@@ -22,8 +22,8 @@ public final class Experiments {
   private static final int MAX_CONCURRENCY = 1024;
 
   // A closed loop is held between these medians: busy, but short of the deadline.
-  private static final double EASY_MILLIS = 25;
-  private static final double HARD_MILLIS = 100;
+  private static final double EASY_MILLIS = 60;
+  private static final double HARD_MILLIS = 120;
 
   /** Open-loop goodput is lower than closed-loop throughput, as queues form in bursts. */
   private static final double FIRST_GUESS = 0.7;

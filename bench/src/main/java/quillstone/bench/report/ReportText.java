@@ -3,6 +3,7 @@ package quillstone.bench.report;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalDouble;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -160,7 +161,7 @@ public final class ReportText {
               shown(report).met() ? "met" : "missed",
               shown(report).offeredRate(),
               goodShare(shown(report).queries()));
-      case GOODPUT -> format("goodput %.1f queries/s", report.goodput());
+      case GOODPUT -> format("goodput %.1f queries/s", report.goodput()) + ceiling(report);
       case FAULTS ->
           format(
               "held %d of %d rows",
@@ -170,6 +171,16 @@ public final class ReportText {
               + disk(report);
       case AUDIT -> format("exact %d answers", report.findings().auditedAtRest());
     };
+  }
+
+  /** How closely the search pinned the goodput down, which a short budget limits. */
+  private static String ceiling(Report report) {
+    OptionalDouble missed =
+        report.steps().stream()
+            .mapToDouble(Step::offeredRate)
+            .filter(rate -> rate > report.goodput())
+            .min();
+    return missed.isPresent() ? format(", %.1f missed", missed.getAsDouble()) : " or more";
   }
 
   private static double loadRate(Report report) {
