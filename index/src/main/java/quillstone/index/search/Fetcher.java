@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.index.disk.Held;
 import quillstone.index.disk.Row;
 import quillstone.index.disk.Summary;
+import quillstone.index.highlight.Highlighter;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.SourceFilter;
 import quillstone.model.search.Fetch;

@@ -7,19 +7,15 @@ import java.util.function.BooleanSupplier;
 import org.apache.lucene.document.SortedNumericDocValuesField;
 import org.apache.lucene.document.SortedSetDocValuesField;
 import org.apache.lucene.index.MultiReader;
-import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BulkScorer;
 import org.apache.lucene.search.FieldExistsQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MultiTermQuery;
-import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.ScoreMode;
-import org.apache.lucene.search.TermInSetQuery;
-import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.similarities.Similarity;
-import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.schema.Archive;
+import quillstone.model.search.LuceneLeaves;
 import quillstone.model.search.LuceneRewrite;
 import quillstone.model.search.Query;
 import quillstone.model.search.Statistics;
@@ -52,29 +48,11 @@ final class LuceneQuery {
     return searcher.createWeight(query, mode, 1).bulkScorer(leaf.reader().getContext());
   }
 
-  static TermQuery term(Query.Term term) {
-    return new TermQuery(new Term(term.field(), term.text()));
-  }
-
-  static PhraseQuery phrase(Query.Phrase phrase) {
-    var builder = new PhraseQuery.Builder().setSlop(phrase.slop());
-    for (int i = 0; i < phrase.terms().size(); i++) {
-      builder.add(
-          new Term(phrase.field(), phrase.terms().get(i)),
-          phrase.positions().get(i) - phrase.positions().getFirst());
-    }
-    return builder.build();
-  }
-
-  static TermInSetQuery anyOf(Query.Terms terms) {
-    return new TermInSetQuery(terms.field(), terms.texts().stream().map(BytesRef::new).toList());
-  }
-
   private org.apache.lucene.search.Query leafQuery(Query leaf) {
     return switch (leaf) {
-      case Query.Term term -> term(term);
-      case Query.Phrase phrase -> phrase(phrase);
-      case Query.Terms terms -> constantScore(anyOf(terms));
+      case Query.Term term -> LuceneLeaves.term(term);
+      case Query.Phrase phrase -> LuceneLeaves.phrase(phrase);
+      case Query.Terms terms -> constantScore(LuceneLeaves.anyOf(terms));
       case Query.Wildcard wildcard -> constantScore(new BoundedExpansion(wildcard, abandoned));
       // A keyword may have a value for every document, and its doc values need no expansion.
       case Query.TermRange range when SortValues.isKeyword(archive.mapping(), range.field()) ->

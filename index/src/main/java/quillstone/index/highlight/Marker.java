@@ -1,4 +1,4 @@
-package quillstone.index.search;
+package quillstone.index.highlight;
 
 import org.apache.lucene.search.highlight.SimpleHTMLEncoder;
 import org.apache.lucene.search.uhighlight.Passage;

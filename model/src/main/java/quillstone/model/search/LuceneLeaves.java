@@ -1,0 +1,30 @@
+package quillstone.model.search;
+
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.PhraseQuery;
+import org.apache.lucene.search.TermInSetQuery;
+import org.apache.lucene.search.TermQuery;
+import org.apache.lucene.util.BytesRef;
+
+/** Lucene's forms of the queries that name their terms outright. */
+public final class LuceneLeaves {
+  private LuceneLeaves() {}
+
+  public static TermQuery term(Query.Term term) {
+    return new TermQuery(new Term(term.field(), term.text()));
+  }
+
+  public static PhraseQuery phrase(Query.Phrase phrase) {
+    var builder = new PhraseQuery.Builder().setSlop(phrase.slop());
+    for (int i = 0; i < phrase.terms().size(); i++) {
+      builder.add(
+          new Term(phrase.field(), phrase.terms().get(i)),
+          phrase.positions().get(i) - phrase.positions().getFirst());
+    }
+    return builder.build();
+  }
+
+  public static TermInSetQuery anyOf(Query.Terms terms) {
+    return new TermInSetQuery(terms.field(), terms.texts().stream().map(BytesRef::new).toList());
+  }
+}
