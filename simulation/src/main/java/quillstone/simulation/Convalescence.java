@@ -6,6 +6,7 @@ import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.shards.Group;
@@ -20,30 +21,39 @@ import quillstone.simulation.cluster.SimNode;
 
 /** What a cluster must reach once nothing is wrong any more. */
 public record Convalescence(SimCluster cluster) {
-  public static final long PATIENCE_NANOS = 30 * SECONDS;
+  private static final long PATIENCE_NANOS = 30 * SECONDS;
   private static final long POLL_NANOS = 10 * MILLIS;
 
   /** Waits until every seat serves unmarked, no move is left, and all replicas are equal. */
   public void awaitRest() {
-    String ailment = awaitRest(PATIENCE_NANOS);
-    if (ailment != null) {
-      throw PROGRESS_AFTER_HEALING.broken(ailment + "\n" + describeWaits());
-    }
+    var _ = awaitRestUnless(() -> false);
   }
 
-  /** Returns what is still wrong when the time is up, or null. */
-  public @Nullable String awaitRest(long limitNanos) {
+  /** Does the same, but returns false once some shard is found to have no whole copy left. */
+  public boolean awaitRestIfPossible() {
+    return awaitRestUnless(() -> cluster.groups().stream().anyMatch(group -> !hasWholeCopy(group)));
+  }
+
+  private boolean awaitRestUnless(BooleanSupplier excused) {
     for (long waited = 0; ; waited += POLL_NANOS) {
       Supplier<String> ailment = ailment();
       if (ailment == null) {
         checkNothingWasLost();
-        return null;
+        return true;
       }
-      if (waited >= limitNanos) {
-        return ailment.get();
+      if (waited >= SECONDS && excused.getAsBoolean()) {
+        return false;
+      }
+      if (waited >= PATIENCE_NANOS) {
+        throw PROGRESS_AFTER_HEALING.broken(ailment.get() + "\n" + describeWaits());
       }
       cluster.world().runFor(POLL_NANOS);
     }
+  }
+
+  private static boolean hasWholeCopy(Group group) {
+    return group.seats().stream()
+        .anyMatch(seat -> seat.status() != Seat.Status.INCOMPLETE && seat.mark() == null);
   }
 
   private void checkNothingWasLost() {

@@ -17,7 +17,6 @@ import quillstone.testkit.world.World;
 
 /** One seed's run: a cluster forms, works under faults, is healed, and must recover. */
 public final class Simulation {
-  private static final long DISASTER_PATIENCE_NANOS = SECONDS;
 
   /** A replica notices within a report period, of 2 s at most, that its disk has room again. */
   private static final long SERVICE_PATIENCE_NANOS = 4 * SECONDS;
@@ -66,7 +65,7 @@ public final class Simulation {
     if (weather != Weather.DISASTER) {
       convalescence.awaitRest();
       demandService(cluster, workload);
-    } else if (convalescence.awaitRest(DISASTER_PATIENCE_NANOS) != null) {
+    } else if (!convalescence.awaitRestIfPossible()) {
       Client.all(cluster).forEach(client -> world.await(workload.useEverything(client)));
     }
   }

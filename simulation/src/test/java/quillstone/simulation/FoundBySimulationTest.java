@@ -22,6 +22,7 @@ import quillstone.model.search.Answer;
 import quillstone.replication.message.Request;
 import quillstone.simulation.client.Client;
 import quillstone.simulation.cluster.Shape;
+import quillstone.testkit.world.Delay;
 import quillstone.testkit.world.Drive;
 import quillstone.testkit.world.Fabric;
 
@@ -124,9 +125,7 @@ class FoundBySimulationTest {
 
   @Test
   void aSearchThatANodeNeverReceivedIsSentAgainThoughTheNodeAnswersPings() {
-    var wide = new Script(Shape.withDefaults(4, 8));
-    wide.beginMove(ShardSet.of(0), C, D);
-    wide.healAndRecover();
+    Script wide = withSevenOfEightShardsOnC();
     for (int round = 0; round < 20; round++) {
       Fabric.Rule reset = wide.fabric.drop(sentBy(Script.X).and(to(C)));
       var answer = wide.client(Script.X).search(Script.EVERYTHING, false, Client.SEARCH_NANOS);
@@ -136,6 +135,23 @@ class FoundBySimulationTest {
       assertThat(((Answer.Found) wide.world.await(answer)).coverage().partial()).isFalse();
       wide.world.runFor(SECONDS);
     }
+  }
+
+  @Test
+  void aNodeWhoseSearchesAreStuckIsHedgedThoughItHasNearlyEveryShard() {
+    Script wide = withSevenOfEightShardsOnC();
+    wide.cluster.node(C).data().searcher().setLatency(Delay.fixed(SECONDS));
+    for (int round = 0; round < 20; round++) {
+      assertThat(wide.search().coverage().partial()).isFalse();
+      wide.world.runFor(SECONDS);
+    }
+  }
+
+  /** A search that is routed to C goes elsewhere for the one shard in which C is marked. */
+  private static Script withSevenOfEightShardsOnC() {
+    var wide = new Script(Shape.withDefaults(3, 8));
+    wide.acknowledgeWithout(C, wide.put());
+    return wide;
   }
 
   private long logBytes() {

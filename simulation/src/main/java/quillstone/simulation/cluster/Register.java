@@ -16,8 +16,8 @@ import quillstone.control.log.Standing;
 import quillstone.control.server.LedgerMachine;
 import quillstone.control.state.Ledger;
 import quillstone.model.cluster.NodeId;
-import quillstone.model.runtime.Loop;
 import quillstone.testkit.world.Delay;
+import quillstone.testkit.world.SimLoop;
 import quillstone.testkit.world.World;
 
 /**
@@ -32,7 +32,7 @@ public final class Register {
 
   private final World world;
   private final int majority;
-  private final Predicate<NodeId> takesPart;
+  private final Predicate<NodeId> isConnected;
   private final List<Entry> log = new ArrayList<>();
   private final Map<NodeId, Voter> voters = new LinkedHashMap<>();
   private final LedgerMachine truth = new LedgerMachine(step -> this.ledger = step.ledger());
@@ -42,10 +42,10 @@ public final class Register {
   private int outages;
   private Delay latency = Delay.between(200 * MICROS, 2 * MILLIS);
 
-  Register(World world, int controllers, Predicate<NodeId> takesPart) {
+  Register(World world, int controllers, Predicate<NodeId> isConnected) {
     this.world = world;
     this.majority = controllers / 2 + 1;
-    this.takesPart = takesPart;
+    this.isConnected = isConnected;
     world.after(0, this::keepALeader);
   }
 
@@ -82,7 +82,7 @@ public final class Register {
   }
 
   /** The part of a controller that has just started. */
-  Consensus join(NodeId node, Loop loop) {
+  Consensus join(NodeId node, SimLoop loop) {
     var voter = new Voter(node, loop);
     voters.put(node, voter);
     return voter;
@@ -132,13 +132,13 @@ public final class Register {
 
   private final class Voter implements Consensus {
     private final NodeId node;
-    private final Loop loop;
+    private final SimLoop loop;
     private @Nullable Machine machine;
     private Standing standing = Standing.UNSURE;
     private @Nullable NodeId knownLeader;
     private int applied;
 
-    Voter(NodeId node, Loop loop) {
+    Voter(NodeId node, SimLoop loop) {
       this.node = node;
       this.loop = loop;
     }
@@ -171,8 +171,11 @@ public final class Register {
       return knownLeader;
     }
 
+    /**
+     * Raft's messages arrive on the controller's loop, so a controller is absent while it stands.
+     */
     boolean isPresent() {
-      return machine != null && equals(voters.get(node)) && takesPart.test(node);
+      return machine != null && loop.isRunning() && isConnected.test(node);
     }
 
     void hear() {

@@ -18,7 +18,6 @@ import quillstone.testkit.search.BruteForce;
 import quillstone.testkit.search.MemorySearcher;
 import quillstone.testkit.world.Delay;
 import quillstone.testkit.world.Fabric;
-import quillstone.testkit.world.Machine;
 import quillstone.testkit.world.MemoryStore;
 import quillstone.testkit.world.World;
 
@@ -40,7 +39,9 @@ public final class SimCluster {
     this.world = world;
     this.shape = shape;
     this.oracle = new Oracle(shape.shards());
-    this.register = new Register(world, shape.withRole(Role.CONTROLLER).size(), this::canVote);
+    this.register =
+        new Register(
+            world, shape.withRole(Role.CONTROLLER).size(), node -> !isolated.contains(node));
     List<NodeId> dataNodes = shape.withRole(Role.DATA);
     for (Member member : shape.members()) {
       if (dataNodes.indexOf(member.id()) < shape.founders()) {
@@ -136,10 +137,5 @@ public final class SimCluster {
     store.watch(oracle::stored);
     store.setLatency(storeLatency);
     searcher.setLatency(storeLatency);
-  }
-
-  private boolean canVote(NodeId id) {
-    Machine machine = world.machine(id);
-    return machine.isUp() && !machine.isPaused() && !isolated.contains(id);
   }
 }

@@ -29,11 +29,12 @@ import quillstone.testkit.search.MemorySearcher;
 import quillstone.testkit.world.Boot;
 import quillstone.testkit.world.Machine;
 import quillstone.testkit.world.MemoryStore;
+import quillstone.testkit.world.SimLoop;
 
 /** One process of one node. Its data and coordinator roles start once it has joined. */
 public final class SimNode {
   /** What a data node runs. */
-  public record Data(Replica replica, Loop loop, MemoryStore store) {}
+  public record Data(Replica replica, Loop loop, MemoryStore store, MemorySearcher searcher) {}
 
   /** What a coordinator offers its clients. */
   public record Front(Documents documents, Searches searches, EvidenceSource evidence) {}
@@ -63,7 +64,7 @@ public final class SimNode {
     this.member = member;
     this.machine = cluster.world().machine(member.id());
     this.boot = machine.start();
-    Loop loop = boot.loop();
+    SimLoop loop = boot.loop();
     if (member.has(Role.CONTROLLER)) {
       var archive = new Archive("archive", shape.shards(), Mapping.DEFAULT);
       Controller.start(
@@ -134,7 +135,7 @@ public final class SimNode {
               loop, boot.network(), boot.disk(), store, control, shape.replication(), meters);
       SearchLeaf.start(loop, boot.network(), replica, searcher, meters);
       SearchRelay.start(boot.newLoop(), boot.network(), maps, shape.tuning(), meters);
-      data = new Data(replica, loop, store);
+      data = new Data(replica, loop, store, searcher);
       if (cluster.isAudited()) {
         control.watch(loop, _ -> cluster.examiner().audit(this));
       }

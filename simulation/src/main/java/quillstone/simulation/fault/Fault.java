@@ -26,6 +26,8 @@ enum Fault {
   PARTITION,
   /** Data nodes cannot copy from each other, though coordinators reach them all. */
   ESTRANGEMENT,
+  /** A replica that lacks an acknowledged write can copy only from others that lack one. */
+  HOARDING,
   ECHOES,
   CONTROLLER_OUTAGE,
   ELECTION,
@@ -44,7 +46,8 @@ enum Fault {
           LAG,
           OUT_OF_TOUCH,
           ESTRANGEMENT,
-          ESTRANGEMENT,
+          HOARDING,
+          HOARDING,
           ECHOES,
           MOVE,
           MOVE);

@@ -18,6 +18,7 @@ import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Protocol.Traffic;
+import quillstone.replication.message.Protocols;
 import quillstone.replication.message.Request;
 import quillstone.simulation.Dice;
 import quillstone.simulation.client.Client;
@@ -76,6 +77,7 @@ final class Injector {
       case BLACKOUT -> blackout();
       case PARTITION -> partition()::lift;
       case ESTRANGEMENT -> estrange(node)::lift;
+      case HOARDING -> fabric.drop(this::wouldCatchUp)::lift;
       case ECHOES -> echoes.begin();
       case CONTROLLER_OUTAGE -> cluster.register().suspend();
       case ELECTION -> once(cluster.register()::elect);
@@ -136,6 +138,21 @@ final class Injector {
             MessageKind.payload(sent) instanceof Request.FromPeer
                 && ((sent.from().equals(node) && others.contains(sent.to()))
                     || (sent.to().equals(node) && others.contains(sent.from()))));
+  }
+
+  private boolean wouldCatchUp(Fabric.Envelope sent) {
+    return sent.message() instanceof Protocols.Call call
+        && call.request() instanceof Request.FromPeer
+        && !isUpToDate(sent.from(), call.scope().shards())
+        && isUpToDate(sent.to(), call.scope().shards())
+        && cluster.groups().stream().noneMatch(group -> group.isIncoming(sent.from()));
+  }
+
+  private boolean isUpToDate(NodeId id, ShardSet shards) {
+    SimNode node = cluster.node(id);
+    return node != null
+        && node.boot().store().shards().containsAll(shards)
+        && cluster.oracle().floors().areHeld(shards, node.boot().store()::peek);
   }
 
   private void move(NodeId from) {

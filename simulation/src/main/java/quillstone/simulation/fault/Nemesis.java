@@ -12,9 +12,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import quillstone.control.shards.Group;
+import quillstone.control.shards.Seat;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
+import quillstone.model.freshness.Mark;
 import quillstone.simulation.Dice;
 import quillstone.simulation.cluster.SimCluster;
 import quillstone.testkit.world.Delay;
@@ -23,12 +25,13 @@ import quillstone.testkit.world.Fabric.Envelope;
 import quillstone.testkit.world.World;
 
 /**
- * Picks faults and their moments, with four biases towards rare interleavings.
+ * Picks faults and their moments, with five biases towards rare interleavings.
  *
  * <ul>
  *   <li>A seed uses only a few kinds of fault, so that they pile up and don't mask each other.
  *   <li>Each kind lasts about as long all through a seed, and some outlast the run.
- *   <li>Half of the faults strike one favourite victim, often while it recovers from the last.
+ *   <li>Many faults strike one favourite victim, often while it recovers from the last.
+ *   <li>Half are aimed at the nodes that marks and moves make important.
  *   <li>Faults lie in ambush for messages, and a kind that has been sent n times sets one off with
  *       a chance of about 1/n. So the few messages of a recovery draw as many as all heartbeats.
  * </ul>
@@ -183,7 +186,7 @@ public final class Nemesis {
     }
   }
 
-  private void strike(NodeId node) {
+  private void strike(NodeId drawn) {
     if (!raging) {
       return;
     }
@@ -191,9 +194,31 @@ public final class Nemesis {
       disks.backUp(drawTarget());
     }
     Fault fault = dice.among(kinds);
+    NodeId node = weather != Weather.ONE_BAD_NODE && dice.oneIn(2) ? aim(fault, drawn) : drawn;
     long nanos = dice.nanos(durations.computeIfAbsent(fault, this::drawDuration));
     world.trace(() -> "FAULT %s on %s for %d ms".formatted(fault, node, nanos / MILLIS));
     cureAfter(nanos, injector.inject(fault, node, nanos));
+  }
+
+  /**
+   * A lost disk hurts most where it holds what a mark names, and a move or lag where it adds up.
+   */
+  private NodeId aim(Fault fault, NodeId otherwise) {
+    var soreSpots = new ArrayList<NodeId>();
+    for (Group group : cluster.groups()) {
+      for (Seat seat : group.seats()) {
+        Mark mark = seat.mark();
+        if (mark != null && fault.stopsTheProcess()) {
+          soreSpots.addAll(List.of(mark.first(), mark.second()));
+        } else if (mark != null && fault == Fault.MOVE) {
+          soreSpots.add(seat.node());
+        }
+      }
+      if (group.move() != null && fault == Fault.LAG) {
+        soreSpots.add(group.move().from());
+      }
+    }
+    return soreSpots.isEmpty() ? otherwise : dice.among(soreSpots);
   }
 
   private void lieInWait(Envelope sent) {

@@ -6,6 +6,6 @@ public enum Weather {
   ONE_BAD_NODE,
   /** Anything happens to every node, but only one at a time has lost data. It must recover. */
   STORM,
-  /** Any number of disks lose data, noticeably. The cluster may wait for ever, but not be wrong. */
+  /** Any number of disks lose data, noticeably. It must recover if a whole copy is left. */
   DISASTER
 }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Key;
@@ -37,18 +38,29 @@ public final class Oracle {
     /** Checks that a replica of these shards holds all that was safe. */
     public void checkHeld(
         Promise promise, Supplier<String> replica, ShardSet shards, Function<Key, Change> held) {
-      byId.forEach(
-          (id, floor) -> {
-            Key key = history(id).key();
-            if (shards.contains(key.shard()) && floor.isAbove(held.apply(key).version())) {
-              throw promise.broken(
-                  replica.get()
-                      + " holds "
-                      + Describe.change(held.apply(key))
-                      + ", below "
-                      + floor);
-            }
-          });
+      Key key = firstLacking(shards, held);
+      if (key != null) {
+        throw promise.broken(
+            replica.get()
+                + " holds "
+                + Describe.change(held.apply(key))
+                + ", below "
+                + of(key.id()));
+      }
+    }
+
+    public boolean areHeld(ShardSet shards, Function<Key, Change> held) {
+      return firstLacking(shards, held) == null;
+    }
+
+    private @Nullable Key firstLacking(ShardSet shards, Function<Key, Change> held) {
+      for (String id : byId.keySet()) {
+        Key key = history(id).key();
+        if (shards.contains(key.shard()) && of(id).isAbove(held.apply(key).version())) {
+          return key;
+        }
+      }
+      return null;
     }
 
     private Version of(String id) {

@@ -51,6 +51,11 @@ public final class SimLoop implements Loop {
     world.after(nanos, this::release);
   }
 
+  /** Whether it is neither paused, starved nor dead. */
+  public boolean isRunning() {
+    return holds == 0 && !stopped;
+  }
+
   @Override
   public String toString() {
     return "a loop of " + machine.id();
@@ -88,7 +93,7 @@ public final class SimLoop implements Loop {
   }
 
   boolean ranFreelySince(long worldNanos) {
-    return !stopped && holds == 0 && releasedNanos < worldNanos;
+    return isRunning() && releasedNanos < worldNanos;
   }
 
   void stop() {
@@ -101,6 +106,6 @@ public final class SimLoop implements Loop {
     if (holds > 0 && !stopped) {
       parked.addLast(event);
     }
-    return holds == 0 && !stopped;
+    return isRunning();
   }
 }
