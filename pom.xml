@@ -32,6 +32,7 @@
     <module>simulation</module>
     <module>microbench</module>
     <module>system-tests</module>
+    <module>checker</module>
   </modules>
 
   <properties>

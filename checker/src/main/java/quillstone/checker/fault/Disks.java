@@ -1,0 +1,80 @@
+package quillstone.checker.fault;
+
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+
+/** The ways in which a node can lose data. All but {@link #copy} need the node to be dead. */
+record Disks(LocalCluster cluster, Random random) {
+  /** Copies a running node's folder as it is at one moment. */
+  void copy(String name) throws IOException, InterruptedException {
+    cluster.shell().run(List.of("rm", "-rf", oldCopy(name)));
+    cluster.signal("STOP", List.of(name));
+    try {
+      Thread.sleep(200); // System calls that were under way still finish.
+      cluster.shell().run(List.of("cp", "-a", folder(name), oldCopy(name)));
+    } finally {
+      cluster.signal("CONT", List.of(name));
+    }
+  }
+
+  boolean hasCopy(String name) {
+    return Files.exists(oldCopy(name));
+  }
+
+  void restoreCopy(String name) throws IOException, InterruptedException {
+    cluster.shell().run(List.of("rm", "-rf", folder(name)));
+    cluster.shell().run(List.of("cp", "-a", oldCopy(name), folder(name)));
+  }
+
+  void empty(String name) throws IOException, InterruptedException {
+    cluster.shell().run(List.of("rm", "-rf", folder(name)));
+    Files.createDirectory(folder(name));
+  }
+
+  /** Flips a bit in one file of some top-level folder, or cuts the file short, or removes it. */
+  String corrupt(String name) throws IOException {
+    List<Path> files;
+    try (var all = Files.walk(folder(name))) {
+      files =
+          all.filter(file -> file.toFile().isFile() && file.toFile().length() > 0)
+              .sorted()
+              .toList();
+    }
+    int depth = folder(name).getNameCount();
+    Path part = pick(files.stream().map(file -> file.getName(depth)).distinct().toList());
+    Path victim = pick(files.stream().filter(file -> file.getName(depth).equals(part)).toList());
+    int how = random.nextInt(4);
+    if (how == 0) {
+      Files.delete(victim);
+      return "removed " + victim;
+    }
+    try (var file = new RandomAccessFile(victim.toFile(), "rw")) {
+      long position = (long) (random.nextDouble() * file.length());
+      if (how == 1) {
+        file.setLength(position);
+        return "cut " + victim + " at " + position;
+      }
+      file.seek(position);
+      int old = file.read();
+      file.seek(position);
+      file.write(old ^ 0x10);
+      return "flipped a bit of " + victim + " at " + position;
+    }
+  }
+
+  private Path pick(List<Path> paths) {
+    return paths.get((int) (random.nextDouble() * paths.size()));
+  }
+
+  private Path folder(String name) {
+    return Path.of(cluster.node(name).data());
+  }
+
+  private Path oldCopy(String name) {
+    return Path.of(cluster.node(name).data() + ".old");
+  }
+}

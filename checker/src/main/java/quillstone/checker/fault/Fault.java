@@ -1,0 +1,51 @@
+package quillstone.checker.fault;
+
+/**
+ * The faults, in the order of a run's first round: the sharpest first, so that a short run has
+ * them. "The trio" is the three nodes of a shard that is drawn anew each time.
+ */
+public enum Fault {
+  /** One of the trio lags. Then the other two are paused, and only the stale one can answer. */
+  STALE_LEFT_ALONE,
+  /** One of the trio is cut off from all nodes, while clients still ask it. */
+  ISOLATE,
+  /** C misses writes. B returns on a disk from before them, while A, which has them, is paused. */
+  OLD_DISK_OUTVOTES,
+  /** Two of the trio are killed. */
+  NO_MAJORITY,
+  KILL_CLUSTER,
+  /** A node returns empty, is killed while it recovers, and returns again. */
+  EMPTY_DISK_TWICE,
+  /** As the first, with the controllers paused as well, so that only a peer can give a proof. */
+  STALE_WITHOUT_CONTROLLERS,
+  /** C misses writes, and all three are killed. C returns first and alone. */
+  STALE_RETURNS_FIRST,
+  CORRUPT_FILE,
+  /** A node returns on the copy that was last taken of it, which may be minutes old. */
+  OLD_DISK,
+  PAUSE_LEADER,
+  KILL_LEADER,
+  STALL_LEADER,
+  ISOLATE_LEADER,
+  PAUSE_NODE,
+  KILL_NODE,
+  STALL_DISK,
+  /** One node's links are cut in one direction. */
+  ONE_WAY_CUT,
+  /** Every node cuts some of its links, in any direction, and this changes every second. */
+  RANDOM_CUTS,
+  /** Nodes are paused for 50 ms to 1 s, one after another. */
+  SHORT_PAUSES,
+  SLOW_SHARDS,
+  LAG_RACK,
+  PAUSE_RACK,
+  KILL_RACK,
+  /** The cluster is killed, and one node stays away at first. */
+  COLD_START_WITHOUT_ONE,
+  /** While nothing is written, two of the trio lose their disks. One at most is a controller. */
+  TWO_EMPTY_DISKS,
+  /** A node is drained, another is killed meanwhile, and the drain is cancelled. */
+  DRAIN,
+  /** A node is added, and another lags meanwhile. */
+  ADD_NODE
+}

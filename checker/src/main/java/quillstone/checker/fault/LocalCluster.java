@@ -1,0 +1,156 @@
+package quillstone.checker.fault;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import quillstone.checker.load.Endpoint;
+
+/**
+ * A cluster of real processes in {@code dir}, and the means to harm them. Owned by one thread, but
+ * any may call {@link #coordinators} and {@link #close}.
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  private final Path launcher;
+  private final Path dir;
+  private final Shell shell;
+  private final Map<String, Endpoint> endpoints = new ConcurrentHashMap<>();
+  private volatile List<Node> nodes = List.of();
+  private volatile List<Endpoint> coordinators = List.of();
+
+  /** An entry of {@code cluster.json}. */
+  @JsonIgnoreProperties(ignoreUnknown = true)
+  record Node(String name, String rack, long pid, List<String> roles, String http, String data) {
+    boolean isController() {
+      return roles.contains("controller");
+    }
+  }
+
+  @JsonIgnoreProperties(ignoreUnknown = true)
+  private record Listing(List<Node> nodes) {}
+
+  public LocalCluster(Path launcher, Path workDir) {
+    this.launcher = launcher;
+    dir = workDir.resolve("cluster");
+    shell = new Shell(workDir.resolve("commands.log"));
+  }
+
+  public void up(int nodes, int shards, int port, String heap)
+      throws IOException, InterruptedException {
+    quillstone(
+        List.of("cluster", "up", "--faults"),
+        List.of("--nodes", nodes, "--shards", shards, "--port", port, "--heap", heap));
+  }
+
+  public List<Endpoint> coordinators() {
+    return coordinators;
+  }
+
+  List<Node> nodes() {
+    return nodes;
+  }
+
+  Shell shell() {
+    return shell;
+  }
+
+  /** The node of that name as it is now. Its pid changes with each start. */
+  Node node(String name) {
+    return nodes.stream().filter(node -> node.name().equals(name)).findFirst().orElseThrow();
+  }
+
+  boolean isRunning(String name) {
+    return ProcessHandle.of(node(name).pid()).flatMap(p -> p.info().command()).isPresent();
+  }
+
+  void signal(String signal, List<String> names) throws IOException, InterruptedException {
+    var words = new ArrayList<Object>(List.of("sh", "-c", "kill -s \"$@\"", "kill", signal));
+    names.forEach(name -> words.add(node(name).pid()));
+    shell.run(words);
+  }
+
+  /** Returns once the processes are gone, and their files and ports are free. */
+  void kill(List<String> names) throws IOException, InterruptedException {
+    signal("KILL", names);
+    while (names.stream().anyMatch(this::isRunning)) {
+      Thread.sleep(10);
+    }
+    // A process has no command line from the moment that it starts to give its memory back.
+    Thread.sleep(500);
+  }
+
+  void start(List<String> names) throws IOException, InterruptedException {
+    for (String name : names) {
+      quillstone(List.of("cluster", "start-node"), List.of(name));
+    }
+  }
+
+  void addNode(String rack) throws IOException, InterruptedException {
+    quillstone(List.of("cluster", "add-node"), List.of("--rack", rack));
+  }
+
+  /** Starts or cancels a drain, without waiting for it. */
+  void setDraining(String name, boolean draining) throws IOException, InterruptedException {
+    insist(name, new Endpoint.Call(draining ? "PUT" : "DELETE", "/_cluster/drain/" + name, ""));
+  }
+
+  /** Adds one of the faults of {@code /_faults}, until it is cleared. */
+  void inject(String name, Map<String, ?> fault) throws IOException, InterruptedException {
+    insist(name, new Endpoint.Call("POST", "/_faults", JSON.writeValueAsString(fault)));
+  }
+
+  void clearFaults(List<String> names) throws IOException, InterruptedException {
+    for (String name : names) {
+      insist(name, new Endpoint.Call("DELETE", "/_faults", ""));
+    }
+  }
+
+  private void insist(String name, Endpoint.Call call) throws IOException, InterruptedException {
+    for (int tries = 1; ; tries++) {
+      var reply = endpoint(node(name)).send(call, Duration.ofSeconds(10));
+      if (reply.status() == 200) {
+        return;
+      } else if (tries == 120) {
+        throw new IOException("%s answers %s with %s".formatted(name, call, reply));
+      }
+      Thread.sleep(500);
+    }
+  }
+
+  private Endpoint endpoint(Node node) {
+    return endpoints.computeIfAbsent(node.http(), Endpoint::new);
+  }
+
+  private void quillstone(List<String> command, List<?> options)
+      throws IOException, InterruptedException {
+    try {
+      shell.run(
+          Stream.of(List.of(launcher), command, List.of("--dir", dir), options)
+              .flatMap(List::stream)
+              .toList());
+    } finally {
+      if (dir.resolve("cluster.json").toFile().exists()) {
+        nodes = JSON.readValue(dir.resolve("cluster.json").toFile(), Listing.class).nodes();
+        coordinators =
+            nodes.stream()
+                .filter(node -> node.roles().contains("coordinator"))
+                .map(this::endpoint)
+                .toList();
+      }
+    }
+  }
+
+  /** Kills the nodes, paused ones too, and leaves their folders as evidence. */
+  @Override
+  public void close() {
+    nodes.forEach(node -> ProcessHandle.of(node.pid()).ifPresent(ProcessHandle::destroyForcibly));
+  }
+}

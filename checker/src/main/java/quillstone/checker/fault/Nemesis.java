@@ -1,0 +1,332 @@
+package quillstone.checker.fault;
+
+import static java.util.function.Predicate.not;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import quillstone.checker.fault.LocalCluster.Node;
+import quillstone.checker.fault.Status.StuckException;
+import quillstone.checker.history.Event;
+import quillstone.checker.history.Event.Phase;
+import quillstone.checker.load.Workload;
+
+/**
+ * Runs faults one after another, with victims drawn from a seed. The cluster must heal after each,
+ * which keeps losses of data apart, as the promises require.
+ */
+public final class Nemesis {
+  private static final int MAX_ADDED_NODES = 2;
+  private static final List<String> DIRECTIONS = List.of("in", "out", "both");
+
+  private final LocalCluster cluster;
+  private final Status status;
+  private final Workload workload;
+  private final Consumer<Event> history;
+  private final Consumer<String> out;
+  private final Random random;
+  private final Disks disks;
+  private final int maxNodes;
+  private Map<Integer, Set<String>> placement = Map.of();
+  private String phaseName = "";
+
+  public Nemesis(
+      LocalCluster cluster,
+      Workload workload,
+      Consumer<Event> history,
+      Consumer<String> out,
+      long seed) {
+    this.cluster = cluster;
+    this.workload = workload;
+    this.history = history;
+    this.out = out;
+    status = new Status(cluster::coordinators);
+    random = new Random(seed);
+    disks = new Disks(cluster, random);
+    maxNodes = cluster.nodes().size() + MAX_ADDED_NODES;
+  }
+
+  /** Goes through the faults in their order, and then in shuffled rounds, until time is up. */
+  public void run(List<Fault> faults, Duration duration)
+      throws IOException, InterruptedException, StuckException {
+    Instant end = Instant.now().plus(duration);
+    var round = new ArrayList<>(faults);
+    for (int i = 0; Instant.now().isBefore(end); i++) {
+      if (i > 0 && i % round.size() == 0) {
+        Collections.shuffle(round, random);
+      }
+      history.accept(Phase.of("no fault"));
+      awaitSteadyPlacement();
+      Fault fault = round.get(i % round.size());
+      phaseName = fault.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+      inflict(fault);
+      history.accept(Phase.of("healing"));
+      status.awaitHealthy();
+    }
+  }
+
+  private void awaitSteadyPlacement() throws InterruptedException, StuckException {
+    Thread.sleep(1000);
+    while (!placement.equals(status.placement())) {
+      status.awaitHealthy();
+      placement = status.placement();
+      Thread.sleep(3000);
+    }
+  }
+
+  private void inflict(Fault fault) throws IOException, InterruptedException, StuckException {
+    List<String> trio = shuffled(pick(List.copyOf(placement.values())));
+    String c = trio.getLast();
+    List<String> two = trio.subList(0, 2);
+    List<String> leader = List.of(status.leader().orElse(c));
+    List<String> rack = names(node -> node.rack().equals(cluster.node(c).rack()));
+    switch (fault) {
+      case STALE_LEFT_ALONE -> pauseAroundStale(c, two);
+      case STALE_WITHOUT_CONTROLLERS ->
+          pauseAroundStale(
+              c,
+              names(
+                  n ->
+                      !n.name().equals(c)
+                          && (n.isController() || n.name().equals(two.getFirst()))));
+      case ISOLATE -> inject(List.of(c), cut(c, "both"));
+      case ISOLATE_LEADER -> inject(leader, cut(leader.getFirst(), "both"));
+      case ONE_WAY_CUT -> inject(List.of(c), cut(c, random.nextBoolean() ? "in" : "out"));
+      case STALL_DISK -> inject(List.of(c), Map.of("kind", "disk_stall"));
+      case STALL_LEADER -> inject(leader, Map.of("kind", "disk_stall"));
+      case LAG_RACK -> inject(rack, Map.of("kind", "lag"));
+      case SLOW_SHARDS ->
+          inject(all(), Map.of("kind", "slow_shards", "share", 0.01, "delay_ms", 1000));
+      case PAUSE_NODE -> pause(List.of(c));
+      case PAUSE_LEADER -> pause(leader);
+      case PAUSE_RACK -> pause(rack);
+      case KILL_NODE -> restart(List.of(c));
+      case KILL_LEADER -> restart(leader);
+      case KILL_RACK -> restart(rack);
+      case NO_MAJORITY -> restart(two);
+      case KILL_CLUSTER -> restart(all());
+      case COLD_START_WITHOUT_ONE -> restartInTwoSteps(others(c), List.of(c));
+      case STALE_RETURNS_FIRST -> {
+        makeStale(c);
+        restartInTwoSteps(List.of(c), two);
+      }
+      case OLD_DISK_OUTVOTES -> oldDiskOutvotes(trio.get(0), trio.get(1), c);
+      case OLD_DISK -> {
+        if (!disks.hasCopy(c)) {
+          announce(List.of(c));
+          disks.copy(c);
+          hold();
+        }
+        kill(List.of(c));
+        disks.restoreCopy(c);
+        cluster.start(List.of(c));
+      }
+      case EMPTY_DISK_TWICE -> {
+        returnEmpty(List.of(c));
+        Thread.sleep(1500 + random.nextInt(4000));
+        restart(List.of(c));
+      }
+      case TWO_EMPTY_DISKS -> twoEmptyDisks(two);
+      case CORRUPT_FILE -> {
+        kill(List.of(c));
+        out.accept("  " + disks.corrupt(c));
+        cluster.start(List.of(c));
+      }
+      case RANDOM_CUTS -> randomCuts();
+      case SHORT_PAUSES -> shortPauses();
+      case DRAIN -> {
+        if (rack.size() > 1) {
+          cluster.setDraining(c, true);
+          announce(List.of());
+          Thread.sleep(random.nextInt(2000));
+          placement = Map.of();
+          restart(List.of(trio.getFirst()));
+          status.awaitHealthy();
+          awaitSteadyPlacement();
+          cluster.setDraining(c, false);
+          hold();
+        }
+      }
+      case ADD_NODE -> {
+        if (cluster.nodes().size() < maxNodes) {
+          cluster.addNode(cluster.node(c).rack());
+          inject(List.of(trio.getFirst()), Map.of("kind", "lag"));
+          hold();
+        }
+      }
+    }
+  }
+
+  private void makeStale(String node) throws IOException, InterruptedException {
+    announce(List.of(node));
+    cluster.inject(node, Map.of("kind", "lag"));
+    Thread.sleep(2000);
+  }
+
+  private void pauseAroundStale(String stale, List<String> paused)
+      throws IOException, InterruptedException {
+    makeStale(stale);
+    pause(paused);
+    cluster.clearFaults(List.of(stale));
+  }
+
+  private void oldDiskOutvotes(String a, String b, String c)
+      throws IOException, InterruptedException {
+    announce(List.of(b, c));
+    disks.copy(b);
+    cluster.inject(c, cut(c, "both"));
+    // Often less than the 2 s between reports, so that nobody can tell that the disk is old.
+    Thread.sleep(500 + random.nextInt(2500));
+    cluster.signal("STOP", List.of(a));
+    cluster.kill(List.of(b));
+    announce(List.of(a, b));
+    disks.restoreCopy(b);
+    cluster.clearFaults(List.of(c));
+    cluster.start(List.of(b));
+    Thread.sleep(10_000);
+    cluster.signal("CONT", List.of(a));
+  }
+
+  private void twoEmptyDisks(List<String> two)
+      throws IOException, InterruptedException, StuckException {
+    if (two.stream().allMatch(name -> cluster.node(name).isController())) {
+      return;
+    }
+    // The replica that is left must have every write, or the shard rightly waits for an operator.
+    workload.setWriting(false);
+    Thread.sleep(8000);
+    returnEmpty(two);
+    workload.setWriting(true);
+  }
+
+  private void randomCuts() throws IOException, InterruptedException {
+    announce(List.of());
+    for (int second = 0; second < 8; second++) {
+      for (String node : all()) {
+        List<String> peers = shuffled(others(node)).subList(0, 1 + random.nextInt(2));
+        cluster.inject(node, Map.of("kind", "cut", "peers", peers, "direction", pick(DIRECTIONS)));
+      }
+      Thread.sleep(1000);
+      cluster.clearFaults(all());
+    }
+  }
+
+  private void shortPauses() throws IOException, InterruptedException {
+    announce(List.of());
+    for (int i = 0; i < 12; i++) {
+      List<String> node = List.of(pick(all()));
+      cluster.signal("STOP", node);
+      Thread.sleep(50 + random.nextInt(950));
+      cluster.signal("CONT", node);
+    }
+  }
+
+  private void inject(List<String> nodes, Map<String, ?> fault)
+      throws IOException, InterruptedException {
+    announce(nodes.equals(all()) ? List.of() : nodes);
+    for (String node : nodes) {
+      cluster.inject(node, fault);
+    }
+    hold();
+    cluster.clearFaults(nodes);
+  }
+
+  private void pause(List<String> nodes) throws IOException, InterruptedException {
+    announce(nodes);
+    cluster.signal("STOP", nodes);
+    holdDown(nodes);
+    cluster.signal("CONT", nodes);
+  }
+
+  private void restart(List<String> nodes) throws IOException, InterruptedException {
+    kill(nodes);
+    holdDown(nodes);
+    cluster.start(nodes);
+  }
+
+  private void restartInTwoSteps(List<String> first, List<String> later)
+      throws IOException, InterruptedException {
+    kill(names(node -> first.contains(node.name()) || later.contains(node.name())));
+    cluster.start(first);
+    Thread.sleep(12_000);
+    cluster.start(later);
+  }
+
+  private void returnEmpty(List<String> nodes) throws IOException, InterruptedException {
+    kill(nodes);
+    for (String node : nodes) {
+      disks.empty(node);
+    }
+    cluster.start(nodes);
+  }
+
+  private void kill(List<String> nodes) throws IOException, InterruptedException {
+    announce(nodes);
+    cluster.kill(nodes);
+  }
+
+  /** Waits, and tells the judge which shards lack a majority for that time. */
+  private void holdDown(List<String> down) throws InterruptedException {
+    List<Integer> withoutMajority =
+        placement.entrySet().stream()
+            .filter(shard -> shard.getValue().stream().filter(not(down::contains)).count() < 2)
+            .map(Map.Entry::getKey)
+            .toList();
+    if (withoutMajority.isEmpty()) {
+      hold();
+      return;
+    }
+    Thread.sleep(200); // A signal takes a moment to reach every thread.
+    history.accept(new Phase(phaseName, System.currentTimeMillis(), urls(down), withoutMajority));
+    hold();
+    announce(down);
+  }
+
+  private void hold() throws InterruptedException {
+    Thread.sleep(3000 + random.nextInt(3000));
+  }
+
+  private void announce(List<String> struck) {
+    history.accept(new Phase(phaseName, System.currentTimeMillis(), urls(struck), List.of()));
+  }
+
+  private Map<String, ?> cut(String node, String direction) {
+    return Map.of("kind", "cut", "peers", others(node), "direction", direction);
+  }
+
+  private List<String> urls(List<String> nodes) {
+    return nodes.stream().map(name -> cluster.node(name).http()).toList();
+  }
+
+  private List<String> all() {
+    return names(_ -> true);
+  }
+
+  private List<String> others(String name) {
+    return names(node -> !node.name().equals(name));
+  }
+
+  private List<String> names(Predicate<Node> test) {
+    return cluster.nodes().stream().filter(test).map(Node::name).toList();
+  }
+
+  private <T> T pick(List<T> items) {
+    return items.get(random.nextInt(items.size()));
+  }
+
+  private List<String> shuffled(Collection<String> names) {
+    var copy = new ArrayList<>(names);
+    Collections.shuffle(copy, random);
+    return copy;
+  }
+}

@@ -1,0 +1,22 @@
+package quillstone.checker.fault;
+
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/** Runs commands, and appends their output to {@code log}. */
+record Shell(Path log) {
+  void run(List<?> words) throws IOException, InterruptedException {
+    Process process =
+        new ProcessBuilder(words.stream().map(Object::toString).toList())
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(log.toFile()))
+            .start();
+    if (!process.waitFor(10, TimeUnit.MINUTES) || process.exitValue() != 0) {
+      process.destroyForcibly();
+      throw new IOException(words + " failed. See " + log);
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package quillstone.checker.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+
+/** One line of a history. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
+public sealed interface Event {
+  /** In place of an HTTP status: the request may have arrived, and no reply came. */
+  int NO_REPLY = 0;
+
+  /** In place of an HTTP status: no connection could be made. */
+  int NOT_SENT = 1;
+
+  /** The first event. {@code tag} starts every id and word of this run. */
+  record Header(int format, String tag, int keys, int shards, long seed) implements Event {
+    public static final int FORMAT = 1;
+  }
+
+  /** A request, with one or more items, that is about to go to the coordinator {@code via}. */
+  sealed interface Request extends Event {
+    long id();
+
+    String via();
+  }
+
+  /** What came back for the request {@code id}: one result for each of its items. */
+  sealed interface Answer extends Event {
+    long id();
+
+    long micros();
+  }
+
+  record Writing(long id, String via, List<Write> writes) implements Request {}
+
+  record Written(long id, long micros, List<Integer> statuses) implements Answer {}
+
+  record Getting(long id, String via, List<Integer> keys) implements Request {}
+
+  record Got(long id, long micros, List<Read> reads) implements Answer {}
+
+  record Searching(long id, String via, List<Search> searches) implements Request {}
+
+  record Searched(long id, long micros, List<Result> results) implements Answer {}
+
+  /**
+   * The state of the cluster from here to the next phase.
+   *
+   * @param struck the coordinators on faulted nodes
+   * @param withoutMajority shards of which two replicas are down throughout
+   */
+  record Phase(String name, long epochMillis, List<String> struck, List<Integer> withoutMajority)
+      implements Event {
+    public static Phase of(String name) {
+      return new Phase(name, System.currentTimeMillis(), List.of(), List.of());
+    }
+  }
+
+  /** An answer that the manual does not allow, or a document that no client wrote. */
+  record Garbled(long id, String problem, String body) implements Event {}
+
+  /** Something that a healed cluster should have done, and did not in all the time it was given. */
+  record Stuck(String what) implements Event {}
+}

@@ -1,0 +1,52 @@
+package quillstone.checker.history;
+
+/**
+ * A search for the documents of {@code span} adjacent keys.
+ *
+ * @param colour the only colour that matches, or {@link #ANY_COLOUR}
+ * @param strict whether a partial answer is forbidden
+ */
+public record Search(
+    Shape shape, int firstKey, int span, int colour, int size, int timeoutMillis, boolean strict) {
+  public static final int ANY_COLOUR = -1;
+  public static final int NARROW = 8;
+  public static final int WIDE = 64;
+
+  /** How the search is put. Each shape takes another path through a search engine. */
+  public enum Shape {
+    MATCH,
+    FRESH_STATISTICS,
+    QUERY_STRING,
+    PHRASE,
+    IDS,
+    NEWEST_FIRST,
+    SECOND_PAGE,
+    SNIPPETS,
+    FACETS,
+    COUNT
+  }
+
+  /** The first key that can be a hit. A second page starts half way. */
+  public int firstHitKey() {
+    return shape == Shape.SECOND_PAGE ? firstKey + span / 2 : firstKey;
+  }
+
+  public boolean asksFor(int key) {
+    return key >= firstKey && key < firstKey + span;
+  }
+
+  public boolean matches(long put) {
+    return colour == ANY_COLOUR || colour == Write.colour(put);
+  }
+
+  /** Hits come in rising order of this number. Ids sort as their keys do, and break ties. */
+  public long position(int key, long put) {
+    long merit =
+        switch (shape) {
+          case MATCH, FRESH_STATISTICS, QUERY_STRING, SNIPPETS, FACETS -> Write.weight(put);
+          case NEWEST_FIRST -> Write.year(put);
+          case PHRASE, IDS, SECOND_PAGE, COUNT -> 0;
+        };
+    return key - (merit << Integer.SIZE);
+  }
+}

@@ -1,0 +1,119 @@
+package quillstone.checker.load;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import quillstone.checker.history.Event;
+import quillstone.checker.history.Read;
+import quillstone.checker.history.Result;
+import quillstone.checker.history.Search;
+import quillstone.checker.history.Write;
+import quillstone.checker.load.Endpoint.Call;
+
+/** Sends each request once, and records it before and its answer after. Thread-safe. */
+public final class Clients {
+  /** Long enough to outlast a pause, since a write with no reply weakens the checks of its key. */
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  /** All else would mean that a valid request was taken for a bad one. */
+  private static final Set<Integer> EXPECTED = Set.of(200, 201, 404, 409, 410, 429, 500, 503, 504);
+
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  private final Requests requests;
+  private final Answers answers;
+  private final Consumer<Event> history;
+  private final AtomicLong ids = new AtomicLong();
+
+  private interface ItemReader<T> {
+    T read(int index, int status, JsonNode item);
+  }
+
+  private record Items<T>(long micros, List<T> items) {}
+
+  public Clients(String collection, String tag, Consumer<Event> history) {
+    requests = new Requests(collection, new Documents(tag));
+    answers = new Answers(new Documents(tag));
+    this.history = history;
+  }
+
+  List<Integer> write(Endpoint via, List<Write> writes) {
+    long id = ids.incrementAndGet();
+    history.accept(new Event.Writing(id, via.url(), writes));
+    Items<Integer> got =
+        exchange(id, via, requests.writes(writes), writes.size(), (_, s, _) -> s, s -> s);
+    history.accept(new Event.Written(id, got.micros(), got.items()));
+    return got.items();
+  }
+
+  List<Read> get(Endpoint via, List<Integer> keys) {
+    long id = ids.incrementAndGet();
+    history.accept(new Event.Getting(id, via.url(), keys));
+    ItemReader<Read> reader = (i, status, item) -> answers.read(keys.get(i), status, item);
+    Items<Read> got = exchange(id, via, requests.gets(keys), keys.size(), reader, Read::nothing);
+    history.accept(new Event.Got(id, got.micros(), got.items()));
+    return got.items();
+  }
+
+  List<Result> search(Endpoint via, List<Search> searches) {
+    long id = ids.incrementAndGet();
+    history.accept(new Event.Searching(id, via.url(), searches));
+    Items<Result> got =
+        exchange(
+            id,
+            via,
+            requests.searches(searches),
+            searches.size(),
+            (_, status, item) -> answers.result(status, item),
+            status -> new Result(status, null));
+    history.accept(new Event.Searched(id, got.micros(), got.items()));
+    return got.items();
+  }
+
+  private <T> Items<T> exchange(
+      long id, Endpoint via, Call call, int count, ItemReader<T> reader, IntFunction<T> failed) {
+    long startNanos = System.nanoTime();
+    Endpoint.Reply reply = via.send(call, PATIENCE);
+    long micros = (System.nanoTime() - startNanos) / 1000;
+    int status = reply.status();
+    try {
+      if (status > Event.NOT_SENT) {
+        Answers.require(EXPECTED.contains(status), "a valid request got " + status);
+        JsonNode body = JSON.readTree(reply.body());
+        if (count == 1) {
+          return new Items<>(micros, List.of(reader.read(0, status, body)));
+        } else if (status == 200) {
+          return new Items<>(micros, readBatch(body, count, reader));
+        }
+        Answers.require(status > 410, "a whole batch got " + status);
+      }
+    } catch (JsonProcessingException | IllegalArgumentException | IndexOutOfBoundsException e) {
+      history.accept(new Event.Garbled(id, e.toString(), reply.body()));
+      status = Event.NO_REPLY;
+    }
+    return new Items<>(micros, Collections.nCopies(count, failed.apply(status)));
+  }
+
+  private static <T> List<T> readBatch(JsonNode body, int count, ItemReader<T> reader) {
+    boolean bulk = body.has("items");
+    JsonNode items = body.required(bulk ? "items" : body.has("docs") ? "docs" : "responses");
+    Answers.require(items.size() == count, "a batch has " + items.size() + " items");
+    return IntStream.range(0, count)
+        .mapToObj(
+            i -> {
+              JsonNode item = bulk ? items.get(i).elements().next() : items.get(i);
+              int status = item.path("status").asInt(item.has("error") ? 503 : 200);
+              Answers.require(EXPECTED.contains(status), "a valid item got " + status);
+              return reader.read(i, status, item);
+            })
+        .toList();
+  }
+}

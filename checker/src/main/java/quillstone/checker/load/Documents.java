@@ -1,0 +1,76 @@
+package quillstone.checker.load;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import quillstone.checker.history.Search;
+import quillstone.checker.history.Write;
+
+/**
+ * The ids, words and documents of one run. All start with its tag, so a run can share a cluster
+ * with other documents and with earlier runs.
+ */
+record Documents(String tag) {
+  private static final List<String> COLOURS = List.of("red", "green", "blue");
+  private static final int FIRST_ID = 200_000_000;
+
+  /** Ids are equally long, and so sort as their keys do. */
+  String id(int key) {
+    return tag + "-" + (FIRST_ID + key);
+  }
+
+  int keyOf(String id) {
+    if (!id.startsWith(tag + "-")) {
+      throw new IllegalArgumentException("No client wrote the id " + id);
+    }
+    return Integer.parseInt(id.substring(tag.length() + 1)) - FIRST_ID;
+  }
+
+  /** The word that is in every version of the {@code span} documents around a key. */
+  String word(int key, int span) {
+    return tag + span + "x" + key / span;
+  }
+
+  /** Ends a phrase that the documents around a key have while they are of that colour. */
+  String phrase(int key, int span, int colour) {
+    String word = word(key, span) + "p";
+    return word + " " + (colour == Search.ANY_COLOUR ? word + "q" : word + "q " + colour(colour));
+  }
+
+  String colour(int colour) {
+    return tag + COLOURS.get(colour);
+  }
+
+  /** Names the put. It is the title, the first word of the body and the facet's value. */
+  String label(int key, long write) {
+    return tag + "k" + key + "w" + write;
+  }
+
+  int keyOfLabel(String label) {
+    return Integer.parseInt(label.substring(tag.length() + 1, label.lastIndexOf('w')));
+  }
+
+  long writeOfLabel(String label) {
+    return Long.parseLong(label.substring(label.lastIndexOf('w') + 1));
+  }
+
+  String body(int key, long write) {
+    var body = new StringBuilder(label(key, write));
+    for (int span : List.of(1, Search.NARROW, Search.WIDE)) {
+      body.repeat(" " + word(key, span), Write.weight(write));
+      body.repeat(" " + tag, Write.MAX_WEIGHT - Write.weight(write));
+      body.append(' ').append(phrase(key, span, Write.colour(write)));
+    }
+    return body.toString();
+  }
+
+  ObjectNode source(int key, long write) {
+    return JsonNodeFactory.instance
+        .objectNode()
+        .put("title", label(key, write))
+        .put("body", body(key, write))
+        .put("kind", colour(Write.colour(write)))
+        .put("source", label(key, write))
+        .put("published", Write.year(write) + "-01-01");
+  }
+}
