@@ -236,7 +236,9 @@ public final class NodePostings implements AutoCloseable {
     }
     var packing = new Packing(fields);
     try {
-      packing.add(new LuceneRows(fields, group), _ -> true);
+      for (Portion portion : group) {
+        packing.add(new LuceneRows(fields, portion), _ -> true);
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,5 +1,6 @@
 package quillstone.postings.load;
 
+import com.carrotsearch.hppc.IntArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,28 +13,30 @@ import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefArray;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.Counter;
 import org.apache.lucene.util.SmallFloat;
 import org.jspecify.annotations.Nullable;
 import quillstone.postings.row.FieldNumbers;
 import quillstone.postings.row.Row;
 import quillstone.postings.row.RowWriter;
-import quillstone.postings.row.TermDictionary;
 import quillstone.postings.segment.Label;
 import quillstone.postings.segment.Rows;
 
-/** The live documents of some portions, recovered by putting every posting back in its place. */
+/** The live documents of a portion, recovered by putting every posting back in its place. */
 public final class LuceneRows implements Rows {
   private final FieldNumbers fields;
-  private final TermDictionary terms = new TermDictionary(1024);
+  private final BytesRefArray texts = new BytesRefArray(Counter.newCounter());
+  private final IntArrayList termFields = new IntArrayList();
+  private final BytesRefBuilder spare = new BytesRefBuilder();
   private final List<Label> labels = new ArrayList<>();
   private final List<short[]> rows = new ArrayList<>();
   private final RowWriter writer = new RowWriter();
 
-  public LuceneRows(FieldNumbers fields, List<Portion> portions) throws IOException {
+  public LuceneRows(FieldNumbers fields, Portion portion) throws IOException {
     this.fields = fields;
-    for (Portion portion : portions) {
-      add(portion);
-    }
+    add(portion);
   }
 
   @Override
@@ -58,12 +61,16 @@ public final class LuceneRows implements Rows {
 
   @Override
   public int termCount() {
-    return terms.size();
+    return texts.size();
   }
 
   @Override
-  public int copyTerm(int term, TermDictionary into, BytesRef scratch) {
-    return into.add(terms, term, scratch);
+  public int readTerm(int term, BytesRef text) {
+    BytesRef stored = texts.get(spare, term);
+    text.bytes = ArrayUtil.grow(text.bytes, stored.length);
+    text.length = stored.length;
+    System.arraycopy(stored.bytes, stored.offset, text.bytes, 0, stored.length);
+    return termFields.get(term);
   }
 
   private void add(Portion portion) throws IOException {
@@ -163,9 +170,10 @@ public final class LuceneRows implements Rows {
       PostingsEnum postings = null;
       for (BytesRef text; (text = indexed.next()) != null; ) {
         postings = indexed.postings(postings, flags);
-        int document = postings.advance(portion.from());
+        int document = portion.from() == 0 ? postings.nextDoc() : postings.advance(portion.from());
         if (document < portion.to()) {
-          int term = terms.add(field, text, TermDictionary.hash(field, text));
+          int term = texts.append(text);
+          termFields.add(field);
           for (; document < portion.to(); document = postings.nextDoc()) {
             place(term, document - portion.from(), postings, flags == PostingsEnum.POSITIONS);
           }

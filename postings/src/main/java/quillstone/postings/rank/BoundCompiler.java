@@ -149,25 +149,39 @@ final class BoundCompiler {
     }
   }
 
+  /** A phrase with holes, where stop words were, occurs no more often than any of its runs. */
   private Bound phrase(Scorer.Words phrase, double share) {
     Lookup[] words = phrase.words();
-    @Nullable Postings[][] parts = new Postings[words.length][segments.length];
-    var found = new Postings.OfTerm[words.length];
-    for (int segment = 0; segment < segments.length; segment++) {
-      int present = 0;
-      for (Postings.OfTerm word;
-          present < words.length && (word = words[present].in(segment)) != null; ) {
-        found[present++] = word;
-      }
-      for (int i = 0; present == words.length && i < words.length; i++) {
-        parts[i][segment] = segments[segment].phrasePart(words[0].field(), found, i);
-      }
-    }
     var leaves = new ArrayList<Leaf>(words.length);
-    for (@Nullable Postings[] part : parts) {
-      leaves.add(driver(text(segment -> part[segment], phrase, share)));
+    int start = 0;
+    for (int end = 1; end <= words.length; end++) {
+      if (end == words.length || phrase.distances()[end] > phrase.distances()[end - 1] + 1) {
+        for (@Nullable Postings[] part : parts(Arrays.copyOfRange(words, start, end))) {
+          leaves.add(driver(text(segment -> part[segment], phrase, share)));
+        }
+        start = end;
+      }
     }
     return group(Op.LEAST, leaves);
+  }
+
+  /** For each of some words in a row and each segment, what that word can tell of the run. */
+  private @Nullable Postings[][] parts(Lookup[] run) {
+    @Nullable Postings[][] parts = new Postings[run.length][segments.length];
+    var found = new Postings.OfTerm[run.length];
+    for (int segment = 0; segment < segments.length; segment++) {
+      int present = 0;
+      for (Lookup word : run) {
+        Postings.OfTerm postings = word.in(segment);
+        if (postings != null) {
+          found[present++] = postings;
+        }
+      }
+      for (int i = 0; present == run.length && i < run.length; i++) {
+        parts[i][segment] = segments[segment].phrasePart(run[0].field(), found, i);
+      }
+    }
+    return parts;
   }
 
   private Leaf text(Source source, Scorer.Words words, double share) {

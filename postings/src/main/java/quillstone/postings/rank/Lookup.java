@@ -20,7 +20,7 @@ final class Lookup {
   }
 
   /** Looks up all words in all segments, with their cache misses overlapped. */
-  static void resolve(Lookup[] lookups, Segment[] segments, Workspace workspace) {
+  static void resolve(Lookup[] lookups, Segment[] segments) {
     int[] hashes = new int[lookups.length];
     Arrays.setAll(hashes, i -> lookups[i].word.hash());
     int[][] notes = new int[Math.min(segments.length, SEGMENTS_AT_ONCE)][hashes.length];
@@ -32,7 +32,7 @@ final class Lookup {
           touched += segments[segment].touchWords(hashes, step, notes[segment - first]);
         }
       }
-      workspace.touched += touched;
+      Workspace.get().touched += touched;
       for (Lookup lookup : lookups) {
         for (int segment = first; segment < end; segment++) {
           lookup.bySegment[segment] = segments[segment].find(lookup.word);

@@ -3,7 +3,6 @@ package quillstone.postings.rank;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import quillstone.postings.segment.Batch;
 import quillstone.postings.segment.Postings;
 
@@ -25,7 +24,7 @@ final class Pass {
   private final Leaf driver;
   private final Scope scope;
   private final Verifier verifier;
-  private final Workspace workspace;
+  private final Workspace workspace = Workspace.get();
   private final List<Step> steps = new ArrayList<>();
 
   /** For each segment, the most that the driver, or the phrase that it is in, can earn. */
@@ -34,11 +33,11 @@ final class Pass {
   /** For each segment, the most that the steps can add. */
   private final int[] additions;
 
-  Pass(Leaf driver, Scope scope, Verifier verifier, Workspace workspace) {
+  Pass(Leaf driver, Scope scope, Verifier verifier) {
     this.driver = driver;
     this.scope = scope;
     this.verifier = verifier;
-    this.workspace = workspace;
+
     for (Bound own = driver; own.parent != null; own = own.parent) {
       Group group = own.parent;
       for (Bound sibling : group.children) {
@@ -58,8 +57,7 @@ final class Pass {
     }
   }
 
-  /** Returns false if it stopped because the search was abandoned. */
-  boolean run(BooleanSupplier abandoned) {
+  void run() {
     workspace.wave.clear();
     for (int first = 0; first < maxima.length; first += Wave.MAX_BATCHES) {
       int end = Math.min(maxima.length, first + Wave.MAX_BATCHES);
@@ -71,20 +69,19 @@ final class Pass {
       workspace.touched += touched;
       for (int segment = first; segment < end; segment++) {
         Postings postings = driver.postings(segment);
-        if (postings != null && mayReachBar(segment) && !scan(segment, postings, abandoned)) {
-          return false;
+        if (postings != null && mayReachBar(segment)) {
+          scan(segment, postings);
         }
       }
     }
     finishWave();
-    return true;
   }
 
   private boolean mayReachBar(int segment) {
     return maxima[segment] + additions[segment] >= verifier.bar();
   }
 
-  private boolean scan(int segment, Postings postings, BooleanSupplier abandoned) {
+  private void scan(int segment, Postings postings) {
     Wave wave = workspace.wave;
     postings.rewind(scope.from(segment));
     for (boolean more = true; more && mayReachBar(segment); ) {
@@ -95,12 +92,9 @@ final class Pass {
       wave.add(segment, additions[segment]);
       if (wave.isFull()) {
         finishWave();
-        if (abandoned.getAsBoolean()) {
-          return false;
-        }
+        verifier.poll();
       }
     }
-    return true;
   }
 
   private void finishWave() {

@@ -25,24 +25,22 @@ public final class Ranker {
     if (task.search().limit() == 0 || !survey.accepts(task.search().query())) {
       return null;
     }
-    Workspace workspace = Workspace.get();
-    Lookup.resolve(survey.lookups(), segments, workspace);
+
+    Lookup.resolve(survey.lookups(), segments);
     Scorer scorer =
         new ScorerCompiler(fields, task.statistics(), survey).compile(task.search().query(), 1);
     var bounds = new BoundCompiler(scorer, segments);
     var top = new TopMatches(task.search().limit(), task.floor());
-    var verifier = new Verifier(scope, scorer, bounds, top, workspace);
+    var verifier = new Verifier(scope, scorer, bounds, top, abandoned);
     // Any order would be right. This one spends little before the bar is high, and once the rarest
     // word of a conjunction is spent, the passes of the others have nothing to do.
     List<Leaf> drivers = bounds.drivers();
     drivers.sort(CHEAPEST_FIRST);
     for (Leaf driver : drivers) {
-      if (!new Pass(driver, scope, verifier, workspace).run(abandoned)) {
-        return null;
-      }
+      new Pass(driver, scope, verifier).run();
       verifier.flush();
       driver.spend();
     }
-    return top.drain();
+    return verifier.wasAbandoned() ? null : top.drain();
   }
 }

@@ -54,7 +54,7 @@ public final class Scope {
   public long[] count(List<Word> words) {
     var lookups = new Lookup[words.size()];
     Arrays.setAll(lookups, i -> new Lookup(words.get(i), segments.length));
-    Lookup.resolve(lookups, segments, Workspace.get());
+    Lookup.resolve(lookups, segments);
     long[] counts = new long[lookups.length];
     for (int segment = 0; segment < segments.length; segment++) {
       for (int i = 0; i < counts.length; i++) {

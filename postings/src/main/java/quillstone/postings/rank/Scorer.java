@@ -14,23 +14,29 @@ sealed interface Scorer {
   /** The score of a row of this segment, or {@link #NO_MATCH}. */
   float score(Row row, int segment);
 
-  /** A term, or several in a row. */
-  record Words(Lookup[] words, Bm25 bm25, short[] codes) implements Scorer {
-    Words(Lookup[] words, Bm25 bm25) {
-      this(words, bm25, new short[2 * words.length]);
+  /** A term, or a phrase: terms at rising distances from the first. Owned by one thread. */
+  record Words(Lookup[] words, int[] distances, Bm25 bm25, int[] terms, short[] codes)
+      implements Scorer {
+    Words(Lookup[] words, int[] distances, Bm25 bm25) {
+      this(words, distances, bm25, new int[words.length], new short[2 * words.length]);
     }
 
     @Override
     public float score(Row row, int segment) {
       int size = 0;
-      for (Lookup word : words) {
-        Postings.OfTerm postings = word.in(segment);
+      for (int i = 0; i < words.length; i++) {
+        Postings.OfTerm postings = words[i].in(segment);
         if (postings == null) {
           return NO_MATCH;
         }
-        size = Codes.write(postings.term(), codes, size);
+        terms[i] = postings.term();
+        size = Codes.write(terms[i], codes, size);
       }
-      int frequency = row.seek(words[0].field()) ? row.count(codes, size) : 0;
+      if (!row.seek(words[0].field())) {
+        return NO_MATCH;
+      }
+      boolean adjacent = distances[words.length - 1] == words.length - 1;
+      int frequency = adjacent ? row.count(codes, size) : row.countSpaced(terms, distances);
       return frequency == 0 ? NO_MATCH : bm25.score(frequency, row.length());
     }
   }

@@ -9,10 +9,10 @@ import quillstone.postings.row.FieldNumbers;
 record ScorerCompiler(FieldNumbers fields, Statistics statistics, Survey survey) {
   Scorer compile(Query query, float boost) {
     return switch (query) {
-      case Query.Term(String field, String text) -> words(field, List.of(text), boost);
-      case Query.Phrase phrase -> words(phrase.field(), phrase.terms(), boost);
+      case Query.Term(String field, String text) -> term(field, text, boost);
+      case Query.Phrase phrase -> words(phrase.field(), phrase.terms(), phrase.positions(), boost);
       case Query.Terms(String field, List<String> texts) -> {
-        var any = texts.stream().map(text -> words(field, List.of(text), 0)).toArray(Scorer[]::new);
+        var any = texts.stream().map(text -> term(field, text, 0)).toArray(Scorer[]::new);
         yield new Scorer.Constant(new Scorer.DisMax(any, 0), boost);
       }
       case Query.Range(String field, long min, long max) ->
@@ -52,15 +52,22 @@ record ScorerCompiler(FieldNumbers fields, Statistics statistics, Survey survey)
     return scorers;
   }
 
-  private Scorer words(String field, List<String> texts, float boost) {
+  private Scorer term(String field, String text, float boost) {
+    return words(field, List.of(text), List.of(0), boost);
+  }
+
+  private Scorer words(String field, List<String> texts, List<Integer> positions, float boost) {
+    int[] distances = new int[texts.size()];
     var words = new Lookup[texts.size()];
     double idf = 0;
     for (int i = 0; i < words.length; i++) {
       words[i] = survey.lookup(field, texts.get(i));
+      distances[i] = positions.get(i) - positions.getFirst();
       idf += statistics.idf(new Query.Term(field, texts.get(i)));
     }
     return new Scorer.Words(
         words,
+        distances,
         new Bm25(
             boost * (float) idf,
             fields.mapping().k1(),

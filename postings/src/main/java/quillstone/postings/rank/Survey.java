@@ -91,7 +91,7 @@ final class Survey {
   private boolean isExact(Query.Phrase phrase) {
     List<Integer> positions = phrase.positions();
     for (int i = 1; i < positions.size(); i++) {
-      if (positions.get(i) != positions.get(i - 1) + 1) {
+      if (positions.get(i) <= positions.get(i - 1)) {
         return false;
       }
     }

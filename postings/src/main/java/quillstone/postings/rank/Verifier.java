@@ -1,7 +1,9 @@
 package quillstone.postings.rank;
 
 import com.carrotsearch.hppc.IntHashSet;
+import java.util.function.BooleanSupplier;
 import org.apache.lucene.util.LongHeap;
+import quillstone.postings.row.Row;
 import quillstone.postings.segment.Batch;
 import quillstone.postings.segment.Segment;
 
@@ -17,11 +19,17 @@ final class Verifier {
   /** Rows fetched together, so that their cache misses overlap. */
   private static final int ROWS_AT_ONCE = 8;
 
+  /** About 20 microseconds of reading rows. */
+  private static final int UNITS_PER_POLL = 1 << 16;
+
+  private static final int OUT_OF_REACH = Integer.MAX_VALUE;
+
   private final Scope scope;
   private final Segment[] segments;
   private final Scorer scorer;
   private final BoundCompiler bounds;
-  private final Workspace workspace;
+  private final Workspace workspace = Workspace.get();
+  private final BooleanSupplier abandoned;
   private final TopMatches top;
 
   /** Minus a bound above an <em>address</em>, which is a segment above a document. */
@@ -30,14 +38,17 @@ final class Verifier {
   private final int[] addresses = new int[ROWS_AT_ONCE];
   private final IntHashSet scored = new IntHashSet(128);
   private int bar;
+  private long unitsRead;
 
-  Verifier(Scope scope, Scorer scorer, BoundCompiler bounds, TopMatches top, Workspace workspace) {
+  Verifier(
+      Scope scope, Scorer scorer, BoundCompiler bounds, TopMatches top, BooleanSupplier abandoned) {
+    this.abandoned = abandoned;
     this.scope = scope;
     segments = scope.segments();
     this.scorer = scorer;
     this.bounds = bounds;
     this.top = top;
-    this.workspace = workspace;
+
     waiting = workspace.nominees;
     waiting.clear();
     bar = bounds.units(top.least());
@@ -45,6 +56,18 @@ final class Verifier {
 
   int bar() {
     return bar;
+  }
+
+  /** If the search is no longer wanted, ends it by raising the bar out of reach. */
+  void poll() {
+    unitsRead = 0;
+    if (abandoned.getAsBoolean()) {
+      bar = OUT_OF_REACH;
+    }
+  }
+
+  boolean wasAbandoned() {
+    return bar == OUT_OF_REACH;
   }
 
   void nominate(int segment, Batch batch) {
@@ -69,6 +92,9 @@ final class Verifier {
         score(addresses[i] >>> 16, addresses[i] & 0xFFFF);
       }
       bar = bounds.units(top.least());
+      if (unitsRead >= UNITS_PER_POLL) {
+        poll();
+      }
     }
     waiting.clear();
   }
@@ -85,7 +111,9 @@ final class Verifier {
   }
 
   private void score(int segment, int document) {
-    float score = scorer.score(segments[segment].read(document, workspace.row), segment);
+    Row row = segments[segment].read(document, workspace.row);
+    unitsRead += row.size();
+    float score = scorer.score(row, segment);
     if (score >= top.least()) {
       top.offer(score, segments[segment].label(document));
     }

@@ -38,6 +38,11 @@ public final class Row {
     return buffer;
   }
 
+  /** How many units the whole row has. */
+  public int size() {
+    return limit;
+  }
+
   /** Moves to the next part, if there is one. */
   public boolean nextField() {
     if (end == limit) {
@@ -137,6 +142,36 @@ public final class Row {
       count += units[from] == codes[0] ? occurs(codes, size, from) : 0;
     }
     return count;
+  }
+
+  /**
+   * How often the part has these terms at these distances from the first, whatever lies between.
+   */
+  public int countSpaced(int[] terms, int[] distances) {
+    int count = 0;
+    while (hasToken()) {
+      if (nextToken() == terms[0]) {
+        int resume = at;
+        count += restFollows(terms, distances) ? 1 : 0;
+        at = resume;
+      }
+    }
+    return count;
+  }
+
+  private boolean restFollows(int[] terms, int[] distances) {
+    int distance = 0;
+    for (int i = 1; i < terms.length; i++) {
+      int token = -1;
+      while (distance < distances[i] && hasToken()) {
+        token = nextToken();
+        distance += token < 0 ? -token : 1;
+      }
+      if (distance != distances[i] || token != terms[i]) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private int occurs(short[] codes, int size, int from) {

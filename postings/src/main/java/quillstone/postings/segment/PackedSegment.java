@@ -85,8 +85,8 @@ public final class PackedSegment implements Segment, AutoCloseable {
   }
 
   @Override
-  public int copyTerm(int term, TermDictionary into, BytesRef scratch) {
-    return terms.copyTerm(term, into, scratch);
+  public int readTerm(int term, BytesRef text) {
+    return terms.read(term, text);
   }
 
   @Override

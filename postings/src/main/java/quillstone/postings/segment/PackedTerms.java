@@ -33,10 +33,15 @@ final class PackedTerms {
 
   private static final int MIN_DENSE_COUNT = 8;
 
+  private static final int PLACED_AT_ONCE = 64;
+
   private final MemorySegment memory;
   private final int slots;
   private final int terms;
   private final int size;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
+  private int touched;
 
   /** Lays out records for keys with these numbers of documents. {@link #post} then fills them. */
   PackedTerms(TermDictionary dictionary, int[] counts, int size, Arena arena) {
@@ -59,8 +64,17 @@ final class PackedTerms {
       memory.set(JAVA_INT, records[key] + COUNT_AND_IMPACT, counts[key] << 8);
       if (key < terms) {
         describe(records[key], key, dictionary.fieldOf(key), dictionary.textOf(key, text));
-        place(records[key], dictionary.hashOf(key));
       }
+    }
+    int[] hashes = new int[PLACED_AT_ONCE];
+    for (int term = 0; term < terms; term++) {
+      if (term % PLACED_AT_ONCE == 0) {
+        for (int i = 0; i < Math.min(PLACED_AT_ONCE, terms - term); i++) {
+          hashes[i] = dictionary.hashOf(term + i);
+        }
+        touched += touchSlots(hashes);
+      }
+      place(records[term], hashes[term % PLACED_AT_ONCE]);
     }
   }
 
@@ -144,13 +158,13 @@ final class PackedTerms {
     return sum;
   }
 
-  int copyTerm(int term, TermDictionary into, BytesRef scratch) {
+  /** Copies a term's bytes, and returns its field. */
+  int read(int term, BytesRef text) {
     long record = recordOf(term);
-    int field = memory.get(JAVA_CHAR, record + FIELD);
-    scratch.length = memory.get(JAVA_CHAR, record + TEXT_LENGTH);
-    scratch.bytes = ArrayUtil.grow(scratch.bytes, scratch.length);
-    MemorySegment.copy(memory, JAVA_BYTE, record + TEXT, scratch.bytes, 0, scratch.length);
-    return into.add(field, scratch, TermDictionary.hash(field, scratch));
+    text.length = memory.get(JAVA_CHAR, record + TEXT_LENGTH);
+    text.bytes = ArrayUtil.grow(text.bytes, text.length);
+    MemorySegment.copy(memory, JAVA_BYTE, record + TEXT, text.bytes, 0, text.length);
+    return memory.get(JAVA_CHAR, record + FIELD);
   }
 
   long bytesUsed() {

@@ -5,8 +5,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.function.IntUnaryOperator;
-import org.apache.lucene.util.BytesRef;
 import quillstone.postings.row.FieldNumbers;
 import quillstone.postings.row.Row;
 import quillstone.postings.row.RowWriter;
@@ -14,7 +12,11 @@ import quillstone.postings.row.TermDictionary;
 
 /** Packs chosen documents of several sources into one segment. Owned by one thread at a time. */
 public final class Packing {
+  private static final int MAX_EXPECTED_TERMS = 500_000;
+
   private final FieldNumbers fields;
+  private final Row row = new Row();
+  private final List<Renumbering> renumberings = new ArrayList<>();
   private final List<Rows> sources = new ArrayList<>();
 
   /** Shard, source and document, so that sorting them puts the documents in order of shard. */
@@ -26,12 +28,15 @@ public final class Packing {
 
   /** Chooses some of the source's documents. In all there may be {@link Segment#MAX_DOCUMENTS}. */
   public void add(Rows source, IntPredicate wanted) {
+    var renumbering = new Renumbering(source);
     for (int document = 0; document < source.size(); document++) {
       if (wanted.test(document)) {
+        renumbering.keep(document, row);
         chosen.add((long) source.shard(document) << 48 | (long) sources.size() << 32 | document);
       }
     }
     sources.add(source);
+    renumberings.add(renumbering);
   }
 
   public boolean isEmpty() {
@@ -48,12 +53,13 @@ public final class Packing {
       throw new IllegalStateException("a segment cannot hold " + chosen.size() + " documents");
     }
     Arrays.sort(chosen.buffer, 0, chosen.size());
-    var terms = new TermDictionary(sources.stream().mapToInt(Rows::termCount).max().orElse(0));
-    List<Renumbering> renumberings =
-        sources.stream().map(source -> new Renumbering(source, terms)).toList();
+    int largest = sources.stream().mapToInt(Rows::termCount).max().orElse(0);
+    var terms = new TermDictionary(Math.min(largest, MAX_EXPECTED_TERMS));
+    renumberings.forEach(renumbering -> renumbering.copyCommonTerms(terms));
+    renumberings.forEach(renumbering -> renumbering.copyOtherTerms(terms));
     var labels = new Label[chosen.size()];
     short[][] rows = new short[chosen.size()][];
-    var row = new Row();
+
     var writer = new RowWriter();
     for (int document = 0; document < rows.length; document++) {
       Rows source = sources.get(sourceOf(document));
@@ -73,31 +79,5 @@ public final class Packing {
   /** The number that a document of the packed segment had in its source. */
   public int oldNumberOf(int document) {
     return (int) chosen.get(document);
-  }
-
-  /**
-   * Copies a source's terms as they are met. So terms that only dead documents had are left behind,
-   * and common terms get the low numbers that take one unit.
-   */
-  private static final class Renumbering implements IntUnaryOperator {
-    private final Rows source;
-    private final TermDictionary into;
-    private final int[] numbers;
-    private final BytesRef scratch = new BytesRef();
-
-    Renumbering(Rows source, TermDictionary into) {
-      this.source = source;
-      this.into = into;
-      numbers = new int[source.termCount()];
-      Arrays.fill(numbers, TermDictionary.ABSENT);
-    }
-
-    @Override
-    public int applyAsInt(int term) {
-      if (numbers[term] == TermDictionary.ABSENT) {
-        numbers[term] = source.copyTerm(term, into, scratch);
-      }
-      return numbers[term];
-    }
   }
 }

@@ -2,7 +2,6 @@ package quillstone.postings.segment;
 
 import org.apache.lucene.util.BytesRef;
 import quillstone.postings.row.Row;
-import quillstone.postings.row.TermDictionary;
 
 /** Documents numbered from 0, as rows with a dictionary: all that a segment is packed from. */
 public interface Rows {
@@ -17,6 +16,9 @@ public interface Rows {
 
   int termCount();
 
-  /** Adds one of these rows' terms to another dictionary, and returns its number there. */
-  int copyTerm(int term, TermDictionary into, BytesRef scratch);
+  /**
+   * Sets {@code text} to a term's bytes, and returns its field. A caller gives each {@code text} to
+   * only one source, which may write to its array.
+   */
+  int readTerm(int term, BytesRef text);
 }

@@ -74,8 +74,9 @@ public final class TailSegment implements Segment {
   }
 
   @Override
-  public int copyTerm(int term, TermDictionary into, BytesRef scratch) {
-    return into.add(recent.terms(), term, scratch);
+  public int readTerm(int term, BytesRef text) {
+    recent.terms().textOf(term, text);
+    return recent.terms().fieldOf(term);
   }
 
   @Override
