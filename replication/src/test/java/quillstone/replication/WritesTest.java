@@ -14,6 +14,7 @@ import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -192,6 +193,19 @@ class WritesTest {
     List.of(A, B, C).forEach(node -> trio.drive(node).makeRoom());
     trio.world.runFor(3 * SECONDS);
     trio.mustWrite(put("d", "x"));
+  }
+
+  @Test
+  void oneReadOfManyLargeDocumentsCannotFillTheCoordinator() {
+    var trio = new Trio(Trio.SMALL);
+    trio.mustWrite(put("d", "x".repeat(50_000)));
+
+    List<Outcome> outcomes =
+        trio.world.await(trio.documents.get(Collections.nCopies(100, "d"), TIMEOUT_NANOS));
+
+    assertThat(outcomes).map(WritesTest::describe).containsOnly("found", "OVERLOADED");
+    assertThat(outcomes).filteredOn(Outcome.Found.class::isInstance).hasSize(20);
+    assertThat(trio.get("d").body()).hasSize(50_000);
   }
 
   @Test

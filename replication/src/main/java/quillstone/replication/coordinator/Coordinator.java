@@ -3,7 +3,6 @@ package quillstone.replication.coordinator;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import quillstone.control.Controllers;
 import quillstone.model.document.Documents;
@@ -17,15 +16,14 @@ import quillstone.replication.ReplicationSettings;
 public final class Coordinator implements Documents {
   private final Loop loop;
   private final int shardCount;
-  private final long limitBytes;
-  private final AtomicLong heldBytes = new AtomicLong();
+  private final Allowance allowance;
   private final CompletableFuture<Quorums> quorums;
 
   private Coordinator(
       Loop loop, int shardCount, ReplicationSettings settings, Supplier<Quorums> onLoop) {
     this.loop = loop;
     this.shardCount = shardCount;
-    this.limitBytes = settings.coordinatorBytes();
+    this.allowance = new Allowance(settings.coordinatorBytes());
     this.quorums = new CompletableFuture<>();
     loop.execute(() -> quorums.complete(onLoop.get()));
   }
@@ -43,29 +41,26 @@ public final class Coordinator implements Documents {
             controllers.state().archive().shardCount(),
             settings,
             () -> new Quorums(loop, network, controllers, settings, meters));
-    meters.gauge("quillstone.coordinator.held.bytes", coordinator.heldBytes);
+    meters.gauge("quillstone.coordinator.held.bytes", coordinator.allowance, Allowance::heldBytes);
     return coordinator;
   }
 
   @Override
   public CompletableFuture<List<Outcome>> write(List<Write> writes, long timeoutNanos) {
-    return admit(Errand.toWrite(writes, shardCount, new Deadline(loop, timeoutNanos)));
+    return admit(Errand.toWrite(writes, shardCount, allowance, new Deadline(loop, timeoutNanos)));
   }
 
   @Override
   public CompletableFuture<List<Outcome>> get(List<String> ids, long timeoutNanos) {
-    return admit(Errand.toRead(ids, shardCount, new Deadline(loop, timeoutNanos)));
+    return admit(Errand.toRead(ids, shardCount, allowance, new Deadline(loop, timeoutNanos)));
   }
 
   private CompletableFuture<List<Outcome>> admit(Errand errand) {
-    long bytes = errand.bytes();
-    var outcomes = errand.outcomes().whenComplete((_, _) -> heldBytes.addAndGet(-bytes));
-    // One request of any size is let in, so that the limit never shuts out a large one for good.
-    if (heldBytes.getAndAdd(bytes) >= limitBytes) {
-      errand.giveUp();
-    } else {
+    if (errand.admit()) {
       loop.execute(() -> errand.start(loop, quorums.resultNow()::survey));
+    } else {
+      errand.giveUp();
     }
-    return outcomes;
+    return errand.outcomes();
   }
 }

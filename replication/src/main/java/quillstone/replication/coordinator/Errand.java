@@ -20,6 +20,7 @@ final class Errand {
   /** The rest of the timeout is for the answer to reach the client. */
   private static final double ANSWER_BY = 0.95;
 
+  private final Allowance allowance;
   private final Deadline deadline;
   private final Outcome[] outcomes;
   private final List<Operation> operations = new ArrayList<>();
@@ -28,27 +29,30 @@ final class Errand {
   private Consumer<Operation> begin = _ -> {};
   private Loop.@Nullable Timer timer;
   private int finished;
-  private long bytes;
+  private long requestBytes;
+  private long heldBytes;
 
-  private Errand(int size, Deadline deadline) {
+  private Errand(int size, Allowance allowance, Deadline deadline) {
+    this.allowance = allowance;
     this.deadline = deadline;
     this.outcomes = new Outcome[size];
   }
 
-  static Errand toRead(List<String> ids, int shardCount, Deadline deadline) {
-    var errand = new Errand(ids.size(), deadline);
+  static Errand toRead(List<String> ids, int shardCount, Allowance allowance, Deadline deadline) {
+    var errand = new Errand(ids.size(), allowance, deadline);
     for (int i = 0; i < ids.size(); i++) {
       errand.firstOfEachId.add(errand.add(Key.of(ids.get(i), shardCount), i, null));
     }
     return errand;
   }
 
-  static Errand toWrite(List<Write> writes, int shardCount, Deadline deadline) {
-    var errand = new Errand(writes.size(), deadline);
+  static Errand toWrite(
+      List<Write> writes, int shardCount, Allowance allowance, Deadline deadline) {
+    var errand = new Errand(writes.size(), allowance, deadline);
     var lastOfId = new HashMap<String, Operation>();
     for (int i = 0; i < writes.size(); i++) {
       Write write = writes.get(i);
-      errand.bytes += write.body().length;
+      errand.requestBytes += write.body().length;
       Operation last = lastOfId.get(write.id());
       if (last != null && last.absorb(i, write)) {
         continue;
@@ -67,12 +71,24 @@ final class Errand {
   private Operation add(Key key, int item, @Nullable Write write) {
     var operation = new Operation(this, key, item, write);
     operations.add(operation);
-    bytes += Operation.OVERHEAD_BYTES;
+    requestBytes += Operation.OVERHEAD_BYTES;
     return operation;
   }
 
-  long bytes() {
-    return bytes;
+  /** Takes memory for the request, if there is room. */
+  boolean admit() {
+    return hold(requestBytes, 0);
+  }
+
+  /** Takes memory for a body that was read, if there is room. */
+  boolean holdBody(int bytes) {
+    return hold(bytes, requestBytes);
+  }
+
+  private boolean hold(long bytes, long exemptBytes) {
+    boolean room = allowance.tryTake(bytes, exemptBytes);
+    heldBytes += room ? bytes : 0;
+    return room;
   }
 
   Deadline deadline() {
@@ -114,6 +130,8 @@ final class Errand {
       if (timer != null) {
         timer.cancel();
       }
+      allowance.release(heldBytes);
+      heldBytes = 0;
       result.complete(Arrays.asList(outcomes));
     }
   }

@@ -77,6 +77,14 @@ final class Operation {
     return last.write == null ? 0 : last.write.body().length;
   }
 
+  /** Accounts for a body that was read, and refuses the operation if there is no room for it. */
+  boolean mayKeep(Change read) {
+    if (!done && !errand.holdBody(read.body().length)) {
+      finish(new Refused(Reason.OVERLOADED, "too many large documents are being read at once"));
+    }
+    return !done;
+  }
+
   void beginSurvey() {
     surveys++;
     obstacle = Reason.NO_MAJORITY;

@@ -102,7 +102,9 @@ final class Settling {
       timer.cancel();
     }
     for (int i = 0; i < changes.size(); i++) {
-      settle(quorums, items.get(i), changes.get(i));
+      if (items.get(i).operation.mayKeep(changes.get(i))) {
+        settle(quorums, items.get(i), changes.get(i));
+      }
     }
     items = items.stream().skip(changes.size()).filter(i -> !i.operation.isDone()).toList();
     if (!items.isEmpty()) {
