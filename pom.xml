@@ -25,6 +25,7 @@
     <module>transport</module>
     <module>http</module>
     <module>security</module>
+    <module>console</module>
     <module>node</module>
     <module>client</module>
     <module>bench</module>
@@ -100,6 +101,11 @@
       <dependency>
         <groupId>quillstone</groupId>
         <artifactId>quillstone-security</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>quillstone</groupId>
+        <artifactId>quillstone-console</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

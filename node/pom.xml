@@ -28,6 +28,10 @@
     </dependency>
     <dependency>
       <groupId>quillstone</groupId>
+      <artifactId>quillstone-console</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>quillstone</groupId>
       <artifactId>quillstone-security</artifactId>
     </dependency>
     <dependency>

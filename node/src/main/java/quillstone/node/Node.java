@@ -4,15 +4,18 @@ import java.io.IOException;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quillstone.console.Console;
 import quillstone.control.ControlClient;
 import quillstone.control.Operator;
 import quillstone.http.WarmUp;
 import quillstone.http.server.HttpServer;
 import quillstone.http.status.FaultsApi;
+import quillstone.http.status.RackPauseApi;
 import quillstone.http.status.StatusApi;
 import quillstone.model.cluster.Role;
 import quillstone.model.schema.Archive;
 import quillstone.postings.RankingWarmUp;
+import quillstone.transport.fault.Pause;
 
 /** Starts a node's roles, in the order in which they need each other. */
 public final class Node {
@@ -48,12 +51,23 @@ public final class Node {
       DataRole.start(machine, control, archive);
     }
     if (config.self().has(Role.COORDINATOR)) {
+      http.serve(Console.routes(config.faults()));
       http.serve(MembershipApi.afterJoining(new Operator(control)));
       http.serve(CoordinatorRole.start(machine, control, archive));
+    }
+    if (config.faults()) {
+      serveRackPauses(machine, control, http);
     }
     http.ready();
     log.info("{} is ready at {}", config.self().id(), config.self().http());
     new CountDownLatch(1).await();
+  }
+
+  private static void serveRackPauses(Machine machine, ControlClient control, HttpServer http) {
+    var network = machine.network();
+    network.listen(Pause.PROTOCOL, machine.newLoop("pauses"), (_, pause) -> pause.suffer());
+    http.serve(
+        new RackPauseApi(() -> control.state().members(), network.port(Pause.PROTOCOL)).routes());
   }
 
   /**

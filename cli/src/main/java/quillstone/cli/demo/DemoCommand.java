@@ -52,7 +52,7 @@ public final class DemoCommand implements Callable<Integer> {
     show("A court seals the deposition.", "takedown", at, "--reason=Sealed by order", "filing-7");
     show("Loading it again does not bring it back.", "load", at, samples.toString());
     show("No replica will ever serve it.", "search", at, "--size=5", QUERY);
-    System.out.printf("%nThe API is at http://127.0.0.1:%d/%n", port);
+    System.out.printf("%nThe console is at http://127.0.0.1:%d/_console%n", port);
     System.out.printf("Stop the cluster with: bin/quillstone cluster down %s%n", at);
     return 0;
   }

@@ -1,0 +1,156 @@
+package quillstone.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.system.harness.Program.quillstone;
+import static quillstone.system.harness.RunningCluster.PATIENCE;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.OutputType;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import quillstone.system.harness.Browser;
+import quillstone.system.harness.Http;
+import quillstone.system.harness.Program;
+import quillstone.system.harness.RunningCluster;
+
+/** The console in a real browser. Screenshots go to this module's target folder. */
+class ConsoleTest {
+  private static ChromeDriver browser;
+  private static RunningCluster cluster;
+  private static Http api;
+
+  @BeforeAll
+  static void start(@TempDir Path folder) {
+    browser = Browser.open();
+    cluster = new RunningCluster(folder, 3, 48);
+    api = cluster.http("n1");
+    quillstone(
+            "load",
+            "--dir",
+            folder,
+            Program.HOME.resolve(
+                "cli/src/main/resources/quillstone/cli/demo/demo-documents.ndjson"))
+        .expectSuccess();
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    if (browser != null) {
+      browser.quit();
+    }
+    if (cluster != null) {
+      cluster.close();
+    }
+  }
+
+  @BeforeEach
+  void open() {
+    cluster.awaitGreen("n1");
+    browser.get(api.url() + "/_console");
+    await(() -> !one("#summary").getText().isEmpty());
+  }
+
+  @Test
+  void showsSnippetsAndNarrowsByAFacet() {
+    search("dredging");
+    await(() -> texts("#hits mark").contains("Dredging") && texts("#hits h3").size() == 6);
+
+    browser.findElement(By.xpath("//nav//button[span='news']")).click();
+    await(() -> texts("#hits h3").size() == 3);
+    browser.findElement(By.xpath("//nav//button[span='2024']")).click();
+    await(() -> texts("#hits h3").size() == 1);
+
+    assertThat(texts("#hits h3")).containsExactly("North channel back at full depth");
+  }
+
+  @Test
+  void showsStoredMarkupAsTextAndTakesItDown() throws IOException {
+    String markup = "<img src=x onerror=alert(1)> <b>walrus</b>";
+    api.put("a%2Fb%3F%3Ci%3E", markup);
+    search("walrus");
+    await(() -> texts("#hits h3").equals(List.of(markup)));
+    assertThat(texts("#hits img, #hits b, #hits i")).isEmpty();
+
+    one("#hits button").click();
+    one("#reason").sendKeys("Sealed <by> order", Keys.ENTER);
+    await(() -> one("#receipt").isDisplayed());
+
+    assertThat(one("#receipt").getText())
+        .contains("a/b?<i>", "Sealed <by> order", "anonymous")
+        .doesNotContain("undefined", "false");
+    screenshot("receipt");
+    await(() -> texts("#hits h3").isEmpty());
+    assertThat(api.put("a%2Fb%3F%3Ci%3E", "again").status()).isEqualTo(410);
+  }
+
+  @Test
+  void answersStayCompleteWhileAVisitorPausesARack() throws IOException {
+    search("harbour OR dredging");
+    one("#repeat").click();
+    await(() -> one("#outcomes").getText().matches("Last minute: [4-9]\\d complete.*"));
+    double partialBefore = api.metric("quillstone_search_shards_missing_total");
+
+    one(".rack button").click();
+    await(() -> texts("#racks .UNASSIGNED").size() == 48);
+    screenshot("paused-rack");
+    await(() -> texts("#racks .STARTED").size() == 3 * 48);
+
+    assertThat(api.metric("quillstone_search_shards_missing_total")).isEqualTo(partialBefore);
+  }
+
+  @Test
+  void warnsPlainlyOfAPartialAnswer() throws IOException {
+    cluster
+        .names()
+        .forEach(
+            node ->
+                cluster.http(node).post("/_faults", "{\"kind\": \"slow_shards\", \"share\": 1}"));
+    try {
+      search("ferry");
+      await(() -> one("#search-warning").isDisplayed());
+
+      assertThat(one("#search-warning").getText())
+          .startsWith("This answer is partial: 48 of 48 shards");
+      screenshot("partial");
+    } finally {
+      cluster.names().forEach(node -> cluster.http(node).send("DELETE", "/_faults", ""));
+    }
+  }
+
+  private static void search(String words) {
+    one("#query").sendKeys(words, Keys.ENTER);
+  }
+
+  private static WebElement one(String selector) {
+    return browser.findElement(By.cssSelector(selector));
+  }
+
+  @SuppressWarnings("unchecked")
+  private static List<String> texts(String selector) {
+    return (List<String>)
+        browser.executeScript(
+            "return [...document.querySelectorAll(arguments[0])].map(e => e.textContent)",
+            selector);
+  }
+
+  private static void await(Callable<Boolean> condition) {
+    Awaitility.await().atMost(PATIENCE).until(condition);
+  }
+
+  private static void screenshot(String name) throws IOException {
+    Files.write(
+        Path.of("target", "console-" + name + ".png"), browser.getScreenshotAs(OutputType.BYTES));
+  }
+}
