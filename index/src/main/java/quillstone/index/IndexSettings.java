@@ -7,6 +7,7 @@ import quillstone.postings.PostingsSettings;
  *
  * @param applyThreads analyze and compress the documents written
  * @param foldThreads all but one are used only when writes come faster than one can fold
+ * @param upkeepShare how much of its time a folding or merging thread works while searches come
  * @param recentBytes the heap for recent changes. As much again holds those being folded.
  */
 public record IndexSettings(
@@ -14,11 +15,15 @@ public record IndexSettings(
     int applyThreads,
     int foldThreads,
     int mergeThreads,
+    double upkeepShare,
     long recentBytes,
     PostingsSettings postings) {
   public IndexSettings {
     if (searchThreads < 1 || applyThreads < 1 || foldThreads < 1 || mergeThreads < 1) {
       throw new IllegalArgumentException("the index needs at least one thread of each kind");
+    }
+    if (upkeepShare <= 0 || upkeepShare > 1) {
+      throw new IllegalArgumentException("the share of upkeep must be above 0 and at most 1");
     }
   }
 
@@ -26,9 +31,10 @@ public record IndexSettings(
   public static IndexSettings forMachine(int cores, long heapBytes) {
     return new IndexSettings(
         Math.clamp(cores, 2, 12),
-        Math.clamp(cores / 2, 1, 4),
-        Math.clamp(cores / 2, 1, 4),
+        Math.clamp(cores - 1, 1, 4),
+        Math.clamp(cores - 1, 1, 4),
         Math.clamp(cores / 8, 1, 2),
+        Math.clamp(cores / 10.0, 0.2, 1),
         heapBytes / 12,
         PostingsSettings.standard());
   }

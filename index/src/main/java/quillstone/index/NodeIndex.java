@@ -13,6 +13,7 @@ import quillstone.index.disk.Segments;
 import quillstone.index.search.Searcher;
 import quillstone.index.state.Derived;
 import quillstone.index.state.Ledger;
+import quillstone.index.upkeep.Pace;
 import quillstone.index.upkeep.Recovery;
 import quillstone.index.upkeep.Upkeep;
 import quillstone.index.upkeep.Workers;
@@ -39,7 +40,8 @@ public final class NodeIndex implements Closeable {
   public static NodeIndex open(
       Path folder, Archive archive, DiskGate gate, IndexSettings settings, MeterRegistry meters)
       throws IOException {
-    var index = new NodeIndex(new IndexFolder(folder, gate), archive, settings, meters);
+    var index =
+        new NodeIndex(new IndexFolder(folder, Pace.restingAt(gate)), archive, settings, meters);
     // The folder may be new, and its own name must be durable before any commit inside it is.
     IOUtils.fsync(folder.toAbsolutePath().getParent(), true);
     return index;
@@ -59,12 +61,20 @@ public final class NodeIndex implements Closeable {
       IOUtils.closeWhileHandlingException(janitor::close, folder, segments);
       throw e;
     }
+    var pace = new Pace(settings.upkeepShare());
     upkeep =
         Upkeep.start(
-            archive, ledger, segments, settings.foldThreads(), settings.mergeThreads(), meters);
+            archive,
+            ledger,
+            segments,
+            pace,
+            settings.foldThreads(),
+            settings.mergeThreads(),
+            meters);
     store = new SegmentStore(archive, segments, ledger, upkeep, settings.applyThreads());
     searcher =
-        new Searcher(archive, ledger, upkeep.scrubber()::suspect, settings.searchThreads(), meters);
+        new Searcher(
+            archive, ledger, pace, upkeep.scrubber()::suspect, settings.searchThreads(), meters);
     Gauge.builder("quillstone.index.recent.bytes", ledger::recentBytes).register(meters);
     Gauge.builder("quillstone.index.segments", () -> segments.all().size()).register(meters);
     Gauge.builder("quillstone.index.disk.bytes", this::diskBytes).register(meters);

@@ -11,10 +11,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import org.HdrHistogram.ConcurrentHistogram;
 import quillstone.bench.workload.Corpus;
 import quillstone.bench.workload.QueryMix;
 import quillstone.bench.workload.Share;
@@ -44,12 +46,15 @@ final class StoreBenchmark {
   private static final int WRITES_PER_SECOND = Integer.getInteger("rate", 3000);
   private static final int QUERIES = Integer.getInteger("queries", 2000);
 
+  private static final int SEARCHES_PER_SECOND = Integer.getInteger("searches", 0);
+
   private interface Phase {
     void run() throws IOException;
   }
 
   private final Corpus corpus = new StandardCorpus(1);
   private final AtomicInteger clock = new AtomicInteger();
+  private final List<Task> tasks = new ArrayList<>();
   private final TestIndex index;
   private final int documents;
 
@@ -62,6 +67,17 @@ final class StoreBenchmark {
     var archive = new Archive("archive", Integer.parseInt(arguments[1]), Mapping.DEFAULT);
     Runtime runtime = Runtime.getRuntime();
     var settings = IndexSettings.forMachine(runtime.availableProcessors(), runtime.maxMemory());
+    if (System.getProperty("share") != null) {
+      settings =
+          new IndexSettings(
+              settings.searchThreads(),
+              settings.applyThreads(),
+              settings.foldThreads(),
+              settings.mergeThreads(),
+              Double.parseDouble(System.getProperty("share")),
+              settings.recentBytes(),
+              settings.postings());
+    }
     long start = System.nanoTime();
     try (var index = new TestIndex(Path.of(arguments[0]), archive, settings, DiskGate.OPEN)) {
       System.out.printf("created in %.2f s%n", (System.nanoTime() - start) / 1e9);
@@ -76,6 +92,12 @@ final class StoreBenchmark {
     index.checkpoint();
     searches(1);
     measure("write", writes, () -> write(writes));
+    if (SEARCHES_PER_SECOND > 0) {
+      measure(
+          "write and search",
+          writes,
+          () -> searchWhile(CompletableFuture.runAsync(() -> write(writes))));
+    }
     searches(2);
     index.checkpoint();
     measure("restart", documents, index::restart);
@@ -98,7 +120,7 @@ final class StoreBenchmark {
 
   /** Reads the heads first, as a replica does. */
   private void write(int writes) {
-    var mix = new WriteMix(documents, documents, 1, Share.ALL);
+    var mix = new WriteMix(documents, documents, clock.get(), Share.ALL);
     long start = System.nanoTime();
     long slowest = 0;
     for (int done = 0; done < writes; done += WRITES_PER_CALL) {
@@ -117,11 +139,29 @@ final class StoreBenchmark {
     System.out.printf("the slowest write took %.1f ms%n", slowest / 1e6);
   }
 
+  /** Sends searches when they are due, whether or not earlier ones have been answered. */
+  private void searchWhile(CompletableFuture<Void> writing) {
+    var micros = new ConcurrentHistogram(3);
+    long due = System.nanoTime();
+    for (int i = 0; !writing.isDone(); i++, due += 1_000_000_000L / SEARCHES_PER_SECOND) {
+      LockSupport.parkNanos(due - System.nanoTime());
+      long sent = due;
+      var _ =
+          index
+              .start(tasks.get(i % tasks.size()), index.all)
+              .finding
+              .thenRun(() -> micros.recordValue((System.nanoTime() - sent) / 1000));
+    }
+    for (double percentile : new double[] {50, 90, 99, 99.9}) {
+      System.out.printf("p%s %.1f ms, ", percentile, micros.getValueAtPercentile(percentile) / 1e3);
+    }
+  }
+
   private void searches(int seed) throws IOException {
     var mix = new QueryMix(QueryMix.Kind.UNIQUE, corpus, documents, seed);
     for (String label : List.of("warm-up ", "")) {
       var queries = new ArrayList<>(IntStream.range(0, QUERIES).mapToObj(_ -> mix.next()).toList());
-      var tasks = new ArrayList<Task>();
+      tasks.clear();
       measure(
           label + "measure",
           QUERIES,

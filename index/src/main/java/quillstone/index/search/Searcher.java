@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import quillstone.index.state.Ledger;
 import quillstone.index.state.Snapshot;
+import quillstone.index.upkeep.Pace;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Archive;
 import quillstone.model.store.ShardSearcher;
@@ -12,6 +13,7 @@ import quillstone.model.store.ShardSearcher;
 /** Searches the shards of a ledger. */
 public final class Searcher implements ShardSearcher, AutoCloseable {
   private final Ledger ledger;
+  private final Pace pace;
   private final Scheduler scheduler;
   private final Execution.Context context;
 
@@ -21,10 +23,12 @@ public final class Searcher implements ShardSearcher, AutoCloseable {
   public Searcher(
       Archive archive,
       Ledger ledger,
+      Pace pace,
       Consumer<ShardSet> onFailure,
       int threads,
       MeterRegistry meters) {
     this.ledger = ledger;
+    this.pace = pace;
     scheduler = new Scheduler(threads, meters);
     context =
         new Execution.Context(
@@ -33,6 +37,7 @@ public final class Searcher implements ShardSearcher, AutoCloseable {
 
   @Override
   public void search(List<? extends Job> jobs) {
+    pace.noteSearch();
     for (Job job : jobs) {
       // Pinned here, not when the job's turn comes: by then a shard that the caller proved fresh
       // may have been dropped and created again, empty.

@@ -26,9 +26,13 @@ public final class Folds implements AutoCloseable {
   private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
   private static final Duration HELPER_PAUSE = Duration.ofMillis(20);
 
+  private static final double URGENT_FILL = 0.4;
+  private static final double URGENCY_PER_HELPER = 0.25;
+
   private final Ledger ledger;
   private final Segments segments;
   private final Merges merges;
+  private final Pace pace;
   private final Timer timer;
   private final Workers leader = new Workers("index-fold-lead", 1);
   private final Workers helpers;
@@ -36,10 +40,17 @@ public final class Folds implements AutoCloseable {
   /** The segments of the fold in progress. They outlast a failure, so that a retry goes on. */
   private final Map<Integer, Segment> written = new ConcurrentHashMap<>();
 
-  public Folds(Ledger ledger, Segments segments, Merges merges, int threads, MeterRegistry meters) {
+  public Folds(
+      Ledger ledger,
+      Segments segments,
+      Merges merges,
+      Pace pace,
+      int threads,
+      MeterRegistry meters) {
     this.ledger = ledger;
     this.segments = segments;
     this.merges = merges;
+    this.pace = pace;
     timer = meters.timer("quillstone.index.folds");
     helpers = new Workers("index-fold", threads);
     ledger.onFrozen(() -> leader.start(this::foldFrozen));
@@ -73,8 +84,8 @@ public final class Folds implements AutoCloseable {
     waiting.removeIf(shard -> shard.frozen().isEmpty() || written.containsKey(shard.number()));
     var running = new CompletableFuture<?>[helpers.threads()];
     for (int i = 0; i < running.length; i++) {
-      double neededFill = 0.5 * i / running.length;
-      running[i] = helpers.run(() -> foldEach(waiting, reader, neededFill));
+      double neededUrgency = i == 0 ? 0 : 1 + (i - 1) * URGENCY_PER_HELPER;
+      running[i] = helpers.run(() -> foldEach(waiting, reader, neededUrgency));
     }
     CompletableFuture.allOf(running).join();
     ledger.finishFold(written);
@@ -82,10 +93,15 @@ public final class Folds implements AutoCloseable {
     timer.record(System.nanoTime() - start, TimeUnit.NANOSECONDS);
   }
 
-  private void foldEach(Queue<Shard> waiting, RecentReader reader, double neededFill)
+  /** At 1 the first thread no longer rests, and the second joins it. */
+  private double urgency() {
+    return ledger.fill() / URGENT_FILL;
+  }
+
+  private void foldEach(Queue<Shard> waiting, RecentReader reader, double neededUrgency)
       throws IOException {
     while (!waiting.isEmpty()) {
-      if (ledger.fill() < neededFill) {
+      if (urgency() < neededUrgency) {
         LockSupport.parkNanos(HELPER_PAUSE.toNanos());
         continue;
       }
@@ -95,7 +111,9 @@ public final class Folds implements AutoCloseable {
           merges.relieve(shard.number());
           written.put(
               shard.number(),
-              Fold.write(segments, shard.number(), shard.frozen().values(), reader));
+              pace.run(
+                  this::urgency,
+                  () -> Fold.write(segments, shard.number(), shard.frozen().values(), reader)));
         } catch (IOException | RuntimeException | Error e) {
           waiting.clear();
           throw e;

@@ -35,6 +35,7 @@ public final class Merges implements AutoCloseable {
   private final Ledger ledger;
   private final Segments segments;
   private final Scrubber scrubber;
+  private final Pace pace;
   private final Workers workers;
   private final Counter rowsWritten;
   private final Set<Segment> claimed = new HashSet<>();
@@ -43,10 +44,16 @@ public final class Merges implements AutoCloseable {
   private MergeRule rule = MergeRule.THRIFTY;
 
   public Merges(
-      Ledger ledger, Segments segments, Scrubber scrubber, int threads, MeterRegistry meters) {
+      Ledger ledger,
+      Segments segments,
+      Scrubber scrubber,
+      Pace pace,
+      int threads,
+      MeterRegistry meters) {
     this.ledger = ledger;
     this.segments = segments;
     this.scrubber = scrubber;
+    this.pace = pace;
     rowsWritten = meters.counter("quillstone.index.merged.rows");
     workers = new Workers("index-merge", threads);
     for (int i = 0; i < threads; i++) {
@@ -114,9 +121,10 @@ public final class Merges implements AutoCloseable {
 
   private void mergeWhileAny(int shard, UnaryOperator<List<MaskedSegment>> choice)
       throws IOException {
-    for (Merge merge; (merge = claim(shard, choice)) != null; ) {
+    for (Merge next; (next = claim(shard, choice)) != null; ) {
+      Merge merge = next;
       try {
-        ledger.finishMerge(merge.write(segments));
+        ledger.finishMerge(pace.run(() -> urgency(shard), () -> merge.write(segments)));
         rowsWritten.increment(merge.sources().stream().mapToInt(MaskedSegment::keptRows).sum());
       } catch (CorruptIndexException e) {
         scrubber.verify(shard);
@@ -127,6 +135,11 @@ public final class Merges implements AutoCloseable {
         release(merge);
       }
     }
+  }
+
+  /** Reaches 1 when the shard has so many segments that a fold has to wait for a merge. */
+  private double urgency(int shard) {
+    return Math.max(0, 2.0 * segmentsOf(ledger.peek(), shard).count() / MAX_SEGMENTS_PER_SHARD - 1);
   }
 
   /** Chooses among the segments that no other merge has. */

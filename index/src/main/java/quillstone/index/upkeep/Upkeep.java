@@ -13,13 +13,14 @@ public record Upkeep(Folds folds, Merges merges, Commits commits, Scrubber scrub
       Archive archive,
       Ledger ledger,
       Segments segments,
+      Pace pace,
       int foldThreads,
       int mergeThreads,
       MeterRegistry meters) {
     var commits = new Commits(archive, ledger, segments.folder());
     var scrubber = new Scrubber(ledger, commits);
-    var merges = new Merges(ledger, segments, scrubber, mergeThreads, meters);
-    var folds = new Folds(ledger, segments, merges, foldThreads, meters);
+    var merges = new Merges(ledger, segments, scrubber, pace, mergeThreads, meters);
+    var folds = new Folds(ledger, segments, merges, pace, foldThreads, meters);
     return new Upkeep(
         folds, merges, commits, scrubber, new Eraser(segments, folds, merges, commits));
   }

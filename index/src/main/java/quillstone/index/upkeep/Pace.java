@@ -1,0 +1,82 @@
+package quillstone.index.upkeep;
+
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.DoubleSupplier;
+import org.apache.lucene.util.IOSupplier;
+import quillstone.model.runtime.DiskGate;
+
+/**
+ * Spreads folds and merges out while the node is being searched. At full speed each takes a core
+ * for seconds, and on a small machine the searches of those seconds are late. Thread-safe.
+ */
+public final class Pace {
+  /** A node that has had no search for this long has no reason to hold back. */
+  private static final long UNSEARCHED_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private static final long MIN_WORK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  /** A longer stretch was a wait for the disk or the processor, and earns no longer rest. */
+  private static final long MAX_WORK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private static final ScopedValue<Worker> WORKER = ScopedValue.newInstance();
+
+  private final double share;
+  private volatile long lastSearchNanos = System.nanoTime() - UNSEARCHED_NANOS;
+
+  /**
+   * @param share how much of its time a paced thread may work, above 0 and up to 1
+   */
+  public Pace(double share) {
+    this.share = share;
+  }
+
+  public void noteSearch() {
+    lastSearchNanos = System.nanoTime();
+  }
+
+  /**
+   * Lucene's merges have no steps, but they write all along. So a paced thread rests at the gate.
+   */
+  public static DiskGate restingAt(DiskGate gate) {
+    return () -> {
+      if (WORKER.isBound()) {
+        WORKER.get().rest();
+      }
+      gate.pass();
+    };
+  }
+
+  /**
+   * @param urgency from 0, for the node's share, to 1 or more, for no rest at all
+   */
+  <T> T run(DoubleSupplier urgency, IOSupplier<T> work) throws IOException {
+    var worker = new Worker(urgency);
+    T result = ScopedValue.where(WORKER, worker).call(work::get);
+    worker.rest();
+    return result;
+  }
+
+  private final class Worker {
+    private final DoubleSupplier urgency;
+    private long restedNanos = System.nanoTime();
+
+    Worker(DoubleSupplier urgency) {
+      this.urgency = urgency;
+    }
+
+    void rest() {
+      long now = System.nanoTime();
+      if (now - restedNanos < MIN_WORK_NANOS) {
+        return;
+      }
+      if (now - lastSearchNanos < UNSEARCHED_NANOS) {
+        double working = share + (1 - share) * Math.min(1, urgency.getAsDouble());
+        LockSupport.parkNanos(
+            (long) (Math.min(now - restedNanos, MAX_WORK_NANOS) * (1 / working - 1)));
+      }
+      restedNanos = System.nanoTime();
+    }
+  }
+}
