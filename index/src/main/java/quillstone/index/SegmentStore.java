@@ -15,6 +15,7 @@ import quillstone.index.disk.Segments;
 import quillstone.index.state.Ledger;
 import quillstone.index.state.NotHeldException;
 import quillstone.index.state.Opened;
+import quillstone.index.state.Page;
 import quillstone.index.state.Place;
 import quillstone.index.state.Prepared;
 import quillstone.index.state.Snapshot;
@@ -121,15 +122,12 @@ final class SegmentStore implements ShardStore, AutoCloseable {
 
   @Override
   public CompletableFuture<List<Head>> scan(int shard, String afterId, int limit) {
-    return reading(
-        () -> ShardSet.of(shard),
-        snapshot -> {
-          var heads = new ArrayList<Head>();
-          for (Held held : snapshot.scan(shard, afterId, limit)) {
-            heads.add(head(new Key(shard, held.id().utf8ToString()), held));
-          }
-          return heads;
-        });
+    return headsOf(shard, snapshot -> Page.ofAll(snapshot, shard, afterId, limit));
+  }
+
+  @Override
+  public CompletableFuture<List<Head>> takedowns(int shard, String afterId, int limit) {
+    return headsOf(shard, snapshot -> Page.ofTakedowns(snapshot, shard, afterId, limit));
   }
 
   @Override
@@ -170,6 +168,18 @@ final class SegmentStore implements ShardStore, AutoCloseable {
       prepared.add(Prepared.of(change, archive.mapping(), analyzer));
     }
     return prepared;
+  }
+
+  private CompletableFuture<List<Head>> headsOf(int shard, Reading<List<Held>> page) {
+    return reading(
+        () -> ShardSet.of(shard),
+        snapshot -> {
+          var heads = new ArrayList<Head>();
+          for (Held held : page.from(snapshot)) {
+            heads.add(head(new Key(shard, held.id().utf8ToString()), held));
+          }
+          return heads;
+        });
   }
 
   private <T> CompletableFuture<List<T>> lookUp(

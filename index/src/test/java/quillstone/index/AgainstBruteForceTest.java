@@ -60,6 +60,7 @@ class AgainstBruteForceTest {
             index.restart();
             index.apply(log);
           }
+          case 5 -> await(index.store().erase(index.all));
           case 4 -> index.apply(changes);
           default -> {}
         }
@@ -86,6 +87,15 @@ class AgainstBruteForceTest {
     for (int shard : index.all) {
       assertThat(index.scan(shard, page))
           .isEqualTo(in(ShardSet.of(shard), expected).stream().map(Change::head).toList());
+      assertThat(await(index.store().takedowns(shard, "d2", page)))
+          .isEqualTo(
+              index.scan(shard, page).stream()
+                  .filter(
+                      head ->
+                          head.version().takenDown()
+                              && HitOrder.compareText(head.key().id(), "d2") > 0)
+                  .limit(page)
+                  .toList());
     }
   }
 

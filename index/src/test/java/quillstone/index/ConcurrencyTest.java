@@ -13,7 +13,6 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Hit;
@@ -39,11 +38,11 @@ class ConcurrencyTest {
               IntStream.range(0, 3)
                   .mapToObj(seed -> inThread(() -> overwrite(index, applied, seed)))
                   .toArray(CompletableFuture<?>[]::new));
-      var erasing =
+      var tidying =
           inThread(
               () -> {
                 while (!writing.isDone()) {
-                  await(index.store().erase(ShardSet.of(0)));
+                  index.checkpoint();
                   await(index.node.tidy());
                 }
               });
@@ -55,7 +54,7 @@ class ConcurrencyTest {
             .allMatch(hit -> hit.version() >= least[Integer.parseInt(hit.id().substring(1))]);
       } while (!writing.isDone());
       await(writing);
-      await(erasing);
+      await(tidying);
       assertThat(index.meters.timer("quillstone.index.folds").count()).isGreaterThan(10);
     }
   }

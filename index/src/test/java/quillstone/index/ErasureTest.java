@@ -20,20 +20,20 @@ class ErasureTest {
   private final Changes changes = new Changes(3);
 
   @Test
-  void noVersionOfATakenDownOrReplacedDocumentIsLeftInAnyFile() throws IOException {
+  void noVersionOfATakenDownDocumentIsLeftInAnyFile() throws IOException {
     try (var index = new TestIndex(folder, changes.archive, ROOMY)) {
       index.apply(changes.puts(600, "public"));
       for (String version : List.of("first", "second", "third")) {
         index.checkpoint();
         index.apply(List.of(secret("sealed", version), secret("redacted", version)));
       }
-      index.apply(List.of(changes.takedown("sealed"), changes.put("redacted", "public")));
+      index.apply(List.of(changes.takedown("sealed"), changes.takedown("redacted")));
       assertThat(DecodedFiles.text(folder)).contains("secretsecondtitle", "secretsecondbody");
 
       await(index.store().erase(index.all));
 
       assertThat(DecodedFiles.text(folder)).contains("public").doesNotContain("secret");
-      assertThat(index.ids(new Query.Term("body", "public"))).hasSize(601);
+      assertThat(index.ids(new Query.Term("body", "public"))).hasSize(600);
     }
   }
 

@@ -10,6 +10,7 @@ import org.apache.lucene.index.CodecReader;
 import org.apache.lucene.index.CorruptIndexException;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.store.IndexInput;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +80,12 @@ public final class Segment implements Closeable {
   /** How many of the rows are documents. */
   public int documents() {
     return lucene == null ? 0 : lucene.maxDoc();
+  }
+
+  /** The number of the document with this id, superseded or not, or {@link RowTable#ABSENT}. */
+  public int documentOf(BytesRef id) throws IOException {
+    int row = rows.find(id);
+    return row < documents() ? row : RowTable.ABSENT;
   }
 
   /** Reads the whole file, and throws {@link CorruptIndexException} if it has changed. */

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.index.disk.Held;
 import quillstone.index.disk.Mask;
 import quillstone.index.disk.RowTable;
+import quillstone.index.disk.Segment;
 import quillstone.index.state.Place;
 import quillstone.index.state.Recent;
 import quillstone.index.state.Snapshot;
@@ -35,7 +36,7 @@ sealed interface Leaf {
   /** The documents with these keys, in order. Some may not be accepted. */
   int[] documents(Map<Integer, List<Key>> keysByShard) throws IOException;
 
-  record OnDisk(int shard, LeafReader reader, RowTable rows, Mask mask) implements Leaf {
+  record OnDisk(int shard, LeafReader reader, Segment segment, Mask mask) implements Leaf {
     @Override
     public @Nullable Bits accepted() {
       return mask.count() == 0 ? null : mask.visible(reader.maxDoc());
@@ -48,20 +49,20 @@ sealed interface Leaf {
 
     @Override
     public Held held(int document) {
-      return rows.get(document);
+      return segment.rows().get(document);
     }
 
     @Override
     public RowTable.Test idsThrough(BytesRef id) throws IOException {
-      return rows.idsThrough(id);
+      return segment.rows().idsThrough(id);
     }
 
     @Override
     public int[] documents(Map<Integer, List<Key>> keysByShard) throws IOException {
       var documents = IntStream.builder();
       for (Key key : keysByShard.getOrDefault(shard, List.of())) {
-        int row = rows.find(new BytesRef(key.id()));
-        if (row != RowTable.ABSENT && row < reader.maxDoc()) {
+        int row = segment.documentOf(new BytesRef(key.id()));
+        if (row != RowTable.ABSENT) {
           documents.add(row);
         }
       }

@@ -44,7 +44,7 @@ final class Leaves {
     for (MaskedSegment masked : snapshot.shard(shard).segments()) {
       LeafReader reader = masked.segment().reader();
       if (reader != null) {
-        queued.add(new Leaf.OnDisk(shard, reader, masked.segment().rows(), masked.current()));
+        queued.add(new Leaf.OnDisk(shard, reader, masked.segment(), masked.current()));
       }
     }
   }

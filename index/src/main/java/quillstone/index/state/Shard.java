@@ -4,13 +4,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
-import quillstone.index.disk.Held;
 import quillstone.index.disk.RowTable;
 import quillstone.index.disk.Segment;
 
@@ -58,35 +56,6 @@ public record Shard(
         : recent.values().stream()
             .flatMap(newest -> Stream.ofNullable(Entry.asOf(newest, sequence)))
             .toList();
-  }
-
-  /** The versions of the first ids above {@code after}. */
-  List<Held> scan(BytesRef after, int limit, long sequence) throws IOException {
-    var first = new TreeMap<BytesRef, Held>();
-    for (List<Entry> entries : List.of(unfolded(true, sequence), unfolded(false, sequence))) {
-      for (Entry entry : entries) {
-        if (entry.id().compareTo(after) > 0) {
-          var _ = keepIfAmongFirst(first, entry, limit);
-        }
-      }
-    }
-    for (MaskedSegment masked : segments) {
-      RowTable rows = masked.segment().rows();
-      for (int rank = rows.countThrough(after); rank < rows.size(); rank++) {
-        int row = rows.rowAtRank(rank);
-        if (!masked.current().hides(row) && !keepIfAmongFirst(first, rows.get(row), limit)) {
-          break;
-        }
-      }
-    }
-    return List.copyOf(first.values());
-  }
-
-  private static boolean keepIfAmongFirst(TreeMap<BytesRef, Held> first, Held held, int limit)
-      throws IOException {
-    BytesRef id = held.id();
-    first.put(id, held);
-    return first.size() <= limit || !first.pollLastEntry().getKey().equals(id);
   }
 
   Shard withSegments(List<MaskedSegment> newSegments) {

@@ -4,9 +4,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
-import quillstone.index.disk.Held;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Key;
 import quillstone.postings.PostingsSnapshot;
@@ -86,11 +84,6 @@ public final class Snapshot implements AutoCloseable {
   /** Null for an id never written. */
   public @Nullable Place locate(Key key) throws IOException {
     return shard(key.shard()).locate(key.id(), sequence);
-  }
-
-  /** The versions of the first ids above {@code afterId}, in the order of their bytes. */
-  public List<Held> scan(int shard, String afterId, int limit) throws IOException {
-    return shard(shard).scan(new BytesRef(afterId), limit, sequence);
   }
 
   /** The shard's current versions among the frozen changes, or among the later ones. */

@@ -1,20 +1,31 @@
 package quillstone.index.upkeep;
 
 import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.apache.lucene.util.BytesRef;
+import quillstone.index.disk.Held;
+import quillstone.index.disk.RowTable;
 import quillstone.index.disk.Segment;
 import quillstone.index.disk.Segments;
+import quillstone.index.state.Ledger;
+import quillstone.index.state.Page;
+import quillstone.index.state.Snapshot;
 import quillstone.model.cluster.ShardSet;
 
-/** Takes superseded versions off the disk. One erasure runs at a time, on one thread. */
+/** Takes the versions of taken-down ids off the disk. One erasure runs at a time, on one thread. */
 public final class Eraser implements AutoCloseable {
+  private final Ledger ledger;
   private final Segments segments;
   private final Folds folds;
   private final Merges merges;
   private final Commits commits;
   private final Workers thread = new Workers("index-erase", 1);
 
-  Eraser(Segments segments, Folds folds, Merges merges, Commits commits) {
+  Eraser(Ledger ledger, Segments segments, Folds folds, Merges merges, Commits commits) {
+    this.ledger = ledger;
     this.segments = segments;
     this.folds = folds;
     this.merges = merges;
@@ -38,8 +49,28 @@ public final class Eraser implements AutoCloseable {
 
   private void rewrite(ShardSet shards) throws IOException, InterruptedException {
     for (int shard : shards) {
-      merges.purge(shard);
+      // A merge that is under way may have chosen its rows before those were settled.
+      merges.awaitMergesOf(shard);
+      merges.rewrite(shard, holdingTakenDown(shard));
     }
+  }
+
+  private Set<Segment> holdingTakenDown(int shard) throws IOException {
+    var found = new HashSet<Segment>();
+    try (Snapshot snapshot = ledger.pin()) {
+      if (snapshot.held().contains(shard)) {
+        List<Segment> files = snapshot.shard(shard).files();
+        for (Held takedown : Page.ofTakedowns(snapshot, shard, "", Integer.MAX_VALUE)) {
+          BytesRef id = takedown.id();
+          for (Segment segment : files) {
+            if (segment.documentOf(id) != RowTable.ABSENT) {
+              found.add(segment);
+            }
+          }
+        }
+      }
+    }
+    return found;
   }
 
   /** Old files stay while the manifest names them, and while a search or an export reads them. */

@@ -1,7 +1,5 @@
 package quillstone.index.upkeep;
 
-import static java.util.stream.Collectors.toSet;
-
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -73,17 +71,11 @@ public final class Merges implements AutoCloseable {
         free -> free.size() < MAX_SEGMENTS_PER_SHARD ? List.of() : MergeRule.THRIFTY.choose(free));
   }
 
-  /** Rewrites, on the caller's thread, every segment that has rows now settled as superseded. */
-  void purge(int shard) throws IOException, InterruptedException {
-    // A merge that is under way may have chosen its rows before those were settled.
-    awaitMergesOf(shard);
-    Set<Segment> impure = segmentsOf(shard, masked -> masked.settled().count() > 0);
-    while (!segmentsOf(shard, masked -> impure.contains(masked.segment())).isEmpty()) {
-      mergeWhileAny(
-          shard,
-          free ->
-              MergeRule.firstThatFit(
-                  free.stream().filter(masked -> impure.contains(masked.segment())).toList()));
+  /** Returns once these segments have left the shard, rewriting them on the caller's thread. */
+  void rewrite(int shard, Set<Segment> impure) throws IOException, InterruptedException {
+    Predicate<MaskedSegment> wanted = masked -> impure.contains(masked.segment());
+    while (segmentsOf(ledger.peek(), shard).anyMatch(wanted)) {
+      mergeWhileAny(shard, free -> MergeRule.firstThatFit(free.stream().filter(wanted).toList()));
       awaitMergesOf(shard);
     }
   }
@@ -93,20 +85,14 @@ public final class Merges implements AutoCloseable {
     workers.close();
   }
 
-  private Set<Segment> segmentsOf(int shard, Predicate<MaskedSegment> wanted) {
-    return segmentsOf(ledger.peek(), shard)
-        .filter(wanted)
-        .map(MaskedSegment::segment)
-        .collect(toSet());
-  }
-
   private static Stream<MaskedSegment> segmentsOf(Snapshot snapshot, int shard) {
     return snapshot.held().contains(shard)
         ? snapshot.shard(shard).segments().stream()
         : Stream.empty();
   }
 
-  private synchronized void awaitMergesOf(int shard) throws InterruptedException {
+  /** Waits for the shard's merges that are under way. */
+  synchronized void awaitMergesOf(int shard) throws InterruptedException {
     List<Segment> merging = claimed.stream().filter(segment -> segment.shard() == shard).toList();
     while (!Collections.disjoint(claimed, merging)) {
       wait();

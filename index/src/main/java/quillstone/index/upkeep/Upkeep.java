@@ -22,7 +22,7 @@ public record Upkeep(Folds folds, Merges merges, Commits commits, Scrubber scrub
     var merges = new Merges(ledger, segments, scrubber, pace, mergeThreads, meters);
     var folds = new Folds(ledger, segments, merges, pace, foldThreads, meters);
     return new Upkeep(
-        folds, merges, commits, scrubber, new Eraser(segments, folds, merges, commits));
+        folds, merges, commits, scrubber, new Eraser(ledger, segments, folds, merges, commits));
   }
 
   public CompletableFuture<Void> checkpoint() {

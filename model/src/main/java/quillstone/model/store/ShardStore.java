@@ -45,6 +45,9 @@ public interface ShardStore {
    */
   CompletableFuture<List<Head>> scan(int shard, String afterId, int limit);
 
+  /** Like {@link #scan}, for the ids that are taken down. It reads no document's row. */
+  CompletableFuture<List<Head>> takedowns(int shard, String afterId, int limit);
+
   /** Makes durable everything whose {@link #apply} had completed. It may take many seconds. */
   CompletableFuture<Void> checkpoint();
 
@@ -55,9 +58,9 @@ public interface ShardStore {
   ShardImport receive(int shard);
 
   /**
-   * Completes once no file has the text or terms of any version of these shards that was superseded
-   * before this call. It takes a checkpoint and a rewrite of the segments that have such versions.
-   * Shards that are not held count too. A later import may bring old versions with it.
+   * Completes once no file of these shards, held or dropped, has the text or terms of any version
+   * of an id whose takedown had been applied. It takes a checkpoint, and a rewrite of the segments
+   * that have such versions. A later import may bring old versions with it.
    */
   CompletableFuture<Void> erase(ShardSet shards);
 }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Head;
@@ -111,12 +112,12 @@ public final class MemoryStore implements ShardStore {
 
   @Override
   public CompletableFuture<List<Head>> scan(int shard, String afterId, int limit) {
-    return later(
-        () ->
-            held(shard).current.tailMap(afterId, false).values().stream()
-                .limit(limit)
-                .map(Change::head)
-                .toList());
+    return scan(shard, afterId, limit, _ -> true);
+  }
+
+  @Override
+  public CompletableFuture<List<Head>> takedowns(int shard, String afterId, int limit) {
+    return scan(shard, afterId, limit, change -> change.version().takenDown());
   }
 
   @Override
@@ -148,6 +149,17 @@ public final class MemoryStore implements ShardStore {
     changes.forEach(shard::apply);
     shard.prepareCheckpoint().run();
     drive.shards.put(number, shard);
+  }
+
+  private CompletableFuture<List<Head>> scan(
+      int shard, String afterId, int limit, Predicate<Change> wanted) {
+    return later(
+        () ->
+            held(shard).current.tailMap(afterId, false).values().stream()
+                .filter(wanted)
+                .limit(limit)
+                .map(Change::head)
+                .toList());
   }
 
   private MemoryShard held(int number) {
