@@ -24,8 +24,11 @@ import quillstone.scatter.serve.Responder;
  * the others. Owned by the replica's loop.
  */
 public final class SearchLeaf {
-  /** Enough to ask a peer and take a few changes from it. Past that, another replica is quicker. */
-  private static final long PROOF_PATIENCE_NANOS = MILLISECONDS.toNanos(20);
+  /**
+   * Enough to ask a busy peer and take a few changes from it. When proofs are slow because all
+   * nodes are busy, a decline would only start the same wait again elsewhere.
+   */
+  private static final long PROOF_PATIENCE_NANOS = MILLISECONDS.toNanos(45);
 
   private final Loop loop;
   private final Prover prover;

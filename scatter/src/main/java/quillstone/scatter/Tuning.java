@@ -35,7 +35,8 @@ public record Tuning(Span window, Hedging hedging, Routing routing, int relayAbo
   /**
    * Which replica is asked.
    *
-   * @param silenceNanos a node that leaves a ping unanswered for this long is routed around
+   * @param silenceNanos a node that leaves a ping unanswered for this long, or up to twice that
+   *     under load, is routed around
    * @param byLoad whether nodes that have been quick of late are preferred
    */
   public record Routing(long silenceNanos, boolean byLoad) {}

@@ -221,7 +221,7 @@ public final class Dispatcher {
     }
     boolean judging = nowNanos - graceEndsNanos >= 0;
     if (judging) {
-      peers.watch(hedges.delayNanos() / 2, nowNanos);
+      peers.watch(hedges.delayNanos() / 2, paceNanos, nowNanos);
     }
     running.removeIf(Gather::isOver);
     for (Gather gather : running) {

@@ -16,7 +16,7 @@ final class Peer {
     SILENT
   }
 
-  private static final long DECLINE_MEMORY_NANOS = MILLISECONDS.toNanos(250);
+  private static final long DECLINE_MEMORY_NANOS = MILLISECONDS.toNanos(500);
 
   /** An old latency counts half after this long, so that a peer once slow is tried again. */
   private static final double LATENCY_HALF_LIFE_NANOS = MILLISECONDS.toNanos(300);

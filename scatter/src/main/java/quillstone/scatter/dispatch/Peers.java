@@ -49,15 +49,21 @@ final class Peers {
     return known.get(target);
   }
 
-  /** Pings the peers that are due one, and declares silent those that have not answered theirs. */
-  void watch(long patienceNanos, long nowNanos) {
+  /**
+   * Pings the peers that are due one, and declares silent those that have not answered theirs.
+   *
+   * @param paceNanos how long answers take. Where all are slow, pongs are too, and a false alarm
+   *     adds load.
+   */
+  void watch(long patienceNanos, double paceNanos, long nowNanos) {
+    long pongNanos = Math.clamp((long) (2 * paceNanos), silenceNanos, 2 * silenceNanos);
     for (Peer peer : known.values()) {
       if (peer.health() == Health.SILENT) {
         if (peer.sincePingNanos(nowNanos) >= SILENT_PING_NANOS) {
           ping(peer, nowNanos);
         }
       } else if (peer.isPinged()) {
-        if (peer.sincePingNanos(nowNanos) >= silenceNanos) {
+        if (peer.sincePingNanos(nowNanos) >= pongNanos) {
           silence(peer, nowNanos);
         }
       } else if (peer.quietNanos(nowNanos)

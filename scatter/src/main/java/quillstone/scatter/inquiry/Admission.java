@@ -20,7 +20,14 @@ final class Admission {
   /** The same in lasting overload, where every query waits that long and some wait twice. */
   private static final double STRICT_SHARE = 0.4;
 
-  private static final double STANDING_SHARE = 0.1;
+  // Between the two, the share settles where 3 queries in 100 use over 75% of their time.
+  private static final double NEAR_MISS_SHARE = 0.75;
+  private static final double NEAR_MISSES = 0.03;
+  private static final double SHARE_STEP = 0.01;
+
+  /** A queue stands once its head has waited for the share less this. */
+  private static final double STANDING_GAP = 0.3;
+
   private static final double RATE_MEMORY_NANOS = MILLISECONDS.toNanos(500);
 
   /** So many may arrive at once at an idle coordinator, for each 250 ms that they can wait. */
@@ -63,9 +70,11 @@ final class Admission {
   private final ArrayDeque<Ticket> standing = new ArrayDeque<>();
   private int inFlight;
 
-  // Recent queries that finished in time or were refused, each fading with its age.
+  private double share = LENIENT_SHARE;
+
+  /** Recent queries that finished in time, each fading with its age. */
   private double finished;
-  private double refused;
+
   private long fadedNanos;
 
   /**
@@ -82,13 +91,13 @@ final class Admission {
     double timeoutNanos = (double) (deadlineNanos - arrivedNanos);
     fade(nowNanos);
     double drainable = finished / RATE_MEMORY_NANOS * timeoutNanos;
-    double share = Math.max(STRICT_SHARE, LENIENT_SHARE - refused / (finished + 1));
+
     Ticket oldest = standing.peekFirst();
     boolean queued =
-        oldest != null && nowNanos - oldest.arrivedNanos > STANDING_SHARE * timeoutNanos;
+        oldest != null && nowNanos - oldest.arrivedNanos > (share - STANDING_GAP) * timeoutNanos;
     double limit = queued ? share * drainable : Math.max(drainable, BURST_PER_NANO * timeoutNanos);
     if (inFlight >= Math.clamp(limit, allowance, MAX_IN_FLIGHT)) {
-      refused++;
+
       return null;
     }
     var ticket = new Ticket(arrivedNanos, deadlineNanos);
@@ -104,9 +113,11 @@ final class Admission {
       fade(nowNanos);
       finished++;
     }
+    double step = usedShare > NEAR_MISS_SHARE ? -SHARE_STEP : SHARE_STEP * NEAR_MISSES;
+    share = Math.clamp(share + step, STRICT_SHARE, LENIENT_SHARE);
     if (usedShare < STRICT_SHARE) {
       allowance = Math.min(MAX_ALLOWANCE, allowance + 1 / allowance);
-    } else if (usedShare > 2 * STRICT_SHARE && !ticket.overtaken) {
+    } else if (usedShare > NEAR_MISS_SHARE && !ticket.overtaken) {
       allowance = Math.max(MIN_ALLOWANCE, allowance * 0.8);
     }
     while (!ticket.overtaken) {
@@ -115,9 +126,7 @@ final class Admission {
   }
 
   private void fade(long nowNanos) {
-    double kept = StrictMath.exp((fadedNanos - nowNanos) / RATE_MEMORY_NANOS);
-    finished *= kept;
-    refused *= kept;
+    finished *= StrictMath.exp((fadedNanos - nowNanos) / RATE_MEMORY_NANOS);
     fadedNanos = nowNanos;
   }
 }

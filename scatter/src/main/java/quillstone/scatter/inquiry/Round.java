@@ -2,7 +2,6 @@ package quillstone.scatter.inquiry;
 
 import java.util.function.Consumer;
 import quillstone.model.cluster.ShardSet;
-import quillstone.model.search.Finding;
 import quillstone.model.search.Task;
 import quillstone.scatter.dispatch.Gather;
 import quillstone.scatter.message.Part;
@@ -41,12 +40,10 @@ final class Round implements Gather.Listener {
   @Override
   public void found(Part part) {
     all = all.plus(part, task);
-    // Whatever a floor or a short list left out ranks below every hit that is here.
+    // Whatever a short list left out ranks below every hit that is here.
     boolean mayLackHits =
-        task instanceof Task.Rank rank
-            && all.finding() instanceof Finding.Ranked
-            && (all.cut() || rank.floor() > 0)
-            && all.hits().size() < rank.search().limit();
+        task instanceof Task.Rank rank && all.cut() && all.hits().size() < rank.search().limit();
+
     if (!mayLackHits) {
       exact = all;
     }
