@@ -69,7 +69,7 @@ final class RawClient implements AutoCloseable {
   }
 
   private static byte[] head(String line, long length, String... headers) {
-    var head = new StringBuilder(line + " HTTP/1.1\r\nHost: here\r\n");
+    var head = new StringBuilder(line + " HTTP/1.1\r\nHost: localhost\r\n");
     for (String header : headers) {
       head.append(header).append("\r\n");
     }

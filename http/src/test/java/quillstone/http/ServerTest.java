@@ -198,7 +198,15 @@ class ServerTest {
       String line = "POST /archive/_takedown/1";
       assertThat(served.client.call(line, "", "Origin: http://a.test").status()).isEqualTo(403);
       assertThat(served.client.call(line, "", "Sec-Fetch-Site: same-site").status()).isEqualTo(403);
-      assertThat(served.client.call(line, "", "Origin: http://here").status()).isEqualTo(200);
+      assertThat(served.client.call(line, "", "Origin: http://localhost").status()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void aPageThatPointsItsOwnNameAtLoopbackCannotRead() throws IOException {
+    try (var served = Served.ready()) {
+      served.client.write("GET /archive/_search HTTP/1.1\r\nHost: a.test:9400\r\n\r\n");
+      assertThat(served.client.read().status()).isEqualTo(403);
     }
   }
 

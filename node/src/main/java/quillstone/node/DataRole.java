@@ -16,6 +16,7 @@ import quillstone.scatter.Tuning;
 final class DataRole {
   private DataRole() {}
 
+  /** Returns once the node searches at full speed. Its replicas may still be catching up. */
   static void start(Machine machine, ControlClient controllers, Archive archive)
       throws IOException {
     var network = machine.network();
@@ -31,6 +32,9 @@ final class DataRole {
         Replica.start(
             loop, network, log, index.store(), controllers, ReplicationSettings.DEFAULT, metrics);
     controllers.explainWaitsWith(() -> replica.status().waits());
+
+    // A cold node is a hundred times slower. Until it listens, queries are routed around it.
+    index.warm().join();
     SearchLeaf.start(loop, network, replica, machine.withFaults(index.searcher()), metrics);
     SearchRelay.start(
         machine.newLoop("relay"),

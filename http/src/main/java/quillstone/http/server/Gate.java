@@ -3,12 +3,14 @@ package quillstone.http.server;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.util.NetUtil;
 import java.util.Collections;
 
 /** Decides from a request's head alone whether its body is worth reading. Thread-safe. */
 final class Gate {
   private final Router router;
   private final Authenticator authenticator;
+  private final boolean onlyLocalNames;
   private volatile Phase phase = Phase.STARTING;
 
   enum Phase {
@@ -24,7 +26,8 @@ final class Gate {
     }
   }
 
-  Gate(Router router, Authenticator authenticator) {
+  Gate(Router router, Authenticator authenticator, boolean onlyLocalNames) {
+    this.onlyLocalNames = onlyLocalNames;
     this.router = router;
     this.authenticator = authenticator;
   }
@@ -51,6 +54,12 @@ final class Gate {
     if (endpoint == null) {
       throw router.miss(method, target);
     }
+    if (onlyLocalNames && !isLocalName(head.headers().get(HttpHeaderNames.HOST, "localhost"))) {
+      throw new ApiException(
+          403,
+          "security_exception",
+          "without API keys, call this node as localhost or by its address");
+    }
     Route route = endpoint.route();
     if (!route.isSafe() && fromAnotherSite(head.headers())) {
       throw new ApiException(
@@ -71,6 +80,15 @@ final class Gate {
       throw new ApiException(401, "security_exception", "this request needs a valid API key");
     }
     return caller;
+  }
+
+  /** A web page can point its own host's name at loopback, and would then pass for the console. */
+  private static boolean isLocalName(String hostAndPort) {
+    int colon = hostAndPort.lastIndexOf(':');
+    String host = colon < 0 ? hostAndPort : hostAndPort.substring(0, colon);
+    return NetUtil.isValidIpV4Address(host)
+        || host.startsWith("[")
+        || host.equalsIgnoreCase("localhost");
   }
 
   /** Any page that a user visits can make the browser POST to a loopback port. */

@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -63,7 +64,9 @@ public final class HttpServer implements AutoCloseable {
       throws IOException {
     this.settings = settings;
     this.router = new Router(meters);
-    this.gate = new Gate(router, settings.authenticator());
+    InetAddress host = settings.address().resolve().getAddress();
+    boolean guardedByLoopback = settings.tls() == null && host != null && host.isLoopbackAddress();
+    this.gate = new Gate(router, settings.authenticator(), guardedByLoopback);
     this.resources = new Resources(settings.bytesInFlight(), meters);
     this.connections = new DefaultChannelGroup(threads.group().next(), true);
     meters.gauge("quillstone.http.connections", connections, ChannelGroup::size);

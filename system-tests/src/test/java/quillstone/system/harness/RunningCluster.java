@@ -71,7 +71,16 @@ public final class RunningCluster implements AutoCloseable {
   }
 
   public void kill(String node) {
-    signal("KILL", node);
+    end("KILL", node);
+  }
+
+  /** Stops a node cleanly. */
+  public void stop(String node) {
+    end("TERM", node);
+  }
+
+  private void end(String signal, String node) {
+    signal(signal, node);
     await().atMost(PATIENCE).until(() -> !isRunning(node));
   }
 
