@@ -62,7 +62,7 @@ class FreshnessTest {
     var trio = new Trio();
     trio.world.fabric().drop(sent -> sent.from().name().equals("x") && sent.to().equals(C));
     trio.mustWrite(puts("d", 100));
-    assertThat(trio.counted("quillstone.marks")).isPositive();
+    assertThat(trio.measured("quillstone.marks")).isPositive();
 
     trio.world.runFor(15 * MILLIS);
 
@@ -71,9 +71,25 @@ class FreshnessTest {
   }
 
   @Test
+  void aReplicaThatStaysBehindSaysSo() {
+    var trio = new Trio();
+    Fabric.Rule lag = trio.world.fabric().starve(A, Traffic.CHANGES);
+    trio.mustWrite(takedown("filing"));
+    trio.world.runFor(10 * SECONDS);
+
+    assertThat(trio.measured("quillstone.replica.behind.shards")).isEqualTo(1);
+    assertThat(trio.measured("quillstone.replica.lag.seconds")).isBetween(8.0, 10.1);
+    assertThat(trio.replica(A).status().waits()).singleElement().asString().contains("b and c");
+
+    lag.lift();
+    trio.world.runFor(2 * SECONDS);
+    assertThat(trio.measured("quillstone.replica.lag.seconds")).isZero();
+  }
+
+  @Test
   void aReplicaTooFarBehindForTheLogComparesWholeShards() {
     var trio = new Trio(Trio.SMALL);
-    double compared = trio.counted("quillstone.replica.compared.shards");
+    double compared = trio.measured("quillstone.replica.compared.shards");
     Fabric.Rule cut = trio.world.fabric().isolate(C);
     for (int i = 0; i < 20; i++) {
       trio.mustWrite(puts(i + "-", 40));
@@ -83,7 +99,7 @@ class FreshnessTest {
     trio.await("marks are cleared", () -> trio.controllers.state().groups().marks().isEmpty());
 
     assertThat(trio.documentsOn(C)).isEqualTo(800);
-    assertThat(trio.counted("quillstone.replica.compared.shards")).isGreaterThan(compared);
+    assertThat(trio.measured("quillstone.replica.compared.shards")).isGreaterThan(compared);
   }
 
   @Test

@@ -47,7 +47,7 @@ class MoveTest {
   void anEmptyReplicaTakesLargeShardsAsFiles() {
     var trio = new Trio(Trio.SMALL);
     trio.mustWrite(puts("d", 500));
-    double fetched = trio.counted("quillstone.replica.fetched.changes");
+    double fetched = trio.measured("quillstone.replica.fetched.changes");
     trio.machine(C).crash();
     trio.drive(C).wipe();
 
@@ -55,8 +55,8 @@ class MoveTest {
     trio.awaitServing(C);
 
     assertThat(trio.documentsOn(C)).isEqualTo(500);
-    assertThat(trio.counted("quillstone.replica.imported.shards")).isEqualTo(ALL.size());
-    assertThat(trio.counted("quillstone.replica.fetched.changes")).isEqualTo(fetched);
+    assertThat(trio.measured("quillstone.replica.imported.shards")).isEqualTo(ALL.size());
+    assertThat(trio.measured("quillstone.replica.fetched.changes")).isEqualTo(fetched);
   }
 
   @Test

@@ -30,7 +30,7 @@ class RestartTest {
     var trio = new Trio();
     trio.mustWrite(puts("before", 100));
     trio.world.runFor(5 * SECONDS);
-    double compared = trio.counted("quillstone.replica.compared.shards");
+    double compared = trio.measured("quillstone.replica.compared.shards");
     trio.machine(C).crash();
     trio.mustWrite(puts("during", 30));
 
@@ -39,8 +39,8 @@ class RestartTest {
     trio.world.runFor(5 * SECONDS);
 
     assertThat(trio.documentsOn(C)).isEqualTo(130);
-    assertThat(trio.counted("quillstone.replica.fetched.changes")).isEqualTo(30);
-    assertThat(trio.counted("quillstone.replica.compared.shards")).isEqualTo(compared);
+    assertThat(trio.measured("quillstone.replica.fetched.changes")).isEqualTo(30);
+    assertThat(trio.measured("quillstone.replica.compared.shards")).isEqualTo(compared);
   }
 
   @Test
@@ -166,7 +166,7 @@ class RestartTest {
     trio.awaitServing(A, B);
 
     assertThat(trio.documentsOn(A)).isEqualTo(50);
-    assertThat(trio.counted("quillstone.replica.fetched.changes")).isZero();
+    assertThat(trio.measured("quillstone.replica.fetched.changes")).isZero();
   }
 
   @Test

@@ -7,6 +7,7 @@ import static quillstone.testkit.world.Delay.SECONDS;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -63,9 +64,10 @@ final class Trio {
 
   final World world = new World(1);
   final FakeControllers controllers = new FakeControllers(world, List.of(A, B, C), ALL);
-  final MeterRegistry meters = new SimpleMeterRegistry();
+
   final Documents documents;
 
+  private final List<MeterRegistry> registries = new ArrayList<>();
   private final ReplicationSettings settings;
   private final Map<NodeId, Replica> replicas = new TreeMap<>();
 
@@ -104,7 +106,7 @@ final class Trio {
 
   Documents coordinator(String name) {
     Boot boot = world.machine(name).start();
-    return Coordinator.start(boot.loop(), boot.network(), controllers, settings, meters);
+    return Coordinator.start(boot.loop(), boot.network(), controllers, settings, meters());
   }
 
   Machine machine(NodeId node) {
@@ -123,8 +125,17 @@ final class Trio {
     return controllers.state().groups().list();
   }
 
-  double counted(String meter) {
-    return meters.counter(meter).count();
+  /** The sum over all processes. */
+  double measured(String meter) {
+    return registries.stream()
+        .flatMap(registry -> registry.find(meter).meters().stream())
+        .mapToDouble(found -> found.measure().iterator().next().getValue())
+        .sum();
+  }
+
+  private MeterRegistry meters() {
+    registries.add(new SimpleMeterRegistry());
+    return registries.getLast();
   }
 
   void start(NodeId... nodes) {
@@ -139,7 +150,7 @@ final class Trio {
               boot.store(),
               controllers,
               settings,
-              meters));
+              meters()));
     }
   }
 
@@ -184,7 +195,7 @@ final class Trio {
 
   /** The shards that the node proves fresh for a query that begins now. */
   ShardSet fresh(NodeId node) {
-    Evidence evidence = world.await(new MarkReader(controllers, settings, meters).gather());
+    Evidence evidence = world.await(new MarkReader(controllers, settings, meters()).gather());
     var result = new CompletableFuture<ShardSet>();
     var verdict =
         new Prover.Verdict() {

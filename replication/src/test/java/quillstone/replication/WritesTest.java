@@ -177,7 +177,7 @@ class WritesTest {
     assertThat(trio.documentsOn(C)).isEqualTo(3_000);
     assertThat(stores).hasSizeLessThan(300);
     assertThat(trio.controllers.count(ShardCommand.AddMarks.class)).isZero();
-    assertThat(trio.counted("quillstone.replica.fetched.changes")).isZero();
+    assertThat(trio.measured("quillstone.replica.fetched.changes")).isZero();
   }
 
   @Test

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.shards.Group;
@@ -14,6 +15,7 @@ import quillstone.control.shards.ShardCommand;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.LogPosition;
 import quillstone.replication.message.Scope;
+import quillstone.replication.storage.Intake;
 
 /** Keeps one duty running for each group that concerns this node, and does the node's chores. */
 final class Duties {
@@ -30,6 +32,8 @@ final class Duties {
   private final Proofs proofs;
   private final Shelving shelving;
   private final Map<Post, Duty> running = new LinkedHashMap<>();
+  private final AtomicLong shardsBehind = new AtomicLong();
+  private final AtomicLong lagNanos = new AtomicLong();
   private LogPosition reported = LogPosition.START;
 
   Duties(Local local, Consumer<ReplicaStatus> onStatus) {
@@ -49,7 +53,9 @@ final class Duties {
           forFollowing(local.holdings.held(), Following::wake);
         });
     local.trimmer.changed();
-    local.meters.gauge("quillstone.replica.intake.bytes", local.intake, i -> i.heldBytes());
+    local.meters.gauge("quillstone.replica.intake.bytes", local.intake, Intake::heldBytes);
+    local.meters.gauge("quillstone.replica.behind.shards", shardsBehind);
+    local.meters.gauge("quillstone.replica.lag.seconds", lagNanos, nanos -> nanos.get() / 1e9);
     reconcile();
     doChores();
   }
@@ -122,7 +128,21 @@ final class Duties {
     }
   }
 
+  private void publishLag() {
+    int shards = 0;
+    long nanos = 0;
+    for (Duty duty : running.values()) {
+      if (duty instanceof Following following) {
+        shards += following.behind().size();
+        nanos = Math.max(nanos, following.lagNanos());
+      }
+    }
+    shardsBehind.set(shards);
+    lagNanos.set(nanos);
+  }
+
   private void publishStatus() {
+    publishLag();
     var waits = new ArrayList<String>();
     if (local.seating().superseded()) {
       waits.add("another process has started under this node's name, so this one serves nothing");

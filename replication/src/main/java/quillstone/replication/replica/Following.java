@@ -27,7 +27,7 @@ final class Following implements Duty {
   private final Proofs proofs;
   private final TreeMap<NodeId, Follower> followers = new TreeMap<>();
   private Group group;
-  private boolean behind;
+  private ShardSet behind = ShardSet.EMPTY;
   private long behindSinceNanos;
   private boolean clearing;
   private boolean closed;
@@ -49,10 +49,8 @@ final class Following implements Duty {
             seat.node(), peer -> new Follower(local, scope, peer, proofs, this::progressed));
       }
     }
-    boolean wasBehind = behind;
-    behind = isBehind();
-    if (behind) {
-      behindSinceNanos = wasBehind ? behindSinceNanos : local.loop.nanos();
+    measureLag();
+    if (!behind.isEmpty()) {
       urge();
     }
     clearMark();
@@ -75,13 +73,23 @@ final class Following implements Duty {
   @Override
   public @Nullable String waitsFor() {
     Mark mark = mark();
-    boolean lasting = behind && local.loop.nanos() - behindSinceNanos > NOTEWORTHY_NANOS;
-    return mark == null || !lasting
+    return mark == null || lagNanos() < NOTEWORTHY_NANOS
         ? null
         : "missing writes that " + mark.first() + " and " + mark.second() + " have";
   }
 
+  /** The shards whose mark this node has not reached. */
+  ShardSet behind() {
+    return behind;
+  }
+
+  /** How long it has been behind without a break. */
+  long lagNanos() {
+    return behind.isEmpty() ? 0 : local.loop.nanos() - behindSinceNanos;
+  }
+
   private void progressed() {
+    measureLag();
     proofs.reconsider();
     clearMark();
   }
@@ -90,9 +98,13 @@ final class Following implements Duty {
     return requireNonNull(group.seatOf(local.self)).mark();
   }
 
-  private boolean isBehind() {
+  private void measureLag() {
+    if (behind.isEmpty()) {
+      behindSinceNanos = local.loop.nanos();
+    }
     Mark mark = mark();
-    return mark != null && local.vouched().shortOf(mark).intersects(scope.shards());
+    behind =
+        mark == null ? ShardSet.EMPTY : local.vouched().shortOf(mark).intersect(scope.shards());
   }
 
   private void clearMark() {
