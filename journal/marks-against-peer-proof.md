@@ -20,7 +20,7 @@ cores on 999 data nodes in ten racks, for 300 simulated seconds, with 6,000 quer
 | *calculated beforehand: by marks* | *0.07%* | *1.3%* |
 
 The calculation held for the peer proof. Marks did better than calculated, in part for a reason that does
-not carry over: the simulated controllers elect a leader within 100 ms, and real ones took about 300. The
+not carry over: the simulated controllers elect a leader within 100 ms, and real ones took 200 to 500. The
 rack that was down held no controller.
 
 ## On 12 machines
@@ -38,8 +38,8 @@ queries a second for 60 s. The set-up is in
 
 With four triples, two replicas of one shard are seldom stopped together, so completeness hardly differs.
 The two such pauses in the second test were also the two in which the controllers had no majority, and
-marks could not help. What does show is the price of the peer proof itself, 3 to 4 ms on the median: it
-waits for a round trip from every node, and for any write that the peer has and this replica is still
+marks could not help. What does show is the price of the peer proof itself, 3 to 4 ms on the median. It
+has to wait for a round trip from every node, and for any write that the peer has and this replica is still
 syncing. These are single runs, and the driver fell behind in the second.
 
 ## The decision
