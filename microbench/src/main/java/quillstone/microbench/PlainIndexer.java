@@ -12,8 +12,7 @@ import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.LogDocMergePolicy;
 import org.apache.lucene.index.SerialMergeScheduler;
-import org.apache.lucene.store.Directory;
-import org.apache.lucene.store.FSDirectory;
+import org.apache.lucene.store.MMapDirectory;
 import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.SourceParser;
@@ -26,7 +25,9 @@ final class PlainIndexer {
 
   /** Builds the shard's index unless an earlier run has, and opens it. */
   static DirectoryReader open(Layout layout, int shard, Path folder) throws IOException {
-    Directory directory = FSDirectory.open(folder.resolve(Integer.toString(shard)));
+    var directory = new MMapDirectory(folder.resolve(Integer.toString(shard)));
+    // Otherwise page faults would count as searching.
+    directory.setPreload(MMapDirectory.ALL_FILES);
     if (!DirectoryReader.indexExists(directory)) {
       var policy = new LogDocMergePolicy();
       policy.setMergeFactor(100);

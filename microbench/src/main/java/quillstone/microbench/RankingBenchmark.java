@@ -33,7 +33,6 @@ import quillstone.postings.NodePostings;
     showDefaultValues = true,
     description = "Times one node's ranking beside plain Lucene on the same indexes.")
 public final class RankingBenchmark implements Callable<Integer> {
-  private static final int WARM_UP_QUERIES = 30_000;
 
   @Option(names = "--dir", required = true, description = "Keeps Lucene's indexes between runs.")
   private Path folder = Path.of("");
@@ -61,6 +60,9 @@ public final class RankingBenchmark implements Callable<Integer> {
 
   @Option(names = "--lucene-queries", description = "How many of them Lucene runs too.")
   private int luceneQueries = 1000;
+
+  @Option(names = "--warm-up", description = "Untimed queries before each table.")
+  private int warmUp = 30_000;
 
   @Option(names = "--aging", description = "Writes before timing, which leave dead documents.")
   private int aging = 200_000;
@@ -157,7 +159,7 @@ public final class RankingBenchmark implements Callable<Integer> {
           }
         };
     for (int count : searched.isEmpty() ? List.of(heldShards) : searched) {
-      var _ = comparison.run(WARM_UP_QUERIES, 0, count, write);
+      var _ = comparison.run(warmUp, 0, count, write);
       comparison.run(queries, Math.min(queries, luceneQueries), count, write).print(out);
     }
   }

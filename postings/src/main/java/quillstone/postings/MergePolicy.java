@@ -8,7 +8,7 @@ import quillstone.postings.segment.Totals;
  * Chooses what to pack next. Every segment costs every search a look-up for each word, and every
  * merge costs a few microseconds for each document, so small segments merge only with their like.
  */
-record MergePolicy(PostingsSettings settings) {
+record MergePolicy(int capacity, long idleTailBytes) {
   /** A merge must make its largest part this many times larger. */
   private static final double GROWTH = 2;
 
@@ -32,7 +32,7 @@ record MergePolicy(PostingsSettings settings) {
     boolean tailsAreDue =
         searched
             || tails.stream().mapToDouble(this::fullness).sum() >= 1
-            || HeldSegment.bytes(tails) >= settings.idleTailBytes();
+            || HeldSegment.bytes(tails) >= idleTailBytes;
     return choose(
         tailsAreDue ? idle : idle.stream().filter(held -> !held.isTail()).toList(), totals);
   }
@@ -63,9 +63,10 @@ record MergePolicy(PostingsSettings settings) {
 
   /** The share of a full segment that the live documents would take. */
   private double fullness(HeldSegment held) {
-    int capacity = settings.segmentDocuments();
+
     return Math.max(
-        (double) held.live() / capacity, (double) held.liveTokens() / settings.tokensFor(capacity));
+        (double) held.live() / capacity,
+        (double) held.liveTokens() / PostingsSettings.tokensFor(capacity));
   }
 
   private static boolean isHalfDead(HeldSegment held) {

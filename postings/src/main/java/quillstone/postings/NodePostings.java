@@ -65,7 +65,7 @@ public final class NodePostings implements AutoCloseable {
    * as usual, and they can be searched once the future has completed.
    *
    * @param stored all their documents, which must stay open and unchanged until then
-   * @param threads each of them uses up to 400 MB of heap
+   * @param threads four of them take up to half of the heap
    */
   public synchronized CompletableFuture<Void> load(
       ShardSet shards, List<StoredDocuments> stored, Executor threads) {
@@ -159,13 +159,14 @@ public final class NodePostings implements AutoCloseable {
     retire(
         holdings.segments().stream().filter(held -> held.live() == 0 && !held.isMerging()).toList(),
         null);
+    long documents = holdings.segments().stream().mapToLong(HeldSegment::live).sum();
+    var policy = new MergePolicy(settings.capacity(documents), settings.idleTailBytes());
     while (!closed && merges < MERGE_THREADS) {
       List<HeldSegment> sources =
-          new MergePolicy(settings)
-              .choose(
-                  holdings.segments(),
-                  holdings.totalsWithout(List.of()),
-                  searches.get() >= SEARCHES_PER_TAIL);
+          policy.choose(
+              holdings.segments(),
+              holdings.totalsWithout(List.of()),
+              searches.get() >= SEARCHES_PER_TAIL);
       if (sources.isEmpty()) {
         return;
       }
@@ -219,8 +220,9 @@ public final class NodePostings implements AutoCloseable {
 
   private List<List<Portion>> groups(List<StoredDocuments> stored) {
     try {
-      int documents = settings.segmentDocuments();
-      return Portion.groups(stored, documents, settings.tokensFor(documents));
+      int capacity =
+          settings.capacity(stored.stream().mapToLong(each -> each.reader().maxDoc()).sum());
+      return Portion.groups(stored, capacity, PostingsSettings.tokensFor(capacity));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -3,6 +3,7 @@ package quillstone.postings;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import quillstone.postings.recent.RecentIndex;
 import quillstone.postings.segment.Segment;
 
 /**
@@ -17,9 +18,21 @@ import quillstone.postings.segment.Segment;
  */
 public record PostingsSettings(
     int tailDocuments, int segmentDocuments, long idleTailBytes, long maxBytes, Duration grace) {
+  private static final int TAIL_DOCUMENTS = 2048;
+  private static final int MIN_TAILS_PER_SEGMENT = 32;
+
+  /**
+   * Each of four loading threads takes about 2.5 KB a document, and the rest of the node needs
+   * room.
+   */
+  private static final int HEAP_PER_SEGMENT_DOCUMENT = 20_000;
+
+  /** A few segments more cost a search less than larger merges would cost the writes. */
+  private static final int ENOUGH_SEGMENTS = 8;
+
   public PostingsSettings {
     if (tailDocuments < 1
-        || tailDocuments > segmentDocuments
+        || tailDocuments > Math.min(segmentDocuments, RecentIndex.MAX_DOCUMENTS)
         || segmentDocuments > Segment.MAX_DOCUMENTS) {
       throw new IllegalArgumentException(
           "a tail of " + tailDocuments + " does not suit segments of " + segmentDocuments);
@@ -39,16 +52,25 @@ public record PostingsSettings(
   }
 
   public static PostingsSettings standard(long maxBytes) {
+    long heap = Runtime.getRuntime().maxMemory();
+    int segmentDocuments =
+        Math.clamp(
+            Long.highestOneBit(heap / HEAP_PER_SEGMENT_DOCUMENT),
+            MIN_TAILS_PER_SEGMENT * TAIL_DOCUMENTS,
+            Segment.MAX_DOCUMENTS);
     return new PostingsSettings(
-        2048,
-        Segment.MAX_DOCUMENTS,
-        Runtime.getRuntime().maxMemory() / 16,
-        maxBytes,
-        Duration.ofSeconds(2));
+        TAIL_DOCUMENTS, segmentDocuments, heap / 16, maxBytes, Duration.ofSeconds(2));
+  }
+
+  /** The most documents to pack together on a node that holds so many. */
+  int capacity(long documents) {
+    long wanted = Long.highestOneBit(documents / ENOUGH_SEGMENTS);
+    return (int)
+        Math.min(segmentDocuments, Math.max((long) MIN_TAILS_PER_SEGMENT * tailDocuments, wanted));
   }
 
   /** Long documents fill a tail or segment by their tokens, to bound the heap that packing uses. */
-  long tokensFor(int documents) {
+  static long tokensFor(int documents) {
     return 400L * documents;
   }
 }

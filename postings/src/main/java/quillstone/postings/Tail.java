@@ -24,7 +24,7 @@ final class Tail {
 
   Tail(FieldNumbers fields, PostingsSettings settings) {
     maxDocuments = settings.tailDocuments();
-    maxTokens = settings.tokensFor(maxDocuments);
+    maxTokens = PostingsSettings.tokensFor(maxDocuments);
     index = new RecentIndex(fields.mapping());
     keys = new Keys(maxDocuments);
     labels = new Label[maxDocuments];

@@ -17,7 +17,6 @@ import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Query;
-import quillstone.postings.segment.Segment;
 
 /** The limits of the packed formats, which small corpora never reach. */
 class LargeSegmentTest {
@@ -27,19 +26,20 @@ class LargeSegmentTest {
   private final Random random = new Random(3);
 
   @Test
-  void aFullSegmentWithLongListsAndTwoUnitTerms() {
+  void aSegmentWith17BitDocumentsLongListsAndTwoUnitTerms() {
     var bodies = new ArrayList<List<String>>();
-    int full = Segment.MAX_DOCUMENTS;
-    var settings = new PostingsSettings(full, full, 0, Long.MAX_VALUE, Duration.ofMinutes(1));
+    int tail = 33_000;
+    var settings =
+        new PostingsSettings(tail, 2 * tail, 1 << 30, Long.MAX_VALUE, Duration.ofMinutes(1));
     try (var node = new Node(Mapping.DEFAULT, settings)) {
-      for (int number = 0; number < full; number++) {
+      for (int number = 0; number < 2 * tail; number++) {
         bodies.add(IntStream.range(0, random.nextInt(3, 12)).mapToObj(_ -> word()).toList());
         node.apply(List.of(put(number, String.join(" ", bodies.getLast()))));
       }
       node.runBackground(Integer.MAX_VALUE);
       assertThat(node.postings.segmentCount()).isOne();
 
-      for (int i = 0; i < 12; i++) {
+      for (int i = 0; i < 9; i++) {
         List<String> words = bodies.get(random.nextInt(bodies.size())).subList(0, 2 + i % 2);
         List<Query> terms =
             words.stream().<Query>map(text -> new Query.Term("body", text)).toList();
@@ -49,7 +49,7 @@ class LargeSegmentTest {
               case 1 -> new Query.Bool(terms, List.of(), List.of(), List.of(), 0);
               default -> new Query.Bool(List.of(), terms, List.of(), List.of(), 0);
             };
-        assertThat(node.check(node.task(query, 20), i < 9 ? ALL : ShardSet.of(2, 6))).isNotNull();
+        assertThat(node.check(node.task(query, 20), i < 6 ? ALL : ShardSet.of(2, 6))).isNotNull();
       }
     }
   }

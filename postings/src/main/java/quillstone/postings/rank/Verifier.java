@@ -72,7 +72,8 @@ final class Verifier {
 
   void nominate(int segment, Batch batch) {
     for (int i = 0; i < batch.size; i++) {
-      waiting.push((long) -batch.values[i] << 32 | (long) segment << 16 | batch.documents[i]);
+      long address = (long) segment << Segment.DOCUMENT_BITS | batch.documents[i];
+      waiting.push((long) -batch.values[i] << 32 | address);
     }
 
     if (waiting.size() >= MAX_WAITING) {
@@ -85,11 +86,11 @@ final class Verifier {
       for (int step = 0; step < 2; step++) {
         for (int i = 0; i < count; i++) {
           workspace.touched +=
-              segments[addresses[i] >>> 16].touchDocument(addresses[i] & 0xFFFF, step);
+              segments[segmentOf(addresses[i])].touchDocument(documentOf(addresses[i]), step);
         }
       }
       for (int i = 0; i < count; i++) {
-        score(addresses[i] >>> 16, addresses[i] & 0xFFFF);
+        score(segmentOf(addresses[i]), documentOf(addresses[i]));
       }
       bar = bounds.units(top.least());
       if (unitsRead >= UNITS_PER_POLL) {
@@ -103,7 +104,7 @@ final class Verifier {
     int count = 0;
     while (count < ROWS_AT_ONCE && waiting.size() > 0 && -(waiting.top() >> 32) >= bar) {
       int address = (int) waiting.pop();
-      if (!scope.isDead(address >>> 16, address & 0xFFFF) && scored.add(address)) {
+      if (!scope.isDead(segmentOf(address), documentOf(address)) && scored.add(address)) {
         addresses[count++] = address;
       }
     }
@@ -117,5 +118,13 @@ final class Verifier {
     if (score >= top.least()) {
       top.offer(score, segments[segment].label(document));
     }
+  }
+
+  private static int segmentOf(int address) {
+    return address >>> Segment.DOCUMENT_BITS;
+  }
+
+  private static int documentOf(int address) {
+    return address & (Segment.MAX_DOCUMENTS - 1);
   }
 }

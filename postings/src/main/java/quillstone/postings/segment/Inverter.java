@@ -167,7 +167,7 @@ final class Inverter {
       if (key < traits.length && (traits[key] & DENSE) != 0) {
         packed.postDense(state[at + NEXT_PLACE], document, impact);
       } else {
-        packed.post(state[at + NEXT_PLACE]++, Entries.of(document, impact, state[at + SIGNATURE]));
+        packed.post(state[at + NEXT_PLACE]++, document, impact, state[at + SIGNATURE]);
       }
       state[at + MAX_IMPACT] = Math.max(state[at + MAX_IMPACT], impact);
       state[at + FREQUENCY] = 0;

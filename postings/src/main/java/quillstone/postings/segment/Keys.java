@@ -9,7 +9,9 @@ import java.util.function.IntPredicate;
 public final class Keys {
   public static final int ABSENT = -1;
 
-  /** Open addressing. A slot holds a bit that marks it as used, 15 of hash and 16 of document. */
+  private static final int DOCUMENT_MASK = Segment.MAX_DOCUMENTS - 1;
+
+  /** Open addressing. A used slot has its top bit set, then some of the hash and a document. */
   private final int[] slots;
 
   private final char[] shards;
@@ -34,8 +36,8 @@ public final class Keys {
   /** A document whose key may have this hash and that passes the test, or {@link #ABSENT}. */
   public int find(int hash, IntPredicate test) {
     for (int at = hash & (slots.length - 1); slots[at] != 0; at = (at + 1) & (slots.length - 1)) {
-      if ((slots[at] & ~0xFFFF) == tag(hash) && test.test(slots[at] & 0xFFFF)) {
-        return slots[at] & 0xFFFF;
+      if ((slots[at] & ~DOCUMENT_MASK) == tag(hash) && test.test(slots[at] & DOCUMENT_MASK)) {
+        return slots[at] & DOCUMENT_MASK;
       }
     }
     return ABSENT;
@@ -50,6 +52,6 @@ public final class Keys {
   }
 
   private static int tag(int hash) {
-    return (hash >>> 17) << 16 | Integer.MIN_VALUE;
+    return (hash & ~DOCUMENT_MASK) | Integer.MIN_VALUE;
   }
 }

@@ -33,29 +33,36 @@ final class ListPostings implements Postings.OfTerm {
   /** Entries for each 65,536 documents, rounded down. */
   private final int density;
 
+  private final int shift;
   private final int term;
   private final int signature;
   private int next;
 
   ListPostings(
-      MemorySegment memory,
-      long start,
-      int count,
-      int maxImpact,
-      int density,
-      int term,
-      int signature) {
+      MemorySegment memory, long start, int count, int maxImpact, int segmentSize, int term) {
     this.memory = memory;
     this.start = start;
     this.count = count;
-    this.maxImpact = maxImpact;
-    this.density = density;
+    this.maxImpact = Entries.impact(Entries.impactBits(maxImpact));
     this.term = term;
-    this.signature = signature;
+    density = (int) (((long) count << 16) / segmentSize);
+    shift = Entries.documentShift(segmentSize);
+    signature = 0;
+  }
+
+  private ListPostings(ListPostings all, int bits) {
+    memory = all.memory;
+    start = all.start;
+    count = all.count;
+    maxImpact = all.maxImpact;
+    term = all.term;
+    density = all.density;
+    shift = all.shift;
+    signature = Entries.fitted(bits, shift);
   }
 
   ListPostings having(int bits) {
-    return new ListPostings(memory, start, count, maxImpact, density, term, bits);
+    return new ListPostings(this, bits);
   }
 
   @Override
@@ -106,7 +113,7 @@ final class ListPostings implements Postings.OfTerm {
               & Batch.firstLanes(count - at);
       for (; hits != 0; hits &= hits - 1) {
         int entry = entryAt(at + Long.numberOfTrailingZeros(hits));
-        batch.add(Entries.document(entry), Entries.impact(entry));
+        batch.add(entry >>> shift, Entries.impact(entry));
       }
     }
     while (batch.size > 0 && batch.documents[batch.size - 1] >= to) {
@@ -152,9 +159,7 @@ final class ListPostings implements Postings.OfTerm {
 
   /** The document's impact if the vector at this index holds it with the signature, or else 0. */
   private int impactIn(int at, int document) {
-    long hit =
-        vectorAt(at).lanewise(LSHR, Entries.DOCUMENT_SHIFT).eq(document).toLong()
-            & Batch.firstLanes(count);
+    long hit = vectorAt(at).lanewise(LSHR, shift).eq(document).toLong() & Batch.firstLanes(count);
     int entry = entryAt(at + (Long.numberOfTrailingZeros(hit) & (LANES - 1)));
     // All ones if there was a hit and it has the signature.
     int found = (int) (-hit >> 63) & ((signature & ~entry) - 1) >> 31;
@@ -221,7 +226,7 @@ final class ListPostings implements Postings.OfTerm {
   }
 
   private int documentAt(int index) {
-    return Entries.document(entryAt(index));
+    return entryAt(index) >>> shift;
   }
 
   private int entryAt(int index) {

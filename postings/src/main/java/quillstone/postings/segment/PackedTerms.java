@@ -88,8 +88,9 @@ final class PackedTerms {
     return (int) ((key < terms ? afterText(record) : record + PAIR_HEADER_BYTES) / 4);
   }
 
-  void post(int place, int entry) {
-    memory.setAtIndex(JAVA_INT, place, entry);
+  void post(int place, int document, int impact, int signature) {
+    memory.setAtIndex(
+        JAVA_INT, place, Entries.of(document, Entries.documentShift(size), impact, signature));
   }
 
   void postDense(int place, int document, int impact) {
@@ -172,10 +173,7 @@ final class PackedTerms {
   }
 
   private ListPostings list(long start, int header, int term) {
-    int maxImpact = Entries.impact(Entries.impactBits(header & 0xFF));
-    int count = header >>> 8;
-    return new ListPostings(
-        memory, start, count, maxImpact, (int) (((long) count << 16) / size), term, 0);
+    return new ListPostings(memory, start, header >>> 8, header & 0xFF, size, term);
   }
 
   private void describe(long record, int term, int field, BytesRef text) {

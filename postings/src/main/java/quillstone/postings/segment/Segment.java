@@ -5,8 +5,10 @@ import quillstone.model.cluster.ShardSet;
 
 /** Documents that can be searched. Immutable and thread-safe. It knows nothing of deletions. */
 public sealed interface Segment extends Rows permits PackedSegment, TailSegment {
-  /** A list entry has 16 bits for its document. */
-  int MAX_DOCUMENTS = 1 << 16;
+  /** With more, a list entry would have too few left for its signature. */
+  int DOCUMENT_BITS = 18;
+
+  int MAX_DOCUMENTS = 1 << DOCUMENT_BITS;
 
   /** How many pointers in a row a look-up may follow. */
   int TOUCH_STEPS = 3;

@@ -1,5 +1,5 @@
 /**
- * Segments: up to 65,536 documents of any shards, as rows with postings that point at them.
+ * Segments: up to 262,144 documents of any shards, as rows with postings that point at them.
  *
  * <p>Postings here only <em>nominate</em> documents. Each says that a document may hold a term or a
  * phrase, with an <em>impact</em> that its score cannot exceed. The score itself always comes from

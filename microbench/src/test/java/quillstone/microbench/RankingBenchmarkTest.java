@@ -1,0 +1,45 @@
+package quillstone.microbench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** The benchmark fails unless the derived index gives Lucene's very scores. */
+class RankingBenchmarkTest {
+  @TempDir Path folder;
+
+  @Test
+  void theStandardWorkloadScoresAsLuceneDoes() {
+    assertAgreement("--docs=6000");
+  }
+
+  @Test
+  void realTextAndQueriesScoreAsLuceneDoes() {
+    Path data = Path.of(System.getProperty("quillstone.home"), "../shared/data");
+    assumeTrue(Files.isDirectory(data), "the sample of real text is absent");
+    assertAgreement(
+        "--text=" + data.resolve("executive-orders.ndjson.gz"),
+        "--query-lines=" + data.resolve("queries-search-benchmark-game.txt"));
+  }
+
+  private void assertAgreement(String... corpus) {
+    var arguments = new ArrayList<>(List.of(corpus));
+    arguments.addAll(
+        List.of("--dir=" + folder, "--shards=3", "--aging=50", "--warm-up=0", "--queries=50"));
+    var out = new ByteArrayOutputStream();
+    var command = new CommandLine(new RankingBenchmark(new PrintStream(out, true, UTF_8)));
+
+    assertThat(command.execute(arguments.toArray(String[]::new))).isZero();
+    assertThat(out.toString(UTF_8)).contains("1000 queries equal Lucene's", "of 3 shards");
+  }
+}
