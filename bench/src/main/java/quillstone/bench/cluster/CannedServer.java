@@ -71,7 +71,9 @@ public final class CannedServer implements AutoCloseable {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
-      String json = request.uri().contains("/_search") ? answer() : "{\"number_of_nodes\":1}";
+      String uri = request.uri();
+      String status = uri.startsWith("/_cat/") ? "[]" : "{\"number_of_nodes\":1}";
+      String json = uri.contains("/_search") ? answer() : status;
       byte[] body = json.getBytes(US_ASCII);
       var response =
           new DefaultFullHttpResponse(

@@ -1,0 +1,15 @@
+# Hedging in the client
+
+A stopped coordinator answers nothing, so the client must go elsewhere. It must not feed an overload while doing so.
+
+**First version** (`44ab713`). Slow reads were hedged after 20 ms or more within a 5% budget. Leaving a *silent* coordinator was free, on the reasoning that this moves load and adds none.
+
+That was wrong. At 400 queries a second against an overloaded cluster on a busy machine, the client sent 1,069 hedges for 4,003 queries: 27%. Each client thread sent each coordinator about 17 requests a second, so a merely slow one often owed an answer and gave none for 50 ms.
+
+**Now** (`b1459ae`). Steering new calls away is what moves load, and it stays free. Hedges always draw on a budget: 5% for stranded reads, and 2% for other slow ones, kept apart so that costly queries cannot spend what a pause will need. Savings fade in about 2 s, so the burst allowed grows with the rate. On a cluster whose median was 60 to 70 ms, hedges were 6.6% to 7.9% of the queries, which is both budgets spent, with the checks' own queries earning a little more.
+
+Writes are never hedged. A second copy of a versioned put would be harmless, but its 409 would say "nothing was written" of a write that was.
+
+## The driver's own cost
+
+Against canned answers at 25,000 queries and 6,000 writes a second, on a busy machine, two client threads were each about 80% busy, and the driver used 2.2 cores. Starting cold at that rate built a backlog of 2 s, which took 16 s to clear. The warm-up now ramps, and there are four threads.
