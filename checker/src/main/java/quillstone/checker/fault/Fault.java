@@ -46,6 +46,8 @@ public enum Fault {
   TWO_EMPTY_DISKS,
   /** A node is drained, another is killed meanwhile, and the drain is cancelled. */
   DRAIN,
+  /** A node is killed and then drained, so its replicas are rebuilt. It returns with stale ones. */
+  REBUILD_LOST_NODE,
   /** A node is added, and another lags meanwhile. */
   ADD_NODE
 }

@@ -98,8 +98,9 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /** Starts or cancels a drain, without waiting for it. */
-  void setDraining(String name, boolean draining) throws IOException, InterruptedException {
-    insist(name, new Endpoint.Call(draining ? "PUT" : "DELETE", "/_cluster/drain/" + name, ""));
+  void setDraining(String via, String name, boolean draining)
+      throws IOException, InterruptedException {
+    insist(via, new Endpoint.Call(draining ? "PUT" : "DELETE", "/_cluster/drain/" + name, ""));
   }
 
   /** Adds one of the faults of {@code /_faults}, until it is cleared. */
@@ -151,6 +152,8 @@ public final class LocalCluster implements AutoCloseable {
   /** Kills the nodes, paused ones too, and leaves their folders as evidence. */
   @Override
   public void close() {
+    // A node that is being launched is not listed yet.
+    ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
     nodes.forEach(node -> ProcessHandle.of(node.pid()).ifPresent(ProcessHandle::destroyForcibly));
   }
 }

@@ -79,6 +79,7 @@ public final class Nemesis {
     Thread.sleep(1000);
     while (!placement.equals(status.placement())) {
       status.awaitHealthy();
+      status.awaitSpread(name -> cluster.node(name).rack());
       placement = status.placement();
       Thread.sleep(3000);
     }
@@ -144,26 +145,48 @@ public final class Nemesis {
       }
       case RANDOM_CUTS -> randomCuts();
       case SHORT_PAUSES -> shortPauses();
-      case DRAIN -> {
-        if (rack.size() > 1) {
-          cluster.setDraining(c, true);
-          announce(List.of());
-          Thread.sleep(random.nextInt(2000));
-          placement = Map.of();
-          restart(List.of(trio.getFirst()));
-          status.awaitHealthy();
-          awaitSteadyPlacement();
-          cluster.setDraining(c, false);
-          hold();
-        }
-      }
-      case ADD_NODE -> {
-        if (cluster.nodes().size() < maxNodes) {
-          cluster.addNode(cluster.node(c).rack());
-          inject(List.of(trio.getFirst()), Map.of("kind", "lag"));
-          hold();
-        }
-      }
+      case DRAIN -> drain(c, rack, trio.getFirst());
+      case REBUILD_LOST_NODE -> rebuild(c, rack, trio.getFirst());
+      case ADD_NODE -> addNode(cluster.node(c).rack(), trio.getFirst());
+    }
+  }
+
+  private void drain(String node, List<String> rack, String peer)
+      throws IOException, InterruptedException, StuckException {
+    if (rack.size() > 1) {
+      announce(List.of());
+      cluster.setDraining(peer, node, true);
+      Thread.sleep(random.nextInt(2000));
+      placement = Map.of(); // Replicas are moving, so it is not known which shards lack a majority.
+      restart(List.of(peer));
+      status.awaitReplicas(node, held -> held == 0);
+      takeBack(node);
+    }
+  }
+
+  private void rebuild(String node, List<String> rack, String peer)
+      throws IOException, InterruptedException, StuckException {
+    if (rack.size() > 1) {
+      kill(List.of(node));
+      cluster.setDraining(peer, node, true);
+      status.awaitReplicas(node, held -> held == 0);
+      cluster.start(List.of(node));
+      takeBack(node);
+    }
+  }
+
+  private void takeBack(String node) throws IOException, InterruptedException, StuckException {
+    status.awaitHealthy();
+    cluster.setDraining(node, node, false);
+    status.awaitReplicas(node, held -> held > 0);
+  }
+
+  private void addNode(String rack, String laggard)
+      throws IOException, InterruptedException, StuckException {
+    if (cluster.nodes().size() < maxNodes) {
+      cluster.addNode(rack);
+      inject(List.of(laggard), Map.of("kind", "lag"));
+      status.awaitReplicas(all().getLast(), held -> held > 0);
     }
   }
 

@@ -13,7 +13,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import quillstone.checker.load.Endpoint;
 
 /** What the status endpoints of a cluster say. */
@@ -32,8 +34,35 @@ public record Status(Supplier<List<Endpoint>> nodes) {
 
   /** Returns once every node is ready and sees every replica serving. */
   public void awaitHealthy() throws InterruptedException, StuckException {
+    awaitEndOf(this::ailment);
+  }
+
+  /** Returns once the number of replicas on a node passes the test. */
+  void awaitReplicas(String node, LongPredicate test) throws InterruptedException, StuckException {
+    awaitEndOf(
+        () -> {
+          var shards = placement().values();
+          long held = shards.stream().filter(nodes -> nodes.contains(node)).count();
+          return !shards.isEmpty() && test.test(held)
+              ? Optional.empty()
+              : Optional.of(node + " holds " + held + " replicas");
+        });
+  }
+
+  /** Returns once every shard is in three racks. */
+  void awaitSpread(UnaryOperator<String> rackOf) throws InterruptedException, StuckException {
+    awaitEndOf(
+        () ->
+            placement().entrySet().stream()
+                .filter(shard -> shard.getValue().stream().map(rackOf).distinct().count() < 3)
+                .findFirst()
+                .map(shard -> "a shard is in fewer than three racks: " + shard));
+  }
+
+  private static void awaitEndOf(Supplier<Optional<String>> trouble)
+      throws InterruptedException, StuckException {
     Instant deadline = Instant.now().plus(TIME_TO_HEAL);
-    for (var ailment = ailment(); ailment.isPresent(); ailment = ailment()) {
+    for (var ailment = trouble.get(); ailment.isPresent(); ailment = trouble.get()) {
       if (Instant.now().isAfter(deadline)) {
         throw new StuckException("Long after the faults ended, " + ailment.get());
       }

@@ -1,0 +1,61 @@
+package quillstone.checker.judge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static quillstone.checker.judge.Story.put;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quillstone.checker.history.Event;
+import quillstone.checker.history.HistoryFile;
+import quillstone.checker.history.Recorder;
+
+class HistoryTest {
+  private final Story story = new Story();
+  private final Judge judge = new Judge(_ -> {});
+
+  @Test
+  void aRecordedHistoryIsReadBackAndPasses(@TempDir Path dir) throws IOException {
+    for (int number = 1; number < 200; number++) {
+      story.write(put(number), 200);
+      story.find(put(number));
+      story.get(put(number));
+    }
+    try (var file = new HistoryFile(dir.resolve("history"));
+        var recorder = new Recorder(List.of(file, judge))) {
+      story.events.forEach(recorder);
+    }
+    var read = new ArrayList<Event>();
+    HistoryFile.read(dir.resolve("history"), read::add);
+
+    assertThat(read).isEqualTo(story.events);
+    assertThat(judge.conclude()).isTrue();
+  }
+
+  @Test
+  void aHistoryWithoutAnswersDoesNotPass() {
+    story.events.forEach(judge);
+    assertThat(judge.conclude()).isFalse();
+  }
+
+  @Test
+  void aJudgeThatFailsEndsTheRun() {
+    var recorder = new Recorder(List.of(judge));
+    recorder.accept(new Event.Header(Event.Header.FORMAT + 1, "q", 64, 2, 1));
+    assertThatThrownBy(recorder::close).hasMessageContaining("format 2");
+  }
+
+  @Test
+  void aStuckClusterBreaksAPromise() {
+    story.breaks(Promise.PROGRESS, () -> story.events.add(new Event.Stuck("still red")));
+  }
+
+  @Test
+  void aGarbledAnswerBreaksAPromise() {
+    story.breaks(Promise.WELL_FORMED, () -> story.events.add(new Event.Garbled(1, "not JSON", "")));
+  }
+}
