@@ -1,6 +1,7 @@
 package quillstone.index.upkeep;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,6 +27,8 @@ import quillstone.model.schema.Archive;
 public final class Commits implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Commits.class);
 
+  private static final Duration SWEEP_PAUSE = Duration.ofSeconds(5);
+
   private final Archive archive;
   private final Ledger ledger;
   private final IndexFolder folder;
@@ -43,6 +46,7 @@ public final class Commits implements AutoCloseable {
     this.folder = folder;
     ledger.peek().shards().forEach(shard -> durable.addAll(shard.files()));
     durable.forEach(Segment::retain);
+    thread.repeat(SWEEP_PAUSE, this::sweep);
   }
 
   public void onLoss(Consumer<ShardSet> listener) {
@@ -68,6 +72,7 @@ public final class Commits implements AutoCloseable {
               sync(segment);
             }
           } catch (IOException e) {
+            shard.files().forEach(Segment::retire);
             shard.files().forEach(Segment::release);
             throw e;
           }
@@ -95,6 +100,13 @@ public final class Commits implements AutoCloseable {
   @Override
   public void close() {
     thread.close();
+  }
+
+  /** The sources of a merge stay on the disk until a commit, and an idle node is asked for none. */
+  private void sweep() throws IOException {
+    if (durable.stream().anyMatch(Segment::isRetired)) {
+      write();
+    }
   }
 
   private void write() throws IOException {
