@@ -1,20 +1,26 @@
 package quillstone.node;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import quillstone.control.log.StoredFormat;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.wire.Codec;
+import quillstone.model.wire.MalformedException;
 import quillstone.transport.disk.DurableFiles;
 
 /**
  * A node's stored state. One process at a time may use it, and only under the name that made it.
  */
 final class DataFolder implements AutoCloseable {
+  private static final StoredFormat<NodeId> LABEL =
+      new StoredFormat<>("the owner file", 1, Codec.of(NodeId.class));
+
   private final Path root;
   private final FileChannel lock;
 
@@ -26,14 +32,23 @@ final class DataFolder implements AutoCloseable {
       lock.close();
       throw new IOException("another process is using the data folder " + root);
     }
-    Path label = root.resolve("owner");
-    byte[] name = owner.name().getBytes(UTF_8);
-    if (!Files.exists(label)) {
-      DurableFiles.replace(label, name);
-    }
-    String found = new String(Files.readAllBytes(label), UTF_8);
-    if (!found.equals(owner.name())) {
+    try {
+      claim(root.resolve("owner"), owner);
+    } catch (IOException | RuntimeException e) {
       lock.close();
+      throw e;
+    }
+  }
+
+  private static void claim(Path label, NodeId owner) throws IOException {
+    NodeId found;
+    try {
+      found = LABEL.decode(Files.readAllBytes(label));
+    } catch (NoSuchFileException | MalformedException _) {
+      DurableFiles.replace(label, LABEL.encode(owner));
+      return;
+    }
+    if (!found.equals(owner)) {
       throw new IOException(
           label + " says that this is the data of " + found + ", not of " + owner);
     }
