@@ -54,6 +54,7 @@ The first 30,000 seeds broke no promise. These came later, or were stalls.
 | fault | cause | cure |
 | --- | --- | --- |
 | An acknowledged write was lost, with one old disk and a move. | "If my witness's disk is old, mine is sound" is false for a newcomer, which has none. | It copies from two old members, and must reach the marks of both. |
+| A serving replica lacked an acknowledged write, once in a million seeds. | Having copied both peers, a replica looked at the marks as they then stood. A peer had cleared its own since it was copied. | Every mark is taken from before the copy. |
 | A shard stuck after one lost disk. | A move unseated a good replica while another was incomplete. | The move waits. |
 | The same, another way. | A member that a move had brought back forgot its cursors when it restarted. | Only a disk known to be old forgets them. |
 | A follower asked for ever for a version that its peer had lost. | The log showed a rebuild only to the page that reached it. | Any later rebuild sends the follower to compare. |

@@ -2,7 +2,6 @@ package quillstone.control.shards;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -34,12 +33,6 @@ public record Groups(long revision, List<Group> list) {
         .map(Seat::mark)
         .filter(Objects::nonNull)
         .toList();
-  }
-
-  /** The groups that the older state lacks. */
-  public List<Group> changedSince(Groups older) {
-    var known = new HashSet<>(older.list);
-    return list.stream().filter(group -> !known.contains(group)).toList();
   }
 
   /** This state, with the given groups in place of whatever held their shards. */

@@ -80,11 +80,11 @@ final class Testimony {
 
   /** With both other members copied and no mark unmet, there is nothing more to be learnt. */
   private ShardSet lastSoundCopy(Group group, Cursors cursors) {
-    ShardSet sound = shards;
-    for (Seat seat : group.seats()) {
-      if (!seat.node().equals(self) && !hasCopied(seat.node())) {
-        return ShardSet.EMPTY;
-      }
+    if (!group.members().stream().allMatch(node -> node.equals(self) || hasCopied(node))) {
+      return ShardSet.EMPTY;
+    }
+    ShardSet sound = reachingMarkOf(own, cursors);
+    for (Seat seat : copiedSeats()) {
       sound = sound.intersect(reachingMarkOf(seat, cursors));
     }
     return sound;
