@@ -41,7 +41,7 @@ public final class Checker {
       @Mixin Trial trial,
       @Option(names = "--nodes", defaultValue = "6") int nodes,
       @Option(names = "--shards", defaultValue = "60") int shards,
-      @Option(names = "--port", defaultValue = "9700") int port,
+      @Option(names = "--port", description = "The first port. 0 finds free ones.") int port,
       @Option(names = "--heap", defaultValue = "1g") String heap,
       @Option(names = "--faults", split = ",", description = "Some of: ${COMPLETION-CANDIDATES}.")
           @Nullable List<Fault> faults,

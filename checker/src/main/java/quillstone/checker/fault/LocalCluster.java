@@ -3,12 +3,15 @@ package quillstone.checker.fault;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import quillstone.checker.load.Endpoint;
 
@@ -45,9 +48,23 @@ public final class LocalCluster implements AutoCloseable {
 
   public void up(int nodes, int shards, int port, String heap)
       throws IOException, InterruptedException {
+    int first = port == 0 ? freePorts(4 * nodes) : port;
     quillstone(
         List.of("cluster", "up", "--faults"),
-        List.of("--nodes", nodes, "--shards", shards, "--port", port, "--heap", heap));
+        List.of("--nodes", nodes, "--shards", shards, "--port", first, "--heap", heap));
+  }
+
+  /** The first of a run of free ports, below those that the system gives to outgoing sockets. */
+  private static int freePorts(int count) {
+    int first = ThreadLocalRandom.current().nextInt(20_000, 30_000);
+    for (int port = first; port < first + count; port++) {
+      try {
+        new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+      } catch (IOException inUse) {
+        first = port + 1;
+      }
+    }
+    return first;
   }
 
   public List<Endpoint> coordinators() {

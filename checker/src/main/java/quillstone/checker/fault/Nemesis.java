@@ -137,7 +137,7 @@ public final class Nemesis {
         Thread.sleep(1500 + random.nextInt(4000));
         restart(List.of(c));
       }
-      case TWO_EMPTY_DISKS -> twoEmptyDisks(two);
+      case TWO_EMPTY_DISKS -> twoEmptyDisks();
       case CORRUPT_FILE -> {
         kill(List.of(c));
         out.accept("  " + disks.corrupt(c));
@@ -220,15 +220,19 @@ public final class Nemesis {
     cluster.signal("CONT", List.of(a));
   }
 
-  private void twoEmptyDisks(List<String> two)
-      throws IOException, InterruptedException, StuckException {
-    if (two.stream().allMatch(name -> cluster.node(name).isController())) {
+  private void twoEmptyDisks() throws IOException, InterruptedException {
+    List<List<String>> pairs =
+        placement.values().stream()
+            .map(trio -> shuffled(trio).subList(0, 2))
+            .filter(pair -> !pair.stream().allMatch(name -> cluster.node(name).isController()))
+            .toList();
+    if (pairs.isEmpty()) {
       return;
     }
     // The replica that is left must have every write, or the shard rightly waits for an operator.
     workload.setWriting(false);
     Thread.sleep(8000);
-    returnEmpty(two);
+    returnEmpty(pick(pairs));
     workload.setWriting(true);
   }
 
