@@ -5,6 +5,7 @@ import quillstone.postings.PostingsSettings;
 /**
  * What an index may use. Besides these threads it has up to 14 that are mostly idle.
  *
+ * @param costlySearchCores what searches far costlier than the rest may take while others come
  * @param applyThreads analyze and compress the documents written
  * @param foldThreads all but one are used only when writes come faster than one can fold
  * @param upkeepShare how much of its time a folding or merging thread works while searches come
@@ -12,12 +13,15 @@ import quillstone.postings.PostingsSettings;
  */
 public record IndexSettings(
     int searchThreads,
+    double costlySearchCores,
     int applyThreads,
     int foldThreads,
     int mergeThreads,
     double upkeepShare,
     long recentBytes,
     PostingsSettings postings) {
+  private static final int MAX_SEARCH_THREADS = 12;
+
   public IndexSettings {
     if (searchThreads < 1 || applyThreads < 1 || foldThreads < 1 || mergeThreads < 1) {
       throw new IllegalArgumentException("the index needs at least one thread of each kind");
@@ -30,7 +34,8 @@ public record IndexSettings(
   /** Recent changes get a sixth of the heap. */
   public static IndexSettings forMachine(int cores, long heapBytes) {
     return new IndexSettings(
-        Math.clamp(cores, 2, 12),
+        Math.clamp(cores, 2, MAX_SEARCH_THREADS),
+        Math.min(cores, MAX_SEARCH_THREADS) / 4.0,
         Math.clamp(cores - 1, 1, 4),
         Math.clamp(cores - 1, 1, 4),
         Math.clamp(cores / 8, 1, 2),

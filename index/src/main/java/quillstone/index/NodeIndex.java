@@ -74,7 +74,13 @@ public final class NodeIndex implements Closeable {
     store = new SegmentStore(archive, segments, ledger, upkeep, settings.applyThreads());
     searcher =
         new Searcher(
-            archive, ledger, pace, upkeep.scrubber()::suspect, settings.searchThreads(), meters);
+            archive,
+            ledger,
+            pace,
+            upkeep.scrubber()::suspect,
+            settings.searchThreads(),
+            settings.costlySearchCores(),
+            meters);
     Gauge.builder("quillstone.index.recent.bytes", ledger::recentBytes).register(meters);
     Gauge.builder("quillstone.index.segments", () -> segments.all().size()).register(meters);
     Gauge.builder("quillstone.index.disk.bytes", this::diskBytes).register(meters);

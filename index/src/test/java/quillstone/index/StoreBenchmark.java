@@ -71,6 +71,7 @@ final class StoreBenchmark {
       settings =
           new IndexSettings(
               settings.searchThreads(),
+              settings.costlySearchCores(),
               settings.applyThreads(),
               settings.foldThreads(),
               settings.mergeThreads(),

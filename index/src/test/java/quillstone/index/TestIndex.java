@@ -60,7 +60,8 @@ final class TestIndex implements Closeable {
   /** Small parts everywhere, so that a few hundred documents meet every kind of merge. */
   static IndexSettings settings(int searchThreads, long recentBytes) {
     var postings = new PostingsSettings(64, 1 << 14, 1 << 20, 1 << 30, Duration.ofSeconds(2));
-    return new IndexSettings(searchThreads, 2, 2, 1, 0.8, recentBytes, postings);
+    return new IndexSettings(
+        searchThreads, searchThreads / 4.0, 2, 2, 1, 0.8, recentBytes, postings);
   }
 
   static <T> T await(CompletableFuture<T> future) {

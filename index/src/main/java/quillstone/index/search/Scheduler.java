@@ -13,7 +13,7 @@ import quillstone.index.upkeep.Workers;
 /**
  * Runs searches in order of arrival, each for as long as an ordinary one could need. One that needs
  * more is <i>costly</i>: it goes on in short turns, only while no other search waits, and on at
- * most a quarter of the threads.
+ * most a bounded number of cores. A fraction of a core is kept to by pausing between turns.
  */
 final class Scheduler implements AutoCloseable {
   /** A search. */
@@ -41,15 +41,19 @@ final class Scheduler implements AutoCloseable {
   private final Queue<Work> fresh = new ArrayDeque<>();
   private final Queue<Work> costly = new ArrayDeque<>();
   private final int maxCostlyRunning;
+  private final double pausePerTurn;
   private final Workers workers;
   private final Counter demoted;
   private final Counter refused;
   private int costlyRunning;
+  private long nextCostlyNanos = System.nanoTime();
+  private long arrivals;
   private long meanNanos;
   private boolean closed;
 
-  Scheduler(int threads, MeterRegistry meters) {
-    maxCostlyRunning = Math.max(1, threads / 4);
+  Scheduler(int threads, double costlyCores, MeterRegistry meters) {
+    maxCostlyRunning = Math.max(1, (int) costlyCores);
+    pausePerTurn = Math.max(0, 1 / costlyCores - 1);
     demoted = meters.counter("quillstone.index.searches.costly");
     refused = meters.counter("quillstone.index.searches.refused");
     workers = new Workers("index-search", threads);
@@ -62,6 +66,7 @@ final class Scheduler implements AutoCloseable {
     lock.lock();
     try {
       if (!closed && fresh.size() + costly.size() < MAX_WAITING) {
+        arrivals++;
         fresh.add(work);
         workCame.signal();
         return;
@@ -87,16 +92,18 @@ final class Scheduler implements AutoCloseable {
     costly.forEach(Work::giveUp);
   }
 
-  private void serve() {
+  private void serve() throws InterruptedException {
     lock.lock();
     try {
       while (!closed) {
         if (!fresh.isEmpty()) {
           runFresh(fresh.remove());
-        } else if (!costly.isEmpty() && costlyRunning < maxCostlyRunning) {
-          runCostly(costly.remove());
+        } else if (costly.isEmpty() || costlyRunning == maxCostlyRunning) {
+          workCame.await();
+        } else if (nextCostlyNanos - System.nanoTime() > 0) {
+          var _ = workCame.awaitNanos(nextCostlyNanos - System.nanoTime());
         } else {
-          workCame.awaitUninterruptibly();
+          runCostly(costly.remove());
         }
       }
     } finally {
@@ -116,9 +123,15 @@ final class Scheduler implements AutoCloseable {
   }
 
   private void runCostly(Work work) {
+    long start = System.nanoTime();
+    long arrivalsBefore = arrivals;
     costlyRunning++;
     boolean over = runUnlocked(work, TURN_NANOS);
     costlyRunning--;
+    if (arrivals > arrivalsBefore) {
+      long now = System.nanoTime();
+      nextCostlyNanos = now + (long) ((now - start) * pausePerTurn);
+    }
     if (!over) {
       requeue(work);
     }

@@ -26,10 +26,11 @@ public final class Searcher implements ShardSearcher, AutoCloseable {
       Pace pace,
       Consumer<ShardSet> onFailure,
       int threads,
+      double costlyCores,
       MeterRegistry meters) {
     this.ledger = ledger;
     this.pace = pace;
-    scheduler = new Scheduler(threads, meters);
+    scheduler = new Scheduler(threads, costlyCores, meters);
     context =
         new Execution.Context(
             archive, onFailure, meters.counter("quillstone.index.searches.lucene"));

@@ -19,7 +19,7 @@ class SchedulerTest {
     var mostRunning = new AtomicInteger();
     var laterTurns = new CountDownLatch(10_000);
     var cheap = new CountDownLatch(1000);
-    try (var scheduler = new Scheduler(8, new SimpleMeterRegistry())) {
+    try (var scheduler = new Scheduler(8, 2, new SimpleMeterRegistry())) {
       for (int i = 0; i < 50; i++) {
         var turns = new AtomicInteger();
         scheduler.submit(
