@@ -6,7 +6,8 @@ import quillstone.postings.segment.Totals;
 
 /**
  * Chooses what to pack next. Every segment costs every search a look-up for each word, and every
- * merge costs a few microseconds for each document, so small segments merge only with their like.
+ * merge costs about ten microseconds for each document, so small segments merge only with their
+ * like.
  */
 record MergePolicy(int capacity, long idleTailBytes) {
   /** A merge must make its largest part this many times larger. */
@@ -63,7 +64,6 @@ record MergePolicy(int capacity, long idleTailBytes) {
 
   /** The share of a full segment that the live documents would take. */
   private double fullness(HeldSegment held) {
-
     return Math.max(
         (double) held.live() / capacity,
         (double) held.liveTokens() / PostingsSettings.tokensFor(capacity));

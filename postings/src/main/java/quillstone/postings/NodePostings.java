@@ -204,12 +204,15 @@ public final class NodePostings implements AutoCloseable {
     }
   }
 
-  /** Gives up half of the shards, since a segment is packed anew only once it is half dead. */
+  /**
+   * Keeps only two shards in five, since a segment is packed anew only once it is half dead. Until
+   * that has been done the bytes in use stay high, so the live ones must be high as well.
+   */
   private void keepToBudget() {
     long live = holdings.segments().stream().mapToLong(HeldSegment::liveBytes).sum();
-    if (bytesUsed() > settings.maxBytes() && live > settings.maxBytes() / 2) {
+    if (bytesUsed() > settings.maxBytes() && live > settings.maxBytes() / 3 * 2) {
       ShardSet held = holdings.shards();
-      ShardSet evicted = ShardSet.of(held.stream().skip(held.size() / 2).toArray());
+      ShardSet evicted = ShardSet.of(held.stream().skip(held.size() * 2L / 5).toArray());
       LOG.warn(
           "Fast search has outgrown its {} MB of memory. Shards {} take the slower path.",
           settings.maxBytes() >> 20,
