@@ -3,7 +3,6 @@ package quillstone.simulation;
 import static quillstone.simulation.oracle.Promise.PROGRESS_AFTER_HEALING;
 import static quillstone.testkit.world.Delay.MICROS;
 import static quillstone.testkit.world.Delay.MILLIS;
-import static quillstone.testkit.world.Delay.SECONDS;
 
 import java.util.function.Consumer;
 import quillstone.simulation.client.Client;
@@ -18,8 +17,8 @@ import quillstone.testkit.world.World;
 /** One seed's run: a cluster forms, works under faults, is healed, and must recover. */
 public final class Simulation {
 
-  /** A replica notices within a report period, of 2 s at most, that its disk has room again. */
-  private static final long SERVICE_PATIENCE_NANOS = 4 * SECONDS;
+  private static final long SERVICE_PATIENCE_NANOS = 1_800 * MILLIS;
+  private static final long RETRY_NANOS = 200 * MILLIS;
 
   private final World world;
   private final Dice dice;
@@ -64,7 +63,9 @@ public final class Simulation {
 
     if (weather != Weather.DISASTER) {
       convalescence.awaitRest();
-      demandService(cluster, workload);
+      // A replica measures its disk once a report period, and refuses puts until then.
+      long measuringNanos = nemesis.filledADisk() ? shape.replication().reportNanos() : 0;
+      demandService(cluster, workload, SERVICE_PATIENCE_NANOS + measuringNanos);
     } else if (!convalescence.awaitRestIfPossible()) {
       Client.all(cluster).forEach(client -> world.await(workload.useEverything(client)));
     }
@@ -78,14 +79,13 @@ public final class Simulation {
     };
   }
 
-  private void demandService(SimCluster cluster, Workload workload) {
+  private void demandService(SimCluster cluster, Workload workload, long patienceNanos) {
     Client client = dice.among(Client.all(cluster));
-    long began = world.nanos();
-    while (!world.await(workload.useEverything(client))) {
-      if (world.nanos() - began > SERVICE_PATIENCE_NANOS) {
+    for (long waited = 0; !world.await(workload.useEverything(client)); waited += RETRY_NANOS) {
+      if (waited >= patienceNanos) {
         throw PROGRESS_AFTER_HEALING.broken(client.node().id() + " does not serve every request");
       }
-      world.runFor(200 * MILLIS);
+      world.runFor(RETRY_NANOS);
     }
   }
 }

@@ -51,6 +51,31 @@ class FoundBySimulationTest {
   }
 
   @Test
+  void aMarkThatAPeerClearsAfterItWasCopiedStillCountsAgainstTheCopy() {
+    script.acknowledge(script.put());
+    Drive.Snapshot old = script.drive(B).snapshot();
+    fabric.drop(any(ShardCommand.Report.class));
+    Fabric.Rule seating = fabric.hold(any(ShardCommand.TakeSeat.class));
+    script.beginMove(C, D);
+    script.await(() -> seating.count() > 0);
+    Fabric.Rule lag = script.acknowledgeWithout(A, script.takedown());
+    Fabric.Rule newcomerWaits = fabric.drop(any(Request.Hello.class).and(sentBy(D)));
+    fabric.drop(sentBy(B).and(to(C)));
+    seating.lift();
+    script.await(() -> script.group().seatOf(D) != null);
+    script.restart(B, () -> script.drive(B).restore(old));
+    script.world.runFor(SECONDS);
+
+    fabric.drop(sentBy(B).and(to(A, D)));
+    newcomerWaits.lift();
+    lag.lift();
+    script.await(() -> script.group().seatOf(A).mark() == null);
+
+    assertThat(script.comesToServe(B)).as("B copied A and D before they had it").isFalse();
+    script.healAndRecover();
+  }
+
+  @Test
   void aSyncThatFailsAtStartAndShortensTheLogDoesNotHangTheReplay() {
     for (int round = 0; round < 20; round++) {
       long before = logBytes();

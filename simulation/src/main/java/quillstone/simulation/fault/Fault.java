@@ -1,5 +1,6 @@
 package quillstone.simulation.fault;
 
+import java.util.EnumSet;
 import java.util.List;
 
 /** One thing that can happen to a node. */
@@ -53,14 +54,14 @@ enum Fault {
           MOVE);
 
   boolean stopsTheProcess() {
-    return this == BLACKOUT || (compareTo(KILL) >= 0 && compareTo(FLIPPED_BIT) <= 0);
+    return this == BLACKOUT || EnumSet.range(KILL, FLIPPED_BIT).contains(this);
   }
 
   boolean needsASpareNode() {
-    return compareTo(DRAIN) >= 0;
+    return EnumSet.of(DRAIN, MOVE, CANCEL_MOVE).contains(this);
   }
 
   boolean isOfOneNode() {
-    return compareTo(BLACKOUT) < 0;
+    return EnumSet.range(PAUSE, OUT_OF_TOUCH).contains(this);
   }
 }

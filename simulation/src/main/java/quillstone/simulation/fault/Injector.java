@@ -13,6 +13,7 @@ import quillstone.control.ControlClient;
 import quillstone.control.Operator;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.ShardCommand;
+import quillstone.control.state.Ledger;
 import quillstone.control.wire.Reply;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
@@ -85,6 +86,17 @@ final class Injector {
       case MOVE -> once(() -> move(node));
       case CANCEL_MOVE -> once(() -> order(new ShardCommand.CancelMove(someShards())));
     };
+  }
+
+  /** An order to drain may arrive late, and leave no node on which to rebuild another. */
+  void keepUndraining() {
+    Ledger ledger = cluster.register().ledger();
+    if (ledger != null) {
+      ledger.roster().values().stream()
+          .filter(Ledger.Enrolment::draining)
+          .forEach(enrolled -> drain(enrolled.member().id(), false));
+    }
+    world.after(SECONDS, this::keepUndraining);
   }
 
   private static Runnable once(Runnable act) {

@@ -52,7 +52,10 @@ public final class Nemesis {
   private final List<Fault> kinds = new ArrayList<>();
   private final List<NodeId> dataNodes;
   private final NodeId victim;
+
+  /** Of the kinds that have struck. */
   private final Map<Fault, Delay> durations = new EnumMap<>(Fault.class);
+
   private final long meanGapNanos;
   private final double ambushRate;
   private final Map<Class<?>, Integer> timesSent = new HashMap<>();
@@ -85,6 +88,10 @@ public final class Nemesis {
     return weather == Weather.ONE_BAD_NODE && !node.equals(victim);
   }
 
+  public boolean filledADisk() {
+    return durations.containsKey(Fault.FULL_DISK);
+  }
+
   public void begin() {
     world.trace(() -> "FAULTS begin: %s of %s, mostly on %s".formatted(weather, kinds, victim));
     raging = true;
@@ -107,6 +114,9 @@ public final class Nemesis {
       cluster.destroy(doomed);
     }
     List.copyOf(cures).forEach(this::cure);
+    if (kinds.contains(Fault.DRAIN)) {
+      injector.keepUndraining();
+    }
     world.fabric().heal();
     world.fabric().setLatency(Delay.between(100 * MICROS, 500 * MICROS));
     cluster.register().setLatency(Delay.fixed(MILLIS));
@@ -116,13 +126,12 @@ public final class Nemesis {
   }
 
   /**
-   * An order to drain may arrive late and leave no node to rebuild on. In a cluster that was struck
-   * before it formed, a member may have been replaced before it had a copy, which is a loss
-   * already.
+   * In a cluster that was struck before it formed, a member may have been replaced before it had a
+   * copy, which is a loss already.
    */
   private boolean isReplaceable(NodeId node) {
     return beganAtRest
-        && !kinds.contains(Fault.DRAIN)
+        && !spares(node)
         && dataNodes.size() > Group.REPLICAS
         && !cluster.shape().withRole(Role.CONTROLLER).contains(node)
         && cluster.shape().control().repairAfterNanos() <= Delay.SECONDS;

@@ -21,7 +21,6 @@ public final class MemorySearcher implements ShardSearcher {
   private final MemoryStore store;
   private final Loop worker;
   private Delay latency = Delay.fixed(200 * Delay.MICROS);
-  private long shardSearches;
 
   /** The shards of a job that finish at the same moment. */
   private record Piece(BitSet shards, List<Change> documents) {}
@@ -37,18 +36,12 @@ public final class MemorySearcher implements ShardSearcher {
     this.latency = latency;
   }
 
-  /** How many searches of one shard it has been asked for. */
-  public long shardSearches() {
-    return shardSearches;
-  }
-
   @Override
   public void search(List<? extends Job> jobs) {
     jobs.forEach(this::start);
   }
 
   private void start(Job job) {
-    shardSearches += job.shards().size();
     ShardSet held = job.shards().filter(store::holds);
     ShardSet absent = job.shards().minus(held);
     if (!absent.isEmpty()) {

@@ -29,7 +29,6 @@ public final class World {
   private final Map<NodeId, Machine> machines = new LinkedHashMap<>();
   private final ArrayDeque<Event> ready = new ArrayDeque<>();
   private final PriorityQueue<Event> waiting = new PriorityQueue<>();
-  private Runnable afterEachStep = () -> {};
   private @Nullable Consumer<String> tracer;
   private long nowNanos;
   private long scheduled;
@@ -68,11 +67,6 @@ public final class World {
   /** Runs the task outside every node after the delay. */
   public Loop.Timer after(long delayNanos, Runnable task) {
     return schedule(delayNanos, new Event(null, task));
-  }
-
-  /** Names a check to run after every task. */
-  public void afterEachStep(Runnable check) {
-    afterEachStep = check;
   }
 
   public void runFor(long nanos) {
@@ -179,6 +173,5 @@ public final class World {
     }
     fingerprint = (fingerprint * 31 + nowNanos) * 31 + (loop == null ? 0 : loop.identity());
     task.run();
-    afterEachStep.run();
   }
 }
