@@ -33,7 +33,7 @@ public final class SearchCoordinator implements Searches {
       Tuning tuning,
       MeterRegistry meters) {
     var dispatcher = Dispatcher.start(Level.COORDINATOR, loop, network, maps, tuning, meters);
-    return new SearchCoordinator(loop, new Reception(loop, dispatcher, evidence, tuning, meters));
+    return new SearchCoordinator(loop, new Reception(loop, dispatcher, evidence, meters));
   }
 
   @Override

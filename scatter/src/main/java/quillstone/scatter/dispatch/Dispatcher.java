@@ -42,6 +42,7 @@ public final class Dispatcher {
 
   private final Level level;
   private final Loop loop;
+  private final Tuning.Span window;
   private final Post post;
   private final Peers peers;
   private final Router router;
@@ -52,7 +53,7 @@ public final class Dispatcher {
   private final List<Gather> running = new ArrayList<>();
   private Loop.Timer tick = () -> {};
   private long tickDueNanos;
-  private long graceEndsNanos;
+  private long nextJudgementNanos;
   private long tidiedNanos;
   private double paceNanos;
 
@@ -65,7 +66,8 @@ public final class Dispatcher {
       MeterRegistry meters) {
     this.level = level;
     this.loop = loop;
-    post = new Post(level, network);
+    window = tuning.window();
+    post = new Post(level, loop, network);
     peers = new Peers(post, tuning.routing().silenceNanos(), meters);
     router = new Router(level, network.self(), loop, maps, peers, tuning);
     errands = new Errands(level, loop, post, router, meters);
@@ -73,7 +75,7 @@ public final class Dispatcher {
     reviewer = new Reviewer(router, errands, hedges, meters);
     departures = new Departures(loop, this::launch);
     tickDueNanos = loop.nanos();
-    graceEndsNanos = tickDueNanos;
+    nextJudgementNanos = tickDueNanos;
     tidiedNanos = tickDueNanos;
   }
 
@@ -105,12 +107,12 @@ public final class Dispatcher {
    * so it bounds the rate at which they leave a coordinator and reach a leaf. It also grows with
    * the queues, where waiting a little longer costs least.
    */
-  public double batchGapNanos() {
+  public long batchGapNanos() {
     double sparing =
         Math.max(
             GAP_NANOS_PER_PEER * router.fanOut(),
             GAP_NANOS_PER_COORDINATOR * router.coordinators());
-    return Math.max(sparing, paceNanos / 4);
+    return window.clamp(Math.max(sparing, paceNanos / 4));
   }
 
   /** Where gathers are handed in. */
@@ -217,10 +219,13 @@ public final class Dispatcher {
   private void tick() {
     long nowNanos = loop.nanos();
     if (nowNanos - tickDueNanos > OWN_PAUSE_NANOS) {
-      graceEndsNanos = nowNanos + GRACE_NANOS;
+      nextJudgementNanos = nowNanos + GRACE_NANOS;
     }
-    boolean judging = nowNanos - graceEndsNanos >= 0;
+    // Hedges, pings and cancels leave in step with the batches, so that they too share messages.
+    long gapNanos = running.isEmpty() ? 0 : batchGapNanos();
+    boolean judging = nowNanos - nextJudgementNanos >= 0;
     if (judging) {
+      nextJudgementNanos = nowNanos + gapNanos / 4;
       peers.watch(hedges.delayNanos() / 2, paceNanos, nowNanos);
     }
     running.removeIf(Gather::isOver);
@@ -239,7 +244,7 @@ public final class Dispatcher {
         router.considerFirstHop();
       }
     }
-    post.sendAll();
+    post.sendUrgentOrOlderThan(2 * gapNanos);
     tickAfter(running.isEmpty() ? IDLE_TICK_NANOS : TICK_NANOS);
   }
 

@@ -15,6 +15,7 @@ final class Outbox {
   private final LongArrayList cancels = new LongArrayList();
   private final LongArrayList probes = new LongArrayList();
   private boolean ping;
+  private long openedNanos;
 
   Outbox(Target target) {
     this.target = target;
@@ -31,6 +32,14 @@ final class Outbox {
   /** Cancels and probes can wait a little for company. */
   boolean isUrgent() {
     return ping || !batches.isEmpty();
+  }
+
+  void open(long nowNanos) {
+    openedNanos = nowNanos;
+  }
+
+  long ageNanos(long nowNanos) {
+    return nowNanos - openedNanos;
   }
 
   void add(Evidence evidence, Request.Errand errand) {

@@ -74,6 +74,11 @@ final class Peer {
     return owesReply || openAttempts > 0;
   }
 
+  /** Whether all that it owes is known to take long. */
+  boolean owesOnlyParked() {
+    return !owesReply && openAttempts == parkedAttempts;
+  }
+
   /** How long it has sent nothing, not counting time before it was awaited. */
   long quietNanos(long nowNanos) {
     return nowNanos - quietSinceNanos;

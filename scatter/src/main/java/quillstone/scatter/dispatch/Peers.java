@@ -17,6 +17,7 @@ import quillstone.scatter.dispatch.Peer.Health;
  * their number does not grow with the cluster.
  */
 final class Peers {
+  private static final long PARKED_PING_NANOS = MILLISECONDS.toNanos(60);
   private static final long SILENT_PING_NANOS = MILLISECONDS.toNanos(100);
 
   /** Idle links are slow to wake on some networks, and an idle peer may have died. */
@@ -66,11 +67,17 @@ final class Peers {
         if (peer.sincePingNanos(nowNanos) >= pongNanos) {
           silence(peer, nowNanos);
         }
-      } else if (peer.quietNanos(nowNanos)
-          >= (peer.isAwaited() ? patienceNanos : KEEP_WARM_NANOS)) {
+      } else if (peer.quietNanos(nowNanos) >= allowedQuietNanos(peer, patienceNanos)) {
         ping(peer, nowNanos);
       }
     }
+  }
+
+  private static long allowedQuietNanos(Peer peer, long patienceNanos) {
+    if (!peer.isAwaited()) {
+      return KEEP_WARM_NANOS;
+    }
+    return peer.owesOnlyParked() ? PARKED_PING_NANOS : patienceNanos;
   }
 
   void forgetUnused(long nowNanos) {

@@ -30,6 +30,9 @@ final class Router {
   /** A peer leaves a further copyset to another whose weight is this many times its own. */
   private static final double SPARE_FACTOR = 50;
 
+  /** A peer that is about to get a message anyway is preferred by this much. */
+  private static final double COMPANY_FACTOR = 100;
+
   private final Level level;
   private final NodeId self;
   private final Loop loop;
@@ -196,7 +199,8 @@ final class Router {
   }
 
   private double weight(Peer peer, long nowNanos) {
-    return tuning.routing().byLoad() ? peer.weight(nowNanos) : 1;
+    double weight = tuning.routing().byLoad() ? peer.weight(nowNanos) : 1;
+    return peer.outbox().isUrgent() ? COMPANY_FACTOR * weight : weight;
   }
 
   private Chart chart() {

@@ -11,7 +11,6 @@ import quillstone.model.freshness.EvidenceSource;
 import quillstone.model.runtime.Loop;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Search;
-import quillstone.scatter.Tuning;
 import quillstone.scatter.dispatch.Dispatcher;
 
 /** Admits queries, and sends them on their way in batches. Owned by the coordinator's loop. */
@@ -29,7 +28,7 @@ public final class Reception {
   private final Loop loop;
   private final Dispatcher dispatcher;
   private final EvidenceSource evidenceSource;
-  private final Tuning.Span window;
+
   private final Admission admission;
   private final Surveyor surveyor;
   private final Inquiry.Context context;
@@ -38,15 +37,12 @@ public final class Reception {
   private Loop.Timer closing = () -> {};
 
   public Reception(
-      Loop loop,
-      Dispatcher dispatcher,
-      EvidenceSource evidenceSource,
-      Tuning tuning,
-      MeterRegistry meters) {
+      Loop loop, Dispatcher dispatcher, EvidenceSource evidenceSource, MeterRegistry meters) {
+
     this.loop = loop;
     this.dispatcher = dispatcher;
     this.evidenceSource = evidenceSource;
-    this.window = tuning.window();
+
     this.admission = new Admission(loop.nanos());
     this.surveyor = new Surveyor(loop, dispatcher, meters);
     this.context = new Inquiry.Context(loop, dispatcher, new TextPolicy(), new Outcomes(meters));
@@ -85,7 +81,7 @@ public final class Reception {
     List<Inquiry> inquiries = batch;
     batch = new ArrayList<>();
     long nowNanos = loop.nanos();
-    long windowNanos = window.clamp(dispatcher.batchGapNanos());
+    long windowNanos = dispatcher.batchGapNanos();
     nextBatchNanos =
         nowNanos
             + Math.clamp(nextBatchNanos - nowNanos, -BURST_BATCHES * windowNanos, 0)
