@@ -25,6 +25,7 @@
     <module>transport</module>
     <module>http</module>
     <module>security</module>
+    <module>records</module>
     <module>console</module>
     <module>node</module>
     <module>client</module>
@@ -72,6 +73,16 @@
         <groupId>quillstone</groupId>
         <artifactId>quillstone-replication</artifactId>
         <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>quillstone</groupId>
+        <artifactId>quillstone-records</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>com.github.luben</groupId>
+        <artifactId>zstd-jni</artifactId>
+        <version>1.5.7-28</version>
       </dependency>
       <dependency>
         <groupId>quillstone</groupId>

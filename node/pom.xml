@@ -35,6 +35,10 @@
       <artifactId>quillstone-security</artifactId>
     </dependency>
     <dependency>
+      <groupId>quillstone</groupId>
+      <artifactId>quillstone-records</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.micrometer</groupId>
       <artifactId>micrometer-registry-prometheus</artifactId>
     </dependency>

@@ -14,11 +14,14 @@ import quillstone.cli.client.LoadCommand;
 import quillstone.cli.client.OverrideCommand;
 import quillstone.cli.client.SearchCommand;
 import quillstone.cli.client.StatusCommand;
-import quillstone.cli.client.TakedownCommand;
 import quillstone.cli.cluster.ClusterCommand;
 import quillstone.cli.cluster.CredentialsCommand;
 import quillstone.cli.cluster.NodeCommand;
 import quillstone.cli.demo.DemoCommand;
+import quillstone.cli.records.BackupCommand;
+import quillstone.cli.records.ReceiptsCommand;
+import quillstone.cli.records.RestoreCommand;
+import quillstone.cli.records.TakedownCommand;
 
 /** The program's entry. */
 @Command(
@@ -36,6 +39,9 @@ import quillstone.cli.demo.DemoCommand;
       LoadCommand.class,
       SearchCommand.class,
       TakedownCommand.class,
+      ReceiptsCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       StatusCommand.class,
       DrainCommand.class,
       OverrideCommand.class,

@@ -103,7 +103,8 @@ public final class WarmUp {
     @Override
     public CompletableFuture<List<Outcome>> write(List<Write> writes, long timeoutNanos) {
       return completedFuture(
-          Collections.nCopies(writes.size(), new Outcome.Written(Head.absent(KEY), true)));
+          Collections.nCopies(
+              writes.size(), new Outcome.Written(Head.absent(KEY), true, new byte[0])));
     }
 
     @Override

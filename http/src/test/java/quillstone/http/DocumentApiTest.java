@@ -51,7 +51,7 @@ class DocumentApiTest {
     assertThat(reply.at("/result").asText()).isEqualTo("taken_down");
     assertThat(new String(served.archive.stored("1").body(), UTF_8))
         .startsWith("{\"time\":\"20")
-        .endsWith("\"reason\":\"sealed \\\"x\\\"\",\"requested_by\":\"anonymous\"}");
+        .endsWith("\"reason\":\"sealed \\\"x\\\"\",\"by\":\"anonymous\",\"erased\":null}");
     assertThat(client.call("PUT /archive/_doc/1", "{}").status()).isEqualTo(410);
     assertThat(client.call("GET /archive/_doc/1").body()).endsWith("\"found\":false}");
   }

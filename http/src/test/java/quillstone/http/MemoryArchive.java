@@ -98,6 +98,9 @@ final class MemoryArchive implements Documents, Searches {
     var version = new Version(takedown, external, new Stamp(1, ++clock, 0));
     var change = new Change(old.key(), version, write.body());
     changes.put(write.id(), change);
-    return new Outcome.Written(change.head(), old.action() == Action.PUT);
+    return new Outcome.Written(
+        change.head(),
+        old.action() == Action.PUT,
+        change.version().takenDown() ? change.body() : new byte[0]);
   }
 }

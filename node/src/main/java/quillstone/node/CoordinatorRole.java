@@ -1,10 +1,20 @@
 package quillstone.node;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
-import quillstone.control.Controllers;
+import java.util.stream.Stream;
+import quillstone.control.ControlClient;
 import quillstone.http.CollectionApi;
 import quillstone.http.server.Route;
+import quillstone.model.runtime.Loop;
 import quillstone.model.schema.Archive;
+import quillstone.records.api.BackupApi;
+import quillstone.records.api.ReceiptApi;
+import quillstone.records.erasure.Registrar;
+import quillstone.records.listing.Lister;
 import quillstone.replication.ReplicationSettings;
 import quillstone.replication.coordinator.Coordinator;
 import quillstone.replication.coordinator.MarkReader;
@@ -13,14 +23,17 @@ import quillstone.scatter.Tuning;
 
 /** Runs clients' writes and searches. Each has its own loop, so that a bulk delays no query. */
 final class CoordinatorRole {
+  private static final long STATUS_NANOS = SECONDS.toNanos(5);
+
   private CoordinatorRole() {}
 
-  static List<Route> start(Machine machine, Controllers controllers, Archive archive) {
+  static List<Route> start(
+      Machine machine, ControlClient controllers, Archive archive, Duration eraseWithin) {
     var network = machine.network();
     var metrics = machine.metrics();
     var settings = ReplicationSettings.DEFAULT;
-    var documents =
-        Coordinator.start(machine.newLoop("writes"), network, controllers, settings, metrics);
+    Loop writes = machine.newLoop("writes");
+    var documents = Coordinator.start(writes, network, controllers, settings, metrics);
     var searches =
         SearchCoordinator.start(
             machine.newLoop("searches"),
@@ -29,6 +42,25 @@ final class CoordinatorRole {
             new MarkReader(controllers, settings, metrics),
             Tuning.DEFAULT,
             metrics);
-    return CollectionApi.routes(archive, documents, searches);
+    var listings =
+        Lister.start(
+            writes,
+            network,
+            () -> controllers.state().shardMap(),
+            new MarkReader(controllers, settings, metrics));
+    var means =
+        new Registrar.Means(
+            controllers,
+            documents,
+            listings,
+            () -> controllers.status(STATUS_NANOS),
+            InstantSource.system());
+    Registrar.start(writes, network, means, eraseWithin, metrics);
+    return Stream.of(
+            CollectionApi.routes(archive, documents, searches),
+            new ReceiptApi(archive, documents, listings).routes(),
+            new BackupApi(archive, documents, listings).routes())
+        .flatMap(List::stream)
+        .toList();
   }
 }

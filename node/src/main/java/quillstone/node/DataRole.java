@@ -1,11 +1,14 @@
 package quillstone.node;
 
 import java.io.IOException;
+import java.time.Duration;
 import quillstone.control.ControlClient;
 import quillstone.index.IndexSettings;
 import quillstone.index.NodeIndex;
 import quillstone.model.runtime.Loop;
 import quillstone.model.schema.Archive;
+import quillstone.records.erasure.Eraser;
+import quillstone.records.listing.PageReader;
 import quillstone.replication.ReplicationSettings;
 import quillstone.replication.replica.Replica;
 import quillstone.scatter.SearchLeaf;
@@ -17,7 +20,8 @@ final class DataRole {
   private DataRole() {}
 
   /** Returns once the node searches at full speed. Its replicas may still be catching up. */
-  static void start(Machine machine, ControlClient controllers, Archive archive)
+  static void start(
+      Machine machine, ControlClient controllers, Archive archive, Duration eraseWithin)
       throws IOException {
     var network = machine.network();
     var metrics = machine.metrics();
@@ -36,6 +40,10 @@ final class DataRole {
     // A cold node is a hundred times slower. Until it listens, queries are routed around it.
     index.warm().join();
     SearchLeaf.start(loop, network, replica, machine.withFaults(index.searcher()), metrics);
+    PageReader.start(loop, network, replica, index.store(), () -> controllers.state().groups());
+    var copies =
+        new Eraser.Copies(index.store(), () -> replica.status().serving(), replica::trimLog);
+    Eraser.start(loop, network, copies, eraseWithin, metrics);
     SearchRelay.start(
         machine.newLoop("relay"),
         network,

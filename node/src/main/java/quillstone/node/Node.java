@@ -48,12 +48,12 @@ public final class Node {
     Archive archive = Membership.awaitJoined(control).archive();
 
     if (config.self().has(Role.DATA)) {
-      DataRole.start(machine, control, archive);
+      DataRole.start(machine, control, archive, config.eraseWithin());
     }
     if (config.self().has(Role.COORDINATOR)) {
       http.serve(Console.routes(config.faults()));
       http.serve(MembershipApi.afterJoining(new Operator(control)));
-      http.serve(CoordinatorRole.start(machine, control, archive));
+      http.serve(CoordinatorRole.start(machine, control, archive, config.eraseWithin()));
     }
     if (config.faults()) {
       serveRackPauses(machine, control, http);

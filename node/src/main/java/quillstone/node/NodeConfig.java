@@ -20,6 +20,7 @@ import quillstone.transport.net.Address;
  * @param foundingNodes how many data nodes a new cluster waits for before it places its shards
  * @param copysetsPerNode how widely a new cluster spreads each node's shards
  * @param repairAfter how long a node may stay away before its replicas are rebuilt elsewhere
+ * @param eraseWithin how soon after a takedown its text must be off the disks
  * @param credentials the folder of its certificate and the API keys, or null for none
  * @param insecure whether it may listen beyond loopback with no credentials
  */
@@ -33,6 +34,7 @@ public record NodeConfig(
     int foundingNodes,
     int copysetsPerNode,
     Duration repairAfter,
+    Duration eraseWithin,
     @Nullable Path credentials,
     boolean insecure,
     boolean faults) {
@@ -44,6 +46,9 @@ public record NodeConfig(
       throw new IllegalArgumentException(
           self.id()
               + " must have the role controller if, and only if, it is among the controllers");
+    }
+    if (eraseWithin.toSeconds() < 1) {
+      throw new IllegalArgumentException("the time for erasure must be 1 second or more");
     }
     if (foundingNodes < 3) {
       throw new IllegalArgumentException(

@@ -5,12 +5,10 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -24,12 +22,11 @@ import quillstone.client.Response;
  * <p>Actions on one id keep their order: an id always uses the same lane, a lane has one bulk out
  * at a time, and no bulk names an id twice.
  */
-final class BulkSender implements AutoCloseable {
+public final class BulkSender implements AutoCloseable {
   private static final int LANES = 12;
   private static final int BULK_ACTIONS = 1_000;
   private static final int BULK_CHARS = 2 << 20;
-  private static final Duration PATIENCE = Duration.ofSeconds(60);
-  private static final Set<Integer> PASSING_STATUSES = Set.of(429, 503, 504);
+
   private static final int TAKEN_DOWN = 410;
   private static final Executor OWN_THREAD = Thread::startVirtualThread;
 
@@ -45,7 +42,7 @@ final class BulkSender implements AutoCloseable {
   private final Tally tally;
   private final List<Lane> lanes = new ArrayList<>();
 
-  BulkSender(Client client, Tally tally) {
+  public BulkSender(Client client, Tally tally) {
     this.client = client;
     this.tally = tally;
     for (int i = 0; i < LANES; i++) {
@@ -54,7 +51,7 @@ final class BulkSender implements AutoCloseable {
   }
 
   /** Queues an action's lines. The place names it in a message. */
-  void add(String id, String lines, String place) {
+  public void add(String id, String lines, String place) {
     Lane lane = lanes.get(Math.floorMod(id.hashCode(), LANES));
     if (lane.waiting.containsKey(id)
         || lane.waiting.size() == BULK_ACTIONS
@@ -83,24 +80,15 @@ final class BulkSender implements AutoCloseable {
   }
 
   private void deliver(List<Item> all) {
-    long progressNanos = System.nanoTime();
-    List<Item> items = all;
+    var patience = new Patience();
     try {
-      for (long pauseMillis = 0;
-          !items.isEmpty();
-          pauseMillis = Math.clamp(2 * pauseMillis, 25, 1_000)) {
-        if (System.nanoTime() - progressNanos > PATIENCE.toNanos()) {
-          throw new IOException(
-              "the cluster has not taken "
-                  + items.getFirst().place
-                  + " for "
-                  + PATIENCE.toSeconds()
-                  + " s: see `quillstone status`, then run this again");
-        }
-        Thread.sleep(pauseMillis);
+      for (List<Item> items = all; !items.isEmpty(); ) {
         List<Item> left = attempt(items);
         if (left.size() < items.size()) {
-          progressNanos = System.nanoTime();
+          patience.progressed();
+        }
+        if (!left.isEmpty()) {
+          patience.pause("the cluster has not taken " + left.getFirst().place);
         }
         items = left;
       }
@@ -116,7 +104,7 @@ final class BulkSender implements AutoCloseable {
         client
             .send(Request.write("POST", client.collectionPath() + "/_bulk?timeout=20s", body))
             .join();
-    if (PASSING_STATUSES.contains(response.status())) {
+    if (Patience.isPassing(response.status())) {
       return items;
     }
     JsonNode results = Connection.expectOk(response).path("items");
@@ -124,14 +112,14 @@ final class BulkSender implements AutoCloseable {
     for (int i = 0; i < items.size(); i++) {
       JsonNode result = results.path(i).elements().next();
       int status = result.path("status").asInt();
-      if (PASSING_STATUSES.contains(status)) {
+      if (Patience.isPassing(status)) {
         again.add(items.get(i));
       } else if (status == TAKEN_DOWN) {
-        tally.skippedTakenDown();
+        tally.skippedTakenDown(1);
       } else if (result.has("error")) {
         tally.failed(items.get(i).place, Connection.reason(status, result));
       } else {
-        tally.done();
+        tally.done(1);
       }
     }
     return again;

@@ -62,7 +62,7 @@ public final class Connection {
   }
 
   /** Explains a response, or an item of a bulk, that failed. */
-  static String reason(int status, JsonNode body) {
+  public static String reason(int status, JsonNode body) {
     return Terminal.safe(body.path("error").path("reason").asText(body.toString()))
         + " (status "
         + status

@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 import quillstone.cli.text.Terminal;
 
 /** Counts what became of a long list of writes, and shows progress and failures. Thread-safe. */
-final class Tally {
+public final class Tally {
   private static final long PROGRESS_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final String verb;
@@ -16,12 +16,12 @@ final class Tally {
   private long failed;
 
   /** The verb says what happens to a document, such as "loaded". */
-  Tally(String verb) {
+  public Tally(String verb) {
     this.verb = verb;
   }
 
-  synchronized void done() {
-    done++;
+  public synchronized void done(int count) {
+    done += count;
     long now = System.nanoTime();
     if (now - shownNanos > PROGRESS_NANOS) {
       shownNanos = now;
@@ -29,8 +29,8 @@ final class Tally {
     }
   }
 
-  synchronized void skippedTakenDown() {
-    takenDown++;
+  public synchronized void skippedTakenDown(int count) {
+    takenDown += count;
   }
 
   synchronized void failed(String place, String reason) {
@@ -38,11 +38,11 @@ final class Tally {
     System.err.println(place + ": " + Terminal.safe(reason));
   }
 
-  synchronized boolean anyFailed() {
+  public synchronized boolean anyFailed() {
     return failed > 0;
   }
 
-  synchronized String summary() {
+  public synchronized String summary() {
     return String.format(Locale.ROOT, "%,d %s", done, verb)
         + (takenDown > 0
             ? String.format(Locale.ROOT, ", %,d skipped as taken down", takenDown)

@@ -81,6 +81,12 @@ final class NodeOptions {
   int repairAfterSeconds = 600;
 
   @Option(
+      names = "--erase-within-seconds",
+      paramLabel = "N",
+      description = "How soon after a takedown its text must be off the disks.")
+  int eraseWithinSeconds = 3600;
+
+  @Option(
       names = "--credentials",
       paramLabel = "FOLDER",
       description =
@@ -122,6 +128,7 @@ final class NodeOptions {
         foundingNodes,
         archive.copysets,
         Duration.ofSeconds(repairAfterSeconds),
+        Duration.ofSeconds(eraseWithinSeconds),
         credentials,
         insecure,
         faults);

@@ -56,6 +56,12 @@ final class UpCommand implements Callable<Integer> {
       description = "As for the command node.")
   @Nullable Integer repairAfterSeconds;
 
+  @Option(
+      names = "--erase-within-seconds",
+      paramLabel = "N",
+      description = "As for the command node.")
+  @Nullable Integer eraseWithinSeconds;
+
   @Mixin final ArchiveOptions archive = new ArchiveOptions();
 
   @SuppressWarnings("NullAway.Init") // Set by picocli.
@@ -66,6 +72,9 @@ final class UpCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     if (!heap.matches("[1-9][0-9]*[mMgG]")) {
       throw new IllegalArgumentException("--heap takes a size such as 512m or 4g, not " + heap);
+    }
+    if (eraseWithinSeconds != null && eraseWithinSeconds < 1) {
+      throw new IllegalArgumentException("--erase-within-seconds must be 1 or more");
     }
     if (!Files.exists(ClusterFile.in(dir.path))) {
       create();
@@ -158,6 +167,9 @@ final class UpCommand implements Callable<Integer> {
     }
     if (faults) {
       cluster.set("faults", "true");
+    }
+    if (eraseWithinSeconds != null) {
+      cluster.set("erase-within-seconds", eraseWithinSeconds.toString());
     }
     if (repairAfterSeconds != null) {
       cluster.set("repair-after-seconds", repairAfterSeconds.toString());

@@ -205,12 +205,14 @@ public final class Planner {
         >= census.countRacks(offer.members);
   }
 
+  /** One that was not drained stays listed: its disk may hold text that receipts must wait for. */
   private void forgetTheDeparted() {
     ledger
         .roster()
         .forEach(
             (node, enrolment) -> {
               if (census.isLost(node)
+                  && enrolment.draining()
                   && !enrolment.member().has(Role.CONTROLLER)
                   && ledger.groups().list().stream().noneMatch(group -> group.concerns(node))) {
                 plan.commands.add(new Command.Forget(node));

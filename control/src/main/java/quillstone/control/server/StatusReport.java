@@ -18,6 +18,7 @@ import quillstone.control.status.ClusterStatus;
 import quillstone.control.status.ClusterStatus.NodeStatus;
 import quillstone.control.status.ReplicaReport;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
 
 /** Puts the ledger and the heartbeats together for an operator. */
@@ -55,8 +56,24 @@ public final class StatusReport {
           .limit(MAX_OF_A_KIND)
           .forEach(all::add);
       all.addAll(describeMoves(ledger));
+      nodes.stream()
+          .filter(StatusReport::holdsUpReceipts)
+          .limit(MAX_OF_A_KIND)
+          .forEach(node -> all.add(describeAbsence(node.member().id())));
     }
     return new ClusterStatus(leader, nodes, all);
+  }
+
+  private static boolean holdsUpReceipts(NodeStatus node) {
+    return node.member().has(Role.DATA)
+        && !node.alive()
+        && !node.draining()
+        && node.replicas().equals(ReplicaReport.NONE);
+  }
+
+  private static String describeAbsence(NodeId node) {
+    return "%1$s has been replaced, but no new receipt says erased while its disk may hold the text: start it, or wipe its disk and run `quillstone drain %1$s`"
+        .formatted(node);
   }
 
   private Stream<String> waitsOf(NodeId node) {

@@ -44,12 +44,16 @@ class PlannerTest {
   }
 
   @Test
-  void aLostNodesReplicasAreRebuiltAndItIsForgotten() {
+  void aLostNodesReplicasAreRebuiltAndItIsForgottenOnceDrained() {
     var cluster = new PlannedCluster(1000, dataNodes(30, 10));
     cluster.lose(node(1));
 
     cluster.settle();
 
+    assertThat(cluster.load(node(1))).isZero();
+    assertThat(cluster.ledger().roster()).containsKey(node(1));
+    cluster.apply(new Command.Drain(node(1), true));
+    cluster.settle();
     assertThat(cluster.ledger().roster()).doesNotContainKey(node(1));
     assertThat(cluster.replicasMoved()).isEqualTo(100);
     assertThat(cluster.fewestRacks()).isEqualTo(3);

@@ -5,7 +5,7 @@ import quillstone.http.server.ApiException;
 import quillstone.http.server.Request;
 
 /** How long the replicas may take over a request's writes or reads. */
-final class Timeouts {
+public final class Timeouts {
   private static final Duration BASE = Duration.ofSeconds(2);
 
   /** The share of the timeout that is kept for sending the answer. */
@@ -14,7 +14,7 @@ final class Timeouts {
   private Timeouts() {}
 
   /** What is left of the request's timeout. If nothing is, the request is refused untried. */
-  static long remainingNanos(Request request, int items) {
+  public static long remainingNanos(Request request, int items) {
     // A second more for each whole MiB and each 2,000 items, or large loads would end in 504s.
     Duration ifAbsent = BASE.plusSeconds((request.body().length >> 20) + items / 2000L);
     long timeoutNanos = request.parameters().timeout(ifAbsent).toNanos();

@@ -2,13 +2,15 @@ package quillstone.http.document;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.util.function.BiFunction;
 import quillstone.http.server.ApiException;
+import quillstone.http.server.Response;
 import quillstone.model.document.Action;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Version;
 
 /** What the client is told of one write. */
-sealed interface WriteResult {
+public sealed interface WriteResult {
   int status();
 
   /** The write did not happen or, with status 504, may not have. */
@@ -19,7 +21,8 @@ sealed interface WriteResult {
     }
   }
 
-  record Acknowledged(int status, String result, Version version) implements WriteResult {
+  record Acknowledged(int status, String result, Version version, byte[] receipt)
+      implements WriteResult {
     private static final int REPLICAS = 3;
     private static final int MAJORITY = 2;
 
@@ -32,6 +35,9 @@ sealed interface WriteResult {
       json.writeNumberField("failed", 0);
       json.writeEndObject();
       writeStamp(json, version);
+      if (receipt.length > 0) {
+        Response.writeRawField(json, "receipt", receipt);
+      }
     }
   }
 
@@ -39,17 +45,13 @@ sealed interface WriteResult {
     if (!(outcome instanceof Outcome.Written written)) {
       return new Failed(errorOf(outcome));
     }
-    Version version = written.head().version();
+    BiFunction<Integer, String, WriteResult> done =
+        (status, result) ->
+            new Acknowledged(status, result, written.head().version(), written.receipt());
     return switch (action) {
-      case PUT ->
-          written.wasLive()
-              ? new Acknowledged(200, "updated", version)
-              : new Acknowledged(201, "created", version);
-      case DELETE ->
-          written.wasLive()
-              ? new Acknowledged(200, "deleted", version)
-              : new Acknowledged(404, "not_found", version);
-      case TAKEDOWN -> new Acknowledged(200, "taken_down", version);
+      case PUT -> written.wasLive() ? done.apply(200, "updated") : done.apply(201, "created");
+      case DELETE -> written.wasLive() ? done.apply(200, "deleted") : done.apply(404, "not_found");
+      case TAKEDOWN -> done.apply(200, "taken_down");
     };
   }
 

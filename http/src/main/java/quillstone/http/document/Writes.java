@@ -1,9 +1,6 @@
 package quillstone.http.document;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import java.nio.charset.StandardCharsets;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.input.Names;
@@ -19,7 +16,6 @@ import quillstone.model.schema.SourceParser;
 /** Builds valid writes, from a URL's parameters and from a bulk's action lines alike. */
 final class Writes {
   static final int DOCUMENT_BYTES = 32 << 20;
-  private static final int REASON_CHARS = 4096;
 
   private final SourceParser parser;
 
@@ -48,19 +44,12 @@ final class Writes {
 
   /** A takedown, whose body is its receipt. */
   static Write takedown(@Nullable String id, Values options, Caller caller) {
-    String reason = options.text("reason", "");
-    if (reason.length() > REASON_CHARS) {
-      throw ApiException.badRequest("[reason] may have at most " + REASON_CHARS + " characters");
+    try {
+      return new Receipt(Instant.now(), options.text("reason", ""), caller.name(), null)
+          .takedown(Names.requireId(id));
+    } catch (InvalidValueException e) {
+      throw ApiException.badRequest(String.valueOf(e.getMessage()));
     }
-    String receipt =
-        JsonNodeFactory.instance
-            .objectNode()
-            .put("time", Instant.now().truncatedTo(ChronoUnit.MILLIS).toString())
-            .put("reason", reason)
-            .put("requested_by", caller.name())
-            .toString();
-    return new Write(
-        Action.TAKEDOWN, Names.requireId(id), 0, receipt.getBytes(StandardCharsets.UTF_8));
   }
 
   private static long externalVersion(Values options) {

@@ -105,12 +105,23 @@ final class Operation {
    */
   boolean restsOn(Version read) {
     Write write = last.write;
-    if (write == null || refusal(read) != null) {
+    if (write == null || refusal(read) != null || repeats(read)) {
       return true;
     }
     // A plain write takes on the external version that it read. Were that then to vanish, this
     // write, though given up on, could override a later one that never saw it.
     return isPlain(write) && read.external() != 0;
+  }
+
+  /**
+   * Whether this is a takedown that adds nothing to the one that was read, whose receipt stands.
+   */
+  boolean repeats(Version read) {
+    Write write = last.write;
+    return write != null
+        && write.action() == Action.TAKEDOWN
+        && read.takenDown()
+        && read.external() >= write.externalVersion();
   }
 
   /** Why this write cannot follow the version that was read, or null if it can. */
@@ -135,7 +146,7 @@ final class Operation {
   Change change(Version read, Stamp stamp) {
     Write write = requireNonNull(last.write);
     if (write.action() == Action.TAKEDOWN) {
-      return new Change(key, new Version(true, 0, stamp), write.body());
+      return new Change(key, new Version(true, write.externalVersion(), stamp), write.body());
     }
     long external = isPlain(write) ? read.external() : write.externalVersion();
     return new Change(key, new Version(false, external, stamp), write.body());
@@ -150,12 +161,15 @@ final class Operation {
     return exposed;
   }
 
-  void acknowledge(Version version, boolean wasLive) {
+  void acknowledge(Change settled, boolean wasLive) {
     if (!done) {
+      Version version = settled.version();
+      byte[] receipt = version.takenDown() ? settled.body() : new byte[0];
       for (Item item = last; item != null; item = item.earlier) {
         boolean liveBefore = item.earlier == null ? wasLive : isPut(item.earlier);
         errand.record(
-            item.index, new Outcome.Written(new Head(key, version, isPut(item)), liveBefore));
+            item.index,
+            new Outcome.Written(new Head(key, version, isPut(item)), liveBefore, receipt));
       }
       end();
     }

@@ -31,7 +31,7 @@ final class Settling {
   /**
    * A version that was read, and who reported it.
    *
-   * @param then takes that version or a later one, with its body if the operation is a read
+   * @param then takes that version or a later one, with its body if the operation will show it
    */
   record Item(Operation operation, Head read, List<NodeId> holders, Consumer<Change> then) {
     boolean isSettled(Version version) {
@@ -41,7 +41,8 @@ final class Settling {
 
     boolean needsBody() {
       boolean hasBody = read.live() || read.version().takenDown();
-      return hasBody && (operation.intent() == Intent.READ || !isSettled(read.version()));
+      boolean shown = operation.intent() == Intent.READ || operation.repeats(read.version());
+      return hasBody && (shown || !isSettled(read.version()));
     }
   }
 

@@ -180,6 +180,8 @@ final class Surveying {
   private void conclude(Operation operation, Head read, Change settled) {
     if (intent == Intent.READ) {
       operation.finish(new Outcome.Found(settled));
+    } else if (operation.repeats(read.version())) {
+      operation.acknowledge(settled, false);
     } else {
       write(operation, read);
     }
@@ -195,7 +197,7 @@ final class Surveying {
     Change change = operation.change(read.version(), stamp);
     quorums.store(
         new Storing.Item(
-            operation, change, true, () -> operation.acknowledge(change.version(), read.live())));
+            operation, change, true, () -> operation.acknowledge(change, read.live())));
   }
 
   private Head greatest(int index) {

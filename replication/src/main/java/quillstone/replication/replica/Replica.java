@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +25,7 @@ import quillstone.replication.log.LogReader;
 import quillstone.replication.log.LogReader.Opened;
 import quillstone.replication.storage.History;
 import quillstone.replication.storage.Holdings;
+import quillstone.replication.storage.Trimmer;
 
 /**
  * All the replicas of one data node, owned by the loop. It replays the log and takes a boot number
@@ -37,6 +39,7 @@ public final class Replica implements Prover {
   private final Surroundings outside;
   private final History history;
   private final Holdings holdings;
+  private final CompletableFuture<Trimmer> trimmer = new CompletableFuture<>();
   private @Nullable Duties duties;
   private volatile ReplicaStatus status =
       new ReplicaStatus(ShardSet.EMPTY, ShardSet.EMPTY, List.of());
@@ -79,6 +82,13 @@ public final class Replica implements Prover {
     } else {
       duties.proofs().prove(shards, evidence, patienceNanos, verdict);
     }
+  }
+
+  /** Completes once no file of the log has anything taken before the call. Call it on the loop. */
+  public CompletableFuture<Void> trimLog() {
+    var trimmed = new CompletableFuture<Void>();
+    var _ = trimmer.thenAccept(booted -> booted.trim(() -> trimmed.complete(null)));
+    return trimmed;
   }
 
   private void replay(List<Frame> frames, Runnable next) {
@@ -130,6 +140,7 @@ public final class Replica implements Prover {
         () -> {
           duties = new Duties(local, this::publish);
           duties.start();
+          trimmer.complete(local.trimmer);
         });
   }
 

@@ -1,5 +1,7 @@
 package quillstone.replication.storage;
 
+import java.util.ArrayList;
+import java.util.List;
 import quillstone.model.runtime.Loop;
 import quillstone.model.store.ShardStore;
 import quillstone.replication.ReplicationSettings;
@@ -19,6 +21,7 @@ public final class Trimmer {
   private final LogWriter log;
   private final ShardStore store;
   private final ReplicationSettings settings;
+  private List<Runnable> waiting = new ArrayList<>();
   private boolean trimming;
   private boolean holdsChanges;
   private long dueNanos;
@@ -47,12 +50,24 @@ public final class Trimmer {
     trimIfDue();
   }
 
+  /** Trims now, and runs the task once no file of the log has anything taken before this call. */
+  public void trim(Runnable then) {
+    intake.after(
+        intake.ticketOfAllTaken(),
+        () -> {
+          waiting.add(then);
+          trimIfDue();
+        });
+  }
+
   public void trimIfDue() {
     boolean old = holdsChanges && loop.nanos() - dueNanos >= 0;
-    if (trimming || !(old || log.bytes() >= settings.checkpointBytes())) {
+    if (trimming || !(old || !waiting.isEmpty() || log.bytes() >= settings.checkpointBytes())) {
       return;
     }
     trimming = true;
+    List<Runnable> covered = waiting;
+    waiting = new ArrayList<>();
     holdsChanges = false;
     intake.startSegment(
         () ->
@@ -60,6 +75,14 @@ public final class Trimmer {
                 loop,
                 "the index's checkpoint",
                 store::checkpoint,
-                () -> log.deleteSealed(() -> trimming = false)));
+                () -> log.deleteSealed(() -> trimmed(covered))));
+  }
+
+  private void trimmed(List<Runnable> covered) {
+    trimming = false;
+    covered.forEach(Runnable::run);
+    if (!waiting.isEmpty()) {
+      trimIfDue();
+    }
   }
 }

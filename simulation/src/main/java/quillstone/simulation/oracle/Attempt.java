@@ -47,6 +47,7 @@ final class Attempt {
   /** Whether the same request went on to overwrite this write before it became a version. */
   boolean isMergedInto(Attempt other) {
     return precedesInRequest(other)
+        && write.action() != Action.TAKEDOWN
         && outcome instanceof Outcome.Written own
         && other.outcome instanceof Outcome.Written others
         && own.head().version().equals(others.head().version());

@@ -105,7 +105,17 @@ final class History {
     if (write.action() != Action.TAKEDOWN && (conflicts || !version.isAbove(before))) {
       throw WRITES_KEEP_THEIR_ORDER.broken(attempt + " began after " + before + " was safe");
     }
-    if (attempts.stream().noneMatch(attempt::isMergedInto)) {
+    if (write.action() == Action.TAKEDOWN && !Arrays.equals(written.receipt(), write.body())) {
+      // It repeats another, which must have made this version. Its own receipt may never appear.
+      settleVersion(attempt, version);
+      saw(new Change(key, version, written.receipt()));
+      if (!version.takenDown()) {
+        throw A_WRITE_TAKES_EFFECT_ONCE.broken(attempt + " repeats no takedown");
+      }
+    } else if (before.takenDown()) {
+      throw WRITES_KEEP_THEIR_ORDER.broken(
+          attempt + " replaced the receipt of an earlier takedown");
+    } else if (attempts.stream().noneMatch(attempt::isMergedInto)) {
       settleVersion(attempt, version);
       note(new Change(key, version, write.body()));
     }

@@ -1,0 +1,78 @@
+package quillstone.cli.records;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import quillstone.cli.client.Connection;
+import quillstone.cli.client.Tally;
+import quillstone.client.Request;
+import quillstone.model.document.Key;
+import quillstone.records.backup.BackupFolder;
+import quillstone.records.backup.Bundle;
+import quillstone.records.backup.Manifest;
+import quillstone.records.backup.Manifest.Part;
+import quillstone.records.listing.Page;
+
+/** Copies a running cluster's collection to a folder. */
+@Command(
+    name = "backup",
+    description =
+        "Copies every write acknowledged so far to a new folder, while the cluster goes on serving.")
+public final class BackupCommand implements Callable<Integer> {
+  @Mixin final Connection connection = new Connection();
+
+  @Parameters(paramLabel = "FOLDER", description = "A folder that is new or empty.")
+  Path path = Path.of("");
+
+  @Option(names = "--parallel", paramLabel = "N", description = "How many shards to read at once.")
+  int parallel = 4;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    var folder = new BackupFolder(path);
+    var tally = new Tally("copied");
+    try (var session = new Session(connection)) {
+      folder.create();
+      Instant began = Instant.now();
+      int shards = session.get("/_refresh").json().required("_shards").required("total").asInt();
+      var parts = new Part[shards];
+      Session.forEach(
+          shards,
+          parallel,
+          shard ->
+              parts[shard] = folder.write(shard, id -> read(session, new Key(shard, id), tally)));
+      var manifest =
+          new Manifest(
+              Manifest.FORMAT,
+              session.collection(),
+              began.toString(),
+              shards,
+              session.mapping(),
+              List.of(parts));
+      folder.seal(manifest);
+      System.out.printf(
+          Locale.ROOT,
+          "%s holds %,d documents, %,d deletions and %,d takedowns.%n",
+          path,
+          manifest.total(Part::documents),
+          manifest.total(Part::deletions),
+          manifest.total(Part::takedowns));
+    }
+    return 0;
+  }
+
+  private static Bundle read(Session session, Key after, Tally tally)
+      throws IOException, InterruptedException {
+    var bundle =
+        Bundle.decode(session.get("/_backup?after=" + Request.escape(Page.cursor(after))).body());
+    tally.done(bundle.writes().size());
+    return bundle;
+  }
+}

@@ -1,0 +1,114 @@
+package quillstone.cli.records;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import quillstone.cli.client.Connection;
+import quillstone.cli.client.Patience;
+import quillstone.client.Client;
+import quillstone.client.Request;
+import quillstone.client.Response;
+import quillstone.records.backup.Bundle;
+
+/**
+ * A long job's requests to the collection, which outlast a restart or a busy spell. Thread-safe.
+ */
+final class Session implements AutoCloseable {
+
+  /** The work on one of many items. */
+  interface Job {
+    void run(int item) throws IOException, InterruptedException;
+  }
+
+  private final Client client;
+  private final String collection;
+  private final JsonNode mapping;
+
+  Session(Connection connection) throws IOException {
+    client = connection.open();
+    try {
+      // A wrong address or key should fail at once, not after a minute of tries.
+      JsonNode described =
+          Connection.expectOk(client.send(Request.read(client.collectionPath())).join());
+      collection = described.fieldNames().next();
+      mapping = described.required(collection);
+    } catch (IOException | RuntimeException e) {
+      client.close();
+      throw e;
+    }
+  }
+
+  Response get(String target) throws IOException, InterruptedException {
+    return insist(Request.read(client.collectionPath() + target));
+  }
+
+  /** The collection's fields, as a cluster is created with them. */
+  JsonNode mapping() {
+    return mapping;
+  }
+
+  String collection() {
+    return collection;
+  }
+
+  /** Makes the bundle's writes, and says how many were refused as taken down. */
+  int restore(Bundle bundle) throws IOException, InterruptedException {
+    String target = client.collectionPath() + "/_restore?timeout=20s";
+    return insist(Request.write("POST", target, bundle.encode())).json().path("taken_down").asInt();
+  }
+
+  /** Runs the job on each item, so many at a time, and stops at the first failure. */
+  static void forEach(int items, int parallel, Job job) throws IOException, InterruptedException {
+    if (parallel < 1 || parallel > 32) {
+      throw new IllegalArgumentException("--parallel must be from 1 to 32");
+    }
+    try (var threads = Executors.newFixedThreadPool(parallel)) {
+      var ended = new ExecutorCompletionService<Integer>(threads);
+      for (int item : IntStream.range(0, items).toArray()) {
+        var _ =
+            ended.submit(
+                () -> {
+                  job.run(item);
+                  return item;
+                });
+      }
+      try {
+        for (int i = 0; i < items; i++) {
+          ended.take().get();
+        }
+      } catch (ExecutionException e) {
+        threads.shutdownNow();
+        throw new CompletionException(e.getCause());
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  /** Sends a request that is safe to repeat until it succeeds. */
+  private Response insist(Request request) throws IOException, InterruptedException {
+    var patience = new Patience();
+    while (true) {
+      try {
+        Response response = client.send(request).join();
+        if (response.ok()) {
+          return response;
+        }
+        String reason = Connection.reason(response.status(), response.json());
+        if (!Patience.isPassing(response.status())) {
+          throw new IOException(reason);
+        }
+        patience.pause(reason);
+      } catch (CompletionException e) {
+        patience.pause("no coordinator has answered");
+      }
+    }
+  }
+}

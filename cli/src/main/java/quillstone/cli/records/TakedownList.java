@@ -1,0 +1,120 @@
+package quillstone.cli.records;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quillstone.cli.text.Terminal;
+import quillstone.cli.text.TextLines;
+import quillstone.cli.text.TextLines.BadLineException;
+import quillstone.http.input.Names;
+import quillstone.model.schema.Json;
+
+/**
+ * A file of ids to take down. A line is an id, or a JSON object with an {@code _id}. An exported
+ * list has a receipt on each line, and ends with a {@link Seal}.
+ *
+ * @param seal null unless the file is a whole exported list
+ */
+record TakedownList(List<Entry> entries, @Nullable Seal seal) {
+  private static final int FORMAT = 1;
+  private static final ObjectMapper JSON =
+      new ObjectMapper(Json.FACTORY.copy()).enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+  /**
+   * One line.
+   *
+   * @param reason null if the line gives none
+   * @param line the line itself
+   */
+  record Entry(String id, @Nullable String reason, String line, String place) {}
+
+  /**
+   * Says that the list is whole.
+   *
+   * @param asOf it has every takedown acknowledged before this time
+   */
+  record Seal(String collection, Instant asOf, long receipts) {
+    String line() {
+      return JSON.createObjectNode()
+          .put("format", FORMAT)
+          .put("collection", collection)
+          .put("as_of", asOf.toString())
+          .put("receipts", receipts)
+          .toString();
+    }
+  }
+
+  /** Fails at the first bad line, before anything is done: a takedown cannot be undone. */
+  static TakedownList read(Path file) throws IOException {
+    var entries = new ArrayList<Entry>();
+    Seal seal = null;
+    try (var lines = new TextLines(file)) {
+      try {
+        for (String line = lines.next(); line != null; line = lines.next()) {
+          if (line.isBlank()) {
+            continue;
+          }
+          if (seal != null) {
+            throw new BadLineException("the exported list has already ended");
+          }
+          JsonNode fields = fieldsOf(line);
+          if (fields.has("as_of")) {
+            seal = seal(fields, entries.size());
+          } else {
+            entries.add(entry(fields, line, lines.place()));
+          }
+        }
+      } catch (BadLineException | JacksonException | DateTimeException e) {
+        String why = e instanceof JacksonException bad ? bad.getOriginalMessage() : e.getMessage();
+        throw new IOException(Terminal.safe(lines.place() + ": " + why), e);
+      }
+    }
+    return new TakedownList(entries, seal);
+  }
+
+  private static JsonNode fieldsOf(String line) throws IOException {
+    if (line.stripLeading().startsWith("{")) {
+      return JSON.readTree(line);
+    }
+    // Any id can be taken down, so a stray space would silently leave the right one up.
+    if (!line.equals(line.strip())) {
+      throw new BadLineException(
+          "the id starts or ends with a space: remove it, or write the line as {\"_id\": \"...\"}");
+    }
+    return JSON.createObjectNode().put("_id", line);
+  }
+
+  private static Entry entry(JsonNode fields, String line, String place) throws BadLineException {
+    String id = fields.path("_id").textValue();
+    if (id == null || !Names.isId(id)) {
+      throw new BadLineException(
+          "expected an id of 1 to " + Names.ID_BYTES + " bytes, alone or as {\"_id\": \"...\"}");
+    }
+    return new Entry(id, fields.path("reason").textValue(), line, place);
+  }
+
+  private static Seal seal(JsonNode fields, int receipts) throws BadLineException {
+    if (fields.path("format").asInt() != FORMAT) {
+      throw new BadLineException(
+          "the list is in format %s, and this program reads only format %d"
+              .formatted(fields.get("format"), FORMAT));
+    }
+    if (fields.path("receipts").asLong() != receipts) {
+      throw new BadLineException(
+          "the list was exported with "
+              + fields.get("receipts")
+              + " receipts, but has "
+              + receipts);
+    }
+    return new Seal(
+        fields.path("collection").asText(), Instant.parse(fields.path("as_of").asText()), receipts);
+  }
+}

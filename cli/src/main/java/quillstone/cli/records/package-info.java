@@ -1,0 +1,2 @@
+/** The commands for takedowns, their receipts, and backups. */
+package quillstone.cli.records;

@@ -1,0 +1,2 @@
+/** The endpoints of receipts and of backups. */
+package quillstone.records.api;

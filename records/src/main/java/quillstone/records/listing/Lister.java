@@ -1,0 +1,171 @@
+package quillstone.records.listing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardMap;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Change;
+import quillstone.model.document.Key;
+import quillstone.model.freshness.EvidenceSource;
+import quillstone.model.runtime.Loop;
+import quillstone.model.runtime.Network;
+import quillstone.records.listing.Messages.Answer;
+import quillstone.records.listing.Messages.Ask;
+
+/** Asks a shard's replicas for a page, one after another, until one gives it. Owned by the loop. */
+public final class Lister implements Listings {
+  private static final long ATTEMPT_NANOS = SECONDS.toNanos(1);
+  private static final long PAUSE_NANOS = MILLISECONDS.toNanos(50);
+  private static final long GIVE_UP_NANOS = SECONDS.toNanos(10);
+
+  /** A page takes in further shards until it is this long, or this old. */
+  private static final int ENOUGH_CHANGES = 1000;
+
+  private static final long ENOUGH_NANOS = SECONDS.toNanos(1);
+
+  /** Pages being read at once, each of which holds a few megabytes. */
+  private static final int MAX_WALKS = 64;
+
+  private final Loop loop;
+  private final Network.Port<Ask> port;
+  private final Supplier<ShardMap> map;
+  private final EvidenceSource evidence;
+  private final Map<Long, Walk> asking = new HashMap<>();
+
+  /** When each node last let a request go unanswered. */
+  private final Map<NodeId, Long> silentNanos = new HashMap<>();
+
+  private Lister(Loop loop, Network network, Supplier<ShardMap> map, EvidenceSource evidence) {
+    this.loop = loop;
+    this.port = network.port(Messages.ASK);
+    this.map = map;
+    this.evidence = evidence;
+  }
+
+  public static Lister start(
+      Loop loop, Network network, Supplier<ShardMap> map, EvidenceSource evidence) {
+    var lister = new Lister(loop, network, map, evidence);
+    network.listen(Messages.ANSWER, loop, lister::receive);
+    return lister;
+  }
+
+  @Override
+  public CompletableFuture<Page> page(Selection selection, Key after, int endShard) {
+    var walk = new Walk(selection, endShard);
+    loop.execute(
+        () -> {
+          if (asking.size() < MAX_WALKS) {
+            walk.readAfter(after);
+          } else {
+            walk.result.completeExceptionally(new RejectedExecutionException("too many listings"));
+          }
+        });
+    return walk.result;
+  }
+
+  private void receive(NodeId from, Answer answer) {
+    silentNanos.remove(from);
+    Walk walk = asking.get(answer.id());
+    if (walk != null) {
+      walk.answered(answer);
+    }
+  }
+
+  /** The shard's replicas, starting at a different one for each shard, and silent ones last. */
+  private List<NodeId> replicasOf(int shard) {
+    silentNanos.values().removeIf(since -> loop.nanos() - since > GIVE_UP_NANOS);
+    var nodes = new ArrayList<NodeId>();
+    map.get().copysets().stream()
+        .filter(copyset -> copyset.shards().contains(shard))
+        .forEach(copyset -> nodes.addAll(copyset.nodes()));
+    Collections.rotate(nodes, shard);
+    nodes.sort(Comparator.comparing(silentNanos::containsKey));
+    return nodes;
+  }
+
+  /** The work on one page. A request keeps its id, so that a slow replica's answer still counts. */
+  private final class Walk {
+    final CompletableFuture<Page> result = new CompletableFuture<>();
+    private final Selection selection;
+    private final int endShard;
+    private final long startNanos = loop.nanos();
+    private final List<Change> found = new ArrayList<>();
+    private final ArrayDeque<NodeId> untried = new ArrayDeque<>();
+    private Key after = START;
+    private long id;
+    private long askedNanos;
+    private Loop.Timer timer = () -> {};
+
+    Walk(Selection selection, int endShard) {
+      this.selection = selection;
+      this.endShard = endShard;
+    }
+
+    void readAfter(Key key) {
+      after = key;
+      id = loop.random().nextLong();
+      askedNanos = loop.nanos();
+      untried.clear();
+      asking.put(id, this);
+      attempt();
+    }
+
+    void answered(Answer answer) {
+      timer.cancel();
+      Page page = answer.page();
+      if (page == null) {
+        timer = loop.schedule(untried.isEmpty() ? PAUSE_NANOS : 0, this::attempt);
+        return;
+      }
+      asking.remove(id);
+      found.addAll(page.changes());
+      var nextShard = new Key(after.shard() + 1, "");
+      if (page.next() != null || nextShard.shard() == endShard) {
+        result.complete(new Page(found, page.next()));
+      } else if (found.size() >= ENOUGH_CHANGES || loop.nanos() - startNanos >= ENOUGH_NANOS) {
+        result.complete(new Page(found, nextShard));
+      } else {
+        readAfter(nextShard);
+      }
+    }
+
+    private void attempt() {
+      if (loop.nanos() - askedNanos >= GIVE_UP_NANOS) {
+        asking.remove(id);
+        result.completeExceptionally(new UnavailableException(after.shard()));
+        return;
+      }
+      if (untried.isEmpty()) {
+        untried.addAll(replicasOf(after.shard()));
+      }
+      NodeId node = untried.remove();
+      long asked = id;
+      Key key = after;
+      loop.when(
+          evidence.gather(),
+          marks ->
+              port.send(
+                  node, new Ask(asked, selection, key, marks.about(ShardSet.of(key.shard())))),
+          _ -> {});
+      timer =
+          loop.schedule(
+              ATTEMPT_NANOS,
+              () -> {
+                silentNanos.put(node, loop.nanos());
+                attempt();
+              });
+    }
+  }
+}

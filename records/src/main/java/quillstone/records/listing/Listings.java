@@ -1,0 +1,22 @@
+package quillstone.records.listing;
+
+import java.util.concurrent.CompletableFuture;
+import quillstone.model.document.Key;
+
+/** A coordinator's listings. Any thread may call it. */
+public interface Listings {
+  Key START = new Key(0, "");
+
+  /** No replica of a shard could prove itself fresh in time. */
+  final class UnavailableException extends RuntimeException {
+    UnavailableException(int shard) {
+      super("no replica of shard " + shard + " could show that it is up to date");
+    }
+  }
+
+  /**
+   * The next page of the shards below {@code endShard}. It may be empty and not the last. It skips
+   * nothing: it fails with {@link UnavailableException} instead.
+   */
+  CompletableFuture<Page> page(Selection selection, Key after, int endShard);
+}

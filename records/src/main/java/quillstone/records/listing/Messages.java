@@ -1,0 +1,22 @@
+package quillstone.records.listing;
+
+import org.jspecify.annotations.Nullable;
+import quillstone.model.document.Key;
+import quillstone.model.freshness.Evidence;
+import quillstone.model.runtime.Protocol;
+import quillstone.model.runtime.Protocol.Traffic;
+import quillstone.model.wire.Codec;
+
+/** What a {@link Lister} and a {@link PageReader} say to each other. */
+final class Messages {
+  /** Asks for a page of one shard. */
+  record Ask(long id, Selection selection, Key after, Evidence evidence) {}
+
+  /** The page is null if the replica declines. */
+  record Answer(long id, @Nullable Page page) {}
+
+  static final Protocol<Ask> ASK = new Protocol<>(60, Traffic.CONTROL, Codec.of(Ask.class));
+  static final Protocol<Answer> ANSWER = new Protocol<>(61, Traffic.BULK, Codec.of(Answer.class));
+
+  private Messages() {}
+}

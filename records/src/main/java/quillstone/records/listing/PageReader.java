@@ -1,0 +1,142 @@
+package quillstone.records.listing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import quillstone.control.shards.Group;
+import quillstone.control.shards.Groups;
+import quillstone.control.shards.Seat;
+import quillstone.http.document.Receipt;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Change;
+import quillstone.model.document.Head;
+import quillstone.model.document.Key;
+import quillstone.model.freshness.Prover;
+import quillstone.model.runtime.Loop;
+import quillstone.model.runtime.Network;
+import quillstone.model.store.ShardStore;
+import quillstone.records.listing.Messages.Answer;
+import quillstone.records.listing.Messages.Ask;
+
+/** Reads pages of this node's replicas, once they are proved fresh. Owned by the prover's loop. */
+public final class PageReader {
+  private static final long PROOF_NANOS = MILLISECONDS.toNanos(250);
+  private static final int PAGE_IDS = 1024;
+  private static final int PAGE_BYTES = 1 << 20;
+
+  /** Few, since their sizes are not known beforehand, and writes share the store's readers. */
+  private static final int BODIES_PER_READ = 16;
+
+  private static final long NOT_SERVING = -1;
+
+  private final Loop loop;
+  private final NodeId self;
+  private final Network.Port<Answer> port;
+  private final Prover prover;
+  private final ShardStore store;
+  private final Supplier<Groups> groups;
+
+  private PageReader(
+      Loop loop, Network network, Prover prover, ShardStore store, Supplier<Groups> groups) {
+    this.loop = loop;
+    this.self = network.self();
+    this.port = network.port(Messages.ANSWER);
+    this.prover = prover;
+    this.store = store;
+    this.groups = groups;
+  }
+
+  public static void start(
+      Loop loop, Network network, Prover prover, ShardStore store, Supplier<Groups> groups) {
+    var reader = new PageReader(loop, network, prover, store, groups);
+    network.listen(Messages.ASK, loop, (from, ask) -> reader.new Reading(from, ask).start());
+  }
+
+  private long servingView(int shard) {
+    for (Group group : groups.get().list()) {
+      Seat seat = group.seatOf(self);
+      if (group.shards().contains(shard) && seat != null && seat.serving()) {
+        return group.view();
+      }
+    }
+    return NOT_SERVING;
+  }
+
+  /** The work on one request. */
+  private final class Reading implements Prover.Verdict {
+    private final NodeId from;
+    private final Ask ask;
+    private final int shard;
+    private final long view;
+    private final List<Change> found = new ArrayList<>();
+    private long bytes;
+
+    Reading(NodeId from, Ask ask) {
+      this.from = from;
+      this.ask = ask;
+      this.shard = ask.after().shard();
+      this.view = servingView(shard);
+    }
+
+    void start() {
+      prover.prove(ShardSet.of(shard), ask.evidence(), PROOF_NANOS, this);
+    }
+
+    @Override
+    public void fresh(ShardSet shards) {
+      String afterId = ask.after().id();
+      await(
+          switch (ask.selection()) {
+            case EVERYTHING -> store.scan(shard, afterId, PAGE_IDS);
+            case TAKEDOWNS, UNERASED -> store.takedowns(shard, afterId, PAGE_IDS);
+          },
+          heads ->
+              readBodies(
+                  heads.stream().filter(this::isWanted).map(Head::key).toList(),
+                  heads.size() < PAGE_IDS ? null : heads.getLast().key()));
+    }
+
+    @Override
+    public void unproven(ShardSet shards) {
+      answer(null);
+    }
+
+    private boolean isWanted(Head head) {
+      return ask.selection() != Selection.UNERASED
+          || head.version().external() < Receipt.ERASED_VERSION;
+    }
+
+    private void readBodies(List<Key> keys, @Nullable Key afterAll) {
+      if (found.size() == keys.size() || bytes >= PAGE_BYTES) {
+        answer(new Page(found, found.size() == keys.size() ? afterAll : found.getLast().key()));
+        return;
+      }
+      int end = Math.min(keys.size(), found.size() + BODIES_PER_READ);
+      await(
+          store.read(keys.subList(found.size(), end)),
+          changes -> {
+            for (int i = 0; i < changes.size() && bytes < PAGE_BYTES; i++) {
+              found.add(changes.get(i));
+              bytes += changes.get(i).body().length;
+            }
+            readBodies(keys, afterAll);
+          });
+    }
+
+    private <T> void await(CompletableFuture<T> work, Consumer<T> then) {
+      loop.when(work, then, _ -> answer(null));
+    }
+
+    /** The proof was of the copy held then. Only in a new view can an emptier one replace it. */
+    private void answer(@Nullable Page page) {
+      boolean sameCopy = view != NOT_SERVING && view == servingView(shard);
+      port.send(from, new Answer(ask.id(), sameCopy ? page : null));
+    }
+  }
+}
