@@ -57,7 +57,8 @@ class LargeSegmentTest {
   @Test
   void aTermThatOccursMoreOftenThanAPostingCanCount() {
     try (var node = new Node(Mapping.DEFAULT, SETTINGS)) {
-      node.apply(List.of(put(0, "echo ".repeat(70_000)), put(1, "echo ".repeat(66_000))));
+      node.apply(
+          List.of(put(0, "echo ".repeat(70_000) + "end"), put(1, "echo ".repeat(66_000) + "end")));
       assertEchoesAreRanked(node);
 
       node.apply(List.of(put(2, "filler ".repeat(700_000))));
@@ -69,7 +70,7 @@ class LargeSegmentTest {
 
   private static void assertEchoesAreRanked(Node node) {
     assertThat(node.check(node.task(new Query.Term("body", "echo"), 5), ALL)).hasSize(2);
-    assertThat(node.check(node.task(phrase(List.of("echo", "echo", "echo")), 5), ALL)).hasSize(2);
+    assertThat(node.check(node.task(phrase(List.of("echo", "end")), 5), ALL)).hasSize(2);
   }
 
   private static Query phrase(List<String> words) {
