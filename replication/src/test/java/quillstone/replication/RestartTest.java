@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import quillstone.control.shards.ShardCommand;
 import quillstone.model.document.Action;
 import quillstone.model.document.Key;
+import quillstone.model.document.Outcome;
 import quillstone.model.runtime.Disk.FileInfo;
 import quillstone.testkit.world.Drive;
 
@@ -211,6 +212,7 @@ class RestartTest {
     }
 
     assertThat(logBytes(trio.drive(A))).isLessThan(9 * Trio.SMALL.checkpointBytes());
+    assertThat(trio.write(put("one more", "x"))).isInstanceOf(Outcome.Refused.class);
     trio.mustWrite(takedown("filing"));
   }
 
