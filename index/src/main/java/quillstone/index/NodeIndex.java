@@ -106,11 +106,6 @@ public final class NodeIndex implements Closeable {
     return upkeep.merges().tidy();
   }
 
-  /** Verifies every file now. Damaged shards are reported through {@link ShardStore#onLoss}. */
-  public CompletableFuture<Void> verify() {
-    return upkeep.scrubber().verifyAll();
-  }
-
   /** Stops as a crash would: what was applied since the last checkpoint is left to the log. */
   @Override
   public void close() throws IOException {

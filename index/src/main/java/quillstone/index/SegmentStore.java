@@ -36,6 +36,7 @@ final class SegmentStore implements ShardStore, AutoCloseable {
   /** A large batch is cut into pieces of about this size, which threads prepare side by side. */
   private static final int PIECE_BYTES = 64 << 10;
 
+  private static final int PIECE_CHANGES = 64;
   private static final int READ_THREADS = 2;
 
   private interface Reading<T> {
@@ -98,8 +99,10 @@ final class SegmentStore implements ShardStore, AutoCloseable {
   public CompletableFuture<Void> apply(List<Change> changes) {
     var pieces = new ArrayList<CompletableFuture<Void>>();
     for (int from = 0, to = 0; from < changes.size(); from = to) {
-      for (long bytes = 0; to < changes.size() && bytes < PIECE_BYTES; to++) {
-        bytes += changes.get(to).body().length + changes.get(to).key().id().length();
+      for (long bytes = 0;
+          to < Math.min(changes.size(), from + PIECE_CHANGES) && bytes < PIECE_BYTES;
+          to++) {
+        bytes += changes.get(to).body().length;
       }
       List<Change> piece = List.copyOf(changes.subList(from, to));
       pieces.add(

@@ -83,7 +83,7 @@ sealed interface Leaf {
 
     @Override
     public boolean get(int document) {
-      return shards.contains(view.shardOf(document)) && !view.mask().hides(document);
+      return view.shows(document, shards);
     }
 
     @Override
@@ -93,7 +93,7 @@ sealed interface Leaf {
 
     @Override
     public int shardOf(int document) {
-      return view.shardOf(document);
+      return view.entry(document).key().shard();
     }
 
     @Override

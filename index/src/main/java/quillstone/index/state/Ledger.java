@@ -76,12 +76,18 @@ public final class Ledger {
   }
 
   /**
-   * Keeps each change that is above the held version. It waits while the recent changes are full
-   * and the frozen ones not yet folded. A shard that is not held fails the call, but not the rest.
+   * Keeps each of a few changes that is above the held version. It waits while the recent changes
+   * are full and the frozen ones not yet folded. A shard that is not held fails the call, but not
+   * the rest.
    */
   public void apply(List<Prepared> changes) throws IOException, InterruptedException {
     derived.awaitRoom();
-    keepAll(changes);
+    Recent target;
+    int[] documents;
+    do {
+      target = awaitRoom();
+      documents = target.index(changes);
+    } while (documents == null || !keepAll(changes, target, documents));
   }
 
   /** Freezes the recent changes, unless there are none or others are still frozen. */
@@ -177,16 +183,20 @@ public final class Ledger {
     notifyAll();
   }
 
-  private synchronized void keepAll(List<Prepared> changes)
-      throws IOException, InterruptedException {
+  /** Fails if the changes that the documents were indexed with have been frozen since. */
+  private synchronized boolean keepAll(List<Prepared> changes, Recent target, int[] documents)
+      throws IOException {
+    if (target != recent) {
+      return false;
+    }
     NotHeldException notHeld = null;
     try {
-      for (Prepared change : changes) {
-        awaitRoom();
-        if (held.contains(change.key().shard())) {
-          keepIfAbove(change);
+      for (int i = 0; i < documents.length; i++) {
+        int shard = changes.get(i).key().shard();
+        if (held.contains(shard)) {
+          keepIfAbove(changes.get(i), documents[i]);
         } else {
-          notHeld = new NotHeldException(change.key().shard());
+          notHeld = new NotHeldException(shard);
         }
       }
     } finally {
@@ -195,9 +205,10 @@ public final class Ledger {
     if (notHeld != null) {
       throw notHeld;
     }
+    return true;
   }
 
-  private void keepIfAbove(Prepared change) throws IOException {
+  private void keepIfAbove(Prepared change, int document) throws IOException {
     Shard shard = shard(change.key().shard());
     Place place = shard.locate(change.key().id(), sequence);
     Row old = place == null ? ABSENT : place.held().row();
@@ -206,7 +217,9 @@ public final class Ledger {
     }
     Map<String, Entry> entries = shard.recent();
     String id = change.key().id();
-    entries.put(id, recent.add(change, ++sequence, entries.get(id)));
+    var kept = new Entry(change, document, ++sequence, entries.get(id));
+    recent.keep(kept);
+    entries.put(id, kept);
     switch (place) {
       case null -> {}
       case Place.OnDisk(Segment segment, int row) ->
@@ -221,7 +234,7 @@ public final class Ledger {
     derived.keep(change, old.live());
   }
 
-  private void awaitRoom() throws InterruptedException {
+  private synchronized Recent awaitRoom() throws InterruptedException {
     while (!closed && recent.fill() >= 1) {
       if (frozen == null) {
         freeze();
@@ -232,6 +245,7 @@ public final class Ledger {
     if (closed) {
       throw new AlreadyClosedException("the index is closed");
     }
+    return recent;
   }
 
   private List<Segment> forget(ShardSet numbers) {

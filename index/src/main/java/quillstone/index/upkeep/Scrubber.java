@@ -3,7 +3,6 @@ package quillstone.index.upkeep;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import quillstone.index.disk.Segment;
 import quillstone.index.state.Ledger;
@@ -38,11 +37,6 @@ public final class Scrubber implements AutoCloseable {
    */
   public void suspect(ShardSet shards) {
     suspects.accumulateAndGet(shards, ShardSet::union);
-  }
-
-  /** Verifies every shard now. */
-  public CompletableFuture<Void> verifyAll() {
-    return thread.run(() -> ledger.peek().held().forEach(this::verify));
   }
 
   @Override
