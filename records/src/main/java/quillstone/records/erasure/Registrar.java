@@ -17,6 +17,7 @@ import org.slf4j.LoggerFactory;
 import quillstone.control.Controllers;
 import quillstone.control.status.ClusterStatus;
 import quillstone.http.document.Receipt;
+import quillstone.http.server.Limits;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.document.Change;
@@ -118,11 +119,23 @@ public final class Registrar {
         .page(Selection.UNERASED, after, means.controllers.state().archive().shardCount())
         .thenComposeAsync(
             page -> {
-              page.changes().forEach(change -> found.add(change.key()));
-              unerased.addAndGet(page.changes().size());
+              List<Key> keys =
+                  page.changes().stream().filter(this::isPastLateWrites).map(Change::key).toList();
+              found.addAll(keys);
+              unerased.addAndGet(keys.size());
               return walk(page.next(), found);
             },
             loop);
+  }
+
+  /**
+   * A put that began before the takedown may be sent again until its timeout. It loses to the
+   * takedown, but its text could pass through a log after the inspection.
+   */
+  private boolean isPastLateWrites(Change takedown) {
+    Duration age = Duration.between(Receipt.parse(takedown.body()).time(), means.clock.instant());
+    return age.abs().compareTo(Duration.ofNanos(Math.min(periodNanos, Limits.TIMEOUT.toNanos())))
+        >= 0;
   }
 
   private CompletableFuture<Void> inspect(List<Key> keys) {
