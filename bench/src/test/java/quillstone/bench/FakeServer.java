@@ -89,6 +89,8 @@ final class FakeServer implements AutoCloseable {
       case "_search" -> search(body, uri.contains("dfs_query_then_fetch"));
       case "_bulk" -> bulk(new String(body, UTF_8).lines().iterator());
       case "health" -> new Reply(200, "{\"number_of_nodes\":1}");
+      case "nodes" ->
+          new Reply(200, "[{\"name\":\"n1\",\"rack\":\"r1\",\"http\":\"" + url() + "\"}]");
       case "metrics" -> new Reply(200, "quillstone_search_hedges_total " + searches + ".0\n");
       case "_faults" -> {
         faultRequests.add(exchange.getRequestMethod() + new String(body, UTF_8));

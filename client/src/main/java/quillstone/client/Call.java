@@ -70,7 +70,9 @@ final class Call {
   }
 
   private void attempt(int coordinator, long nowNanos) {
-    var attempt = new Attempt(coordinator, nowNanos);
+    long elapsedNanos = request.timeout().toNanos() - (deadlineNanos - nowNanos);
+    var attempt =
+        new Attempt(coordinator, nowNanos, tried.isEmpty() ? request : request.after(elapsedNanos));
     tried.set(coordinator);
     out.add(attempt);
     router.sent(coordinator, nowNanos);
@@ -124,15 +126,17 @@ final class Call {
   private final class Attempt implements Exchange {
     final int coordinator;
     final long startNanos;
+    final Request asked;
 
-    Attempt(int coordinator, long startNanos) {
+    Attempt(int coordinator, long startNanos, Request asked) {
+      this.asked = asked;
       this.coordinator = coordinator;
       this.startNanos = startNanos;
     }
 
     @Override
     public Request request() {
-      return request;
+      return asked;
     }
 
     @Override

@@ -33,7 +33,9 @@ class ClientTest {
 
   @AfterEach
   void stop() {
-    client.close();
+    if (client != null) {
+      client.close();
+    }
     servers.forEach(server -> server.stop(0));
   }
 
@@ -57,6 +59,16 @@ class ClientTest {
 
     assertThat(client.search("{}").join().status()).isEqualTo(200);
     assertThat(client.hedges()).isEqualTo(2);
+  }
+
+  @Test
+  void aLaterAttemptAtASearchGetsWhatIsLeftOfTheDeadline() {
+    Request search = Request.read("/archive/_search", SOURCE);
+    Request timed = Request.read("/archive/_search?timeout=5s", SOURCE);
+
+    assertThat(search.after(100_000_000).target()).isEqualTo("/archive/_search?timeout=145ms");
+    assertThat(search.after(240_000_000)).isSameAs(search);
+    assertThat(timed.after(100_000_000)).isSameAs(timed);
   }
 
   @Test

@@ -21,6 +21,9 @@ public final class Ledger {
   /** Older history is dropped. It must outlast any query, and the window of an {@link Audit}. */
   private static final long HISTORY_NANOS = TimeUnit.MINUTES.toNanos(4);
 
+  /** Growing the table would stall the writer in the middle of a step. */
+  private static final int EXPECTED_DOCUMENTS = 3_000_000;
+
   private static final long NEVER = Long.MAX_VALUE;
 
   /** What a write does. */
@@ -82,7 +85,7 @@ public final class Ledger {
   private final long loaded;
   private final long loadedNanos;
   private final Share share;
-  private final Map<Long, Entry> newest = new ConcurrentHashMap<>();
+  private final Map<Long, Entry> newest = new ConcurrentHashMap<>(EXPECTED_DOCUMENTS);
   private final ArrayDeque<Entry> recentlyAcknowledged = new ArrayDeque<>();
   private long firstUnused;
   private boolean sealed;

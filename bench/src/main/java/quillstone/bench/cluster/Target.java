@@ -15,7 +15,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.AtomicInteger;
 import quillstone.bench.check.SearchAnswer;
 import quillstone.bench.report.Engine;
 import quillstone.client.Client;
@@ -41,7 +40,6 @@ public final class Target implements AutoCloseable {
   private final int nodes;
   private final String searchTarget;
   private final List<Client> clients = new ArrayList<>();
-  private final AtomicInteger turn = new AtomicInteger();
 
   /**
    * Asks the cluster what it is.
@@ -113,9 +111,9 @@ public final class Target implements AutoCloseable {
     return local;
   }
 
-  /** Each of the clients in turn. */
+  /** Each of the clients in turn, for half a millisecond, so that one wake-up serves many sends. */
   public Client client() {
-    return clients.get(Math.floorMod(turn.getAndIncrement(), clients.size()));
+    return clients.get(Math.floorMod(System.nanoTime() >> 19, clients.size()));
   }
 
   public long clientHedges() {

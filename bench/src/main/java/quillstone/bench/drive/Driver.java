@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import quillstone.bench.check.Audit;
 import quillstone.bench.check.Ledger;
 import quillstone.bench.cluster.Fault;
@@ -21,7 +21,7 @@ import quillstone.bench.cluster.Target;
 import quillstone.bench.report.Engine;
 import quillstone.bench.report.Step;
 import quillstone.bench.workload.Arrivals;
-import quillstone.bench.workload.TextQuery;
+import quillstone.bench.workload.QueryClass;
 import quillstone.bench.workload.WriteMix;
 
 /** Runs steps of load. Owned by the pacer, which is the thread that calls it. */
@@ -38,6 +38,14 @@ public final class Driver {
   private static final int QUERIES_PER_HUGE = 100;
   private static final double SURGE = 3 / FaultTable.LOAD;
   private static final int RAMP_SLICES = 5;
+
+  /**
+   * Above this rate, requests wait for the next tick, since waking costs more than sending. The
+   * wait is part of their latency.
+   */
+  private static final double TICKING_RATE = 2000;
+
+  private static final long TICK_NANOS = 500_000;
 
   /**
    * An open-loop step.
@@ -58,11 +66,12 @@ public final class Driver {
   /**
    * A closed-loop step, which shows what the cluster can do but not what users would see.
    *
+   * @param only the one class to ask, or null for the whole mix
    * @param pause between one query and the next
    */
   public record ClosedLoop(
       String name,
-      Supplier<TextQuery> queries,
+      @Nullable QueryClass only,
       double writesPerQuery,
       int concurrency,
       Duration pause,
@@ -80,6 +89,7 @@ public final class Driver {
   private final Plan plan;
   private final Inspector inspector;
   private final Traffic traffic;
+  private final QuerySupply supply;
 
   /** Only the first driver applies faults and measures the servers. */
   private final boolean leads;
@@ -95,6 +105,7 @@ public final class Driver {
     this.inspector = inspector;
     var writes = new WriteMix(ledger.loaded(), ledger.firstUnused(), plan.seed(), ledger.share());
     this.traffic = new Traffic(target, plan.corpus(), ledger, writes, inspector);
+    this.supply = new QuerySupply(plan.queries());
     this.leads = ledger.share().index() == 0;
     this.alone = ledger.share().count() == 1;
     this.steps = (long) ledger.share().index() << Integer.SIZE;
@@ -155,7 +166,11 @@ public final class Driver {
     Usage before = usage();
     double writesOwed = 0;
     while (System.nanoTime() - startNanos < step.length().toNanos()) {
-      traffic.query(step.queries().get(), System.nanoTime(), false, recorder);
+      QuerySupply.Ready query =
+          step.only() == null
+              ? supply.next()
+              : QuerySupply.Ready.of(plan.queries().next(step.only()), false);
+      traffic.query(query, System.nanoTime(), false, recorder);
       for (writesOwed += step.writesPerQuery(); writesOwed >= 1; writesOwed--) {
         traffic.write(false, System.nanoTime(), recorder);
       }
@@ -205,6 +220,7 @@ public final class Driver {
     long nextAuditNanos = measured && audits ? auditFromNanos : Long.MAX_VALUE;
     boolean lags = step.faults().contains(Fault.LAG);
     boolean huge = step.faults().contains(Fault.HUGE_QUERIES);
+    long tickNanos = step.rate() > TICKING_RATE ? TICK_NANOS : 1;
     long sent = 0;
     long writes = 0;
     for (long from = 0; from < lengthNanos; from += SECOND_NANOS) {
@@ -212,14 +228,14 @@ public final class Driver {
       for (long due; (due = arrivals.dueNanos()) < until; arrivals.advance()) {
         if (arrivals.isWrite()) {
           boolean wave = lags && FaultRun.inTakedownWave(due, length);
-          sleepUntil(startNanos + due);
+          sleepUntil(startNanos + Math.ceilDiv(due, tickNanos) * tickNanos);
           traffic.write(
               wave && writes++ % WRITES_PER_WAVE_TAKEDOWN == 0, startNanos + due, recorder);
         } else {
-          TextQuery query = plan.queries().next();
+          QuerySupply.Ready query = supply.next();
           boolean audited = due >= nextAuditNanos;
           nextAuditNanos += audited ? auditGapNanos : 0;
-          sleepUntil(startNanos + due);
+          sleepUntil(startNanos + Math.ceilDiv(due, tickNanos) * tickNanos);
           traffic.query(query, startNanos + due, audited, recorder);
           if (huge && ++sent % QUERIES_PER_HUGE == 0) {
             traffic.hugeQuery(startNanos + due, recorder);
@@ -263,7 +279,7 @@ public final class Driver {
 
   private Usage usage() {
     return new Usage(
-        plan.queries().repeats(),
+        supply.repeats(),
         leads ? target.local().cpuSeconds() : 0,
         LocalNodes.cpuSeconds(ProcessHandle.current()));
   }

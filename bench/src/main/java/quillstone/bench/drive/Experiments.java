@@ -5,19 +5,18 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import quillstone.bench.cluster.FaultTable;
 import quillstone.bench.report.Step;
 import quillstone.bench.workload.QueryClass;
 import quillstone.bench.workload.QueryMix;
-import quillstone.bench.workload.TextQuery;
 
 /** The sequences of steps that the commands run. Each returns the steps that it measured. */
 public final class Experiments {
   /** Covers what a step after a rest would otherwise be charged for: new connections, above all. */
   private static final Duration LEAD_IN = Duration.ofSeconds(2);
 
-  private static final Duration WARM_UP_STEP = Duration.ofSeconds(2);
+  private static final Duration WARM_UP_STEP = Duration.ofSeconds(1);
   private static final Duration IDLE_PAUSE = Duration.ofMillis(20);
   private static final int MAX_CONCURRENCY = 1024;
 
@@ -103,11 +102,11 @@ public final class Experiments {
   public List<Step> profile(Duration warmUp, Duration length) throws InterruptedException {
     warmUp(warmUp);
     var steps = new ArrayList<Step>();
-    steps.add(run(new Driver.ClosedLoop("idle", queries::next, 0, 1, IDLE_PAUSE, length)));
-    steps.add(run(busy("all classes", queries::next, 0, length)));
+    steps.add(run(new Driver.ClosedLoop("idle", null, 0, 1, IDLE_PAUSE, length)));
+    steps.add(run(busy("all classes", null, 0, length)));
     for (QueryClass each : QueryClass.values()) {
       if (queries.has(each)) {
-        steps.add(run(busy(each.label(), () -> queries.next(each), 0, length)));
+        steps.add(run(busy(each.label(), each, 0, length)));
       }
     }
     return steps;
@@ -118,8 +117,7 @@ public final class Experiments {
     long endNanos = System.nanoTime() + length.toNanos();
     Step last;
     do {
-      last =
-          driver.run(busy("warm-up", queries::next, driver.plan().writesPerQuery(), WARM_UP_STEP));
+      last = driver.run(busy("warm-up", null, driver.plan().writesPerQuery(), WARM_UP_STEP));
       double median = last.queries().p50Millis();
       if (median > HARD_MILLIS || last.queries().misses() > last.queries().count() / 10) {
         concurrency = Math.max(1, concurrency / 2);
@@ -132,8 +130,8 @@ public final class Experiments {
   }
 
   private Driver.ClosedLoop busy(
-      String name, Supplier<TextQuery> source, double writesPerQuery, Duration length) {
-    return new Driver.ClosedLoop(name, source, writesPerQuery, concurrency, Duration.ZERO, length);
+      String name, @Nullable QueryClass only, double writesPerQuery, Duration length) {
+    return new Driver.ClosedLoop(name, only, writesPerQuery, concurrency, Duration.ZERO, length);
   }
 
   private Step run(Driver.OpenLoop step) throws IOException, InterruptedException {

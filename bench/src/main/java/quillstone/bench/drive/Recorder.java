@@ -40,8 +40,10 @@ final class Recorder {
   private final Tally hugeQueries = new Tally();
   private final Tally lateness = new Tally();
   private final List<Audit.Sample> samples = new ArrayList<>();
-  private int queriesOut;
-  private int writesOut;
+  private long queriesSent;
+  private long writesSent;
+  private long queriesDone;
+  private long writesDone;
   private long queryMisses;
   private long writeMisses;
 
@@ -49,10 +51,11 @@ final class Recorder {
     this.startNanos = startNanos;
   }
 
-  synchronized void sent(boolean write, long lateNanos) {
+  /** Only the pacer touches what this does, so it never waits for the lock. */
+  void sent(boolean write, long lateNanos) {
     lateness.record(Outcome.GOOD, lateNanos);
-    queriesOut += write ? 0 : 1;
-    writesOut += write ? 1 : 0;
+    queriesSent += write ? 0 : 1;
+    writesSent += write ? 1 : 0;
   }
 
   synchronized void query(
@@ -62,20 +65,20 @@ final class Recorder {
     second.leastCoverage = Math.min(second.leastCoverage, coverage);
     classes.computeIfAbsent(queryClass, _ -> new Tally()).record(outcome, latencyNanos);
     queryMisses += outcome == Outcome.GOOD ? 0 : 1;
-    queriesOut--;
+    queriesDone++;
     notifyAll();
   }
 
   synchronized void hugeQuery(Outcome outcome, long latencyNanos) {
     hugeQueries.record(outcome, latencyNanos);
-    queriesOut--;
+    queriesDone++;
     notifyAll();
   }
 
   synchronized void write(Outcome outcome, long dueNanos, long latencyNanos) {
     secondAt(dueNanos).writes.record(outcome, latencyNanos);
     writeMisses += outcome == Outcome.GOOD ? 0 : 1;
-    writesOut--;
+    writesDone++;
     notifyAll();
   }
 
@@ -103,7 +106,7 @@ final class Recorder {
 
   /** Waits until no more than this many queries are out, and no more writes. */
   synchronized void awaitAtMost(int requests) throws InterruptedException {
-    while (queriesOut > requests || writesOut > requests) {
+    while (queriesSent - queriesDone > requests || writesSent - writesDone > requests) {
       wait();
     }
   }

@@ -45,13 +45,13 @@ final class Traffic {
     this.inspector = inspector;
   }
 
-  void query(TextQuery query, long dueNanos, boolean audited, Recorder recorder) {
-    byte[] body = query.requestBody();
+  void query(QuerySupply.Ready ready, long dueNanos, boolean audited, Recorder recorder) {
+    TextQuery query = ready.query();
     long sentNanos = System.nanoTime();
     recorder.sent(false, sentNanos - dueNanos);
     var _ =
         target
-            .search(body)
+            .search(ready.body())
             .whenComplete(
                 (response, _) -> {
                   long latencyNanos = System.nanoTime() - dueNanos;

@@ -7,7 +7,7 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
-/** An endless, seeded stream of queries, which counts its repeats. For one thread. */
+/** An endless, seeded stream of queries, which counts its repeats. Safe for any thread. */
 public final class QueryMix {
   /** How often queries repeat. */
   public enum Kind {
@@ -59,7 +59,7 @@ public final class QueryMix {
     this.givenByClass = given.stream().collect(Collectors.groupingBy(TextQuery::queryClass));
   }
 
-  public TextQuery next() {
+  public synchronized TextQuery next() {
     if (!given.isEmpty()) {
       return anyOf(given);
     }
@@ -84,14 +84,14 @@ public final class QueryMix {
   }
 
   /** A query of one class. Even the busy mix does not try to repeat these. */
-  public TextQuery next(QueryClass queryClass) {
+  public synchronized TextQuery next(QueryClass queryClass) {
     return given.isEmpty()
         ? fresh(() -> queryClass)
         : anyOf(Objects.requireNonNull(givenByClass.get(queryClass)));
   }
 
   /** How many of the queries so far had been returned before. */
-  public long repeats() {
+  public synchronized long repeats() {
     return repeats;
   }
 
