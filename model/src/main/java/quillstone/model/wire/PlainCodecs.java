@@ -103,28 +103,12 @@ final class PlainCodecs {
               });
         },
         in -> {
-          int count = in.count();
-          if (count == 0) {
-            return Map.of();
-          }
           var entries = new LinkedHashMap<K, V>();
-          for (int i = 0; i < count; i++) {
+          for (int left = in.count(); left > 0; left--) {
             entries.put(key.read(in), value.read(in));
           }
           return Collections.unmodifiableMap(entries);
         });
-  }
-
-  @SuppressWarnings("NullAway") // Null is the value that this codec adds.
-  static <T> Codec<T> nullable(Codec<T> present) {
-    return Codec.of(
-        (out, value) -> {
-          out.number(value == null ? 0 : 1);
-          if (value != null) {
-            present.write(out, value);
-          }
-        },
-        in -> in.below(2) == 1 ? present.read(in) : null);
   }
 
   static <T> Codec<T> constants(T[] constants) {

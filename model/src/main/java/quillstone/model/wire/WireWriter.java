@@ -14,18 +14,8 @@ public final class WireWriter {
 
   /** Writes a number in 1 to 10 bytes, fewer the nearer it is to zero. */
   public void number(long value) {
-    long zigzag = (value << 1) ^ (value >> 63);
-    // Most numbers take one byte, and this case is small enough to inline everywhere.
-    if ((zigzag & ~0x7FL) == 0 && size < bytes.length) {
-      bytes[size++] = (byte) zigzag;
-    } else {
-      varint(zigzag);
-    }
-  }
-
-  private void varint(long value) {
     reserve(MAX_VARINT_BYTES);
-    long rest = value;
+    long rest = (value << 1) ^ (value >> 63);
     while ((rest & ~0x7FL) != 0) {
       bytes[size++] = (byte) (rest | 0x80);
       rest >>>= 7;
