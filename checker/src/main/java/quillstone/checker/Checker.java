@@ -57,7 +57,8 @@ public final class Checker {
                   .run(
                       faults == null ? List.of(Fault.values()) : faults,
                       Duration.ofSeconds(trial.seconds));
-      return trial.run(dir, "archive", cluster::coordinators, harm) ? 0 : BROKEN;
+      var subject = new Trial.Subject("archive", cluster::coordinators, cluster::folders);
+      return trial.run(dir, subject, harm) ? 0 : BROKEN;
     }
   }
 
@@ -77,7 +78,8 @@ public final class Checker {
             Thread.sleep(5000);
           }
         };
-    return trial.run(dir, collection, () -> coordinators, harm) ? 0 : BROKEN;
+    var subject = new Trial.Subject(collection, () -> coordinators, List::of);
+    return trial.run(dir, subject, harm) ? 0 : BROKEN;
   }
 
   @Command(description = "Judges a recorded history again.")

@@ -3,6 +3,7 @@ package quillstone.checker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -14,12 +15,14 @@ import quillstone.checker.history.Event;
 import quillstone.checker.history.Event.Header;
 import quillstone.checker.history.Event.Phase;
 import quillstone.checker.history.HistoryFile;
+import quillstone.checker.history.Receipt;
 import quillstone.checker.history.Recorder;
 import quillstone.checker.history.Search;
 import quillstone.checker.judge.Judge;
 import quillstone.checker.load.Clients;
 import quillstone.checker.load.Endpoint;
 import quillstone.checker.load.Mix;
+import quillstone.checker.load.Remains;
 import quillstone.checker.load.Sweep;
 import quillstone.checker.load.Workload;
 
@@ -46,6 +49,14 @@ final class Trial {
         throws IOException, InterruptedException, StuckException;
   }
 
+  /**
+   * The cluster under trial.
+   *
+   * @param folders its nodes' data, or none if that is out of reach
+   */
+  record Subject(
+      String collection, Supplier<List<Endpoint>> coordinators, Supplier<List<Path>> folders) {}
+
   Path createDir() throws IOException {
     return dir == null
         ? Files.createTempDirectory("quillstone-check")
@@ -53,15 +64,14 @@ final class Trial {
   }
 
   /** Returns whether every promise was kept. */
-  boolean run(Path workDir, String collection, Supplier<List<Endpoint>> coordinators, Harm harm)
-      throws IOException, InterruptedException {
+  boolean run(Path workDir, Subject subject, Harm harm) throws IOException, InterruptedException {
     Path file = workDir.resolve("history.ndjson.gz");
     System.out.println("Seed " + seed + ". The history goes to " + file);
     var judge = new Judge(System.out::println);
     try (var onDisk = new HistoryFile(file);
         var history = new Recorder(List.of(onDisk, judge))) {
       try {
-        record(collection, coordinators, harm, history);
+        record(subject, harm, history);
       } catch (StuckException e) {
         history.accept(new Event.Stuck(String.valueOf(e.getMessage())));
       }
@@ -70,23 +80,22 @@ final class Trial {
     return judge.conclude();
   }
 
-  private void record(
-      String collection, Supplier<List<Endpoint>> coordinators, Harm harm, Consumer<Event> history)
+  private void record(Subject subject, Harm harm, Consumer<Event> history)
       throws IOException, InterruptedException, StuckException {
-    var status = new Status(coordinators);
+    var status = new Status(subject.coordinators());
     status.awaitHealthy();
     String tag = "q" + Long.toString(System.currentTimeMillis() / 1000, Character.MAX_RADIX);
     int allKeys = Math.ceilDiv(keys, Search.WIDE) * Search.WIDE;
     history.accept(new Header(Header.FORMAT, tag, allKeys, status.placement().size(), seed));
-    var clients = new Clients(collection, tag, history);
+    var clients = new Clients(subject.collection(), tag, history);
     var mix = new Mix(seed, allKeys);
-    var sweep = new Sweep(clients, mix, coordinators, history);
+    var sweep = new Sweep(clients, mix, subject.coordinators(), history);
 
     history.accept(Phase.of("filling"));
     sweep.putAll();
     sweep.searchAll();
 
-    var workload = new Workload(clients, mix, coordinators, rate);
+    var workload = new Workload(clients, mix, subject.coordinators(), rate);
     try (workload) {
       harm.run(workload, history);
     }
@@ -98,6 +107,19 @@ final class Trial {
     sweep.searchAll();
     sweep.getAll();
     sweep.putAll();
+    sweep.takeDownSome();
     sweep.searchAll();
+    sweep.listTakedownsUntil("whole", _ -> true);
+
+    if (!subject.folders().get().isEmpty()) {
+      // The newest takedowns wait for a pass on each replica, which also clears restored disks.
+      sweep.listTakedownsUntil("all erased", Receipt::erased);
+      var remains = new Remains(allKeys);
+      var found = new BitSet();
+      for (Path folder : subject.folders().get()) {
+        found.or(remains.search(folder, history));
+      }
+      System.out.printf("The text of %,d of %,d keys is on disk.%n", found.cardinality(), allKeys);
+    }
   }
 }

@@ -50,7 +50,7 @@ public final class LocalCluster implements AutoCloseable {
       throws IOException, InterruptedException {
     int first = port == 0 ? freePorts(4 * nodes) : port;
     quillstone(
-        List.of("cluster", "up", "--faults"),
+        List.of("cluster", "up", "--faults", "--erase-within-seconds", "20"),
         List.of("--nodes", nodes, "--shards", shards, "--port", first, "--heap", heap));
   }
 
@@ -69,6 +69,10 @@ public final class LocalCluster implements AutoCloseable {
 
   public List<Endpoint> coordinators() {
     return coordinators;
+  }
+
+  public List<Path> folders() {
+    return nodes.stream().map(node -> Path.of(node.data())).toList();
   }
 
   List<Node> nodes() {

@@ -43,6 +43,14 @@ public sealed interface Event {
 
   record Searched(long id, long micros, List<Result> results) implements Answer {}
 
+  record Listing(long id, String via) implements Request {}
+
+  /** The receipts of this run's keys. The list is {@code whole} if its last page was reached. */
+  record Listed(long id, long micros, List<Receipt> receipts, boolean whole) implements Answer {}
+
+  /** A file in a node's folder has text of these keys. */
+  record OnDisk(String file, List<Integer> keys) implements Event {}
+
   /**
    * The state of the cluster from here to the next phase.
    *

@@ -16,6 +16,8 @@ import quillstone.checker.history.Event.Garbled;
 import quillstone.checker.history.Event.Getting;
 import quillstone.checker.history.Event.Got;
 import quillstone.checker.history.Event.Header;
+import quillstone.checker.history.Event.Listed;
+import quillstone.checker.history.Event.OnDisk;
 import quillstone.checker.history.Event.Phase;
 import quillstone.checker.history.Event.Request;
 import quillstone.checker.history.Event.Searched;
@@ -34,6 +36,7 @@ public final class Judge implements Consumer<Event> {
   private final Violations violations;
   private final LinkedHashMap<Long, Open> open = new LinkedHashMap<>();
   private final Map<String, Service> serviceByPhase = new TreeMap<>();
+  private final Receipts receipts = new Receipts();
   private Register[] registers = new Register[0];
   private int shards;
   private Stretch stretch;
@@ -41,6 +44,7 @@ public final class Judge implements Consumer<Event> {
   private long searches;
   private long hits;
   private long gets;
+  private long wholeLists;
   private long writes;
   private long writesWithoutMajority;
 
@@ -63,6 +67,10 @@ public final class Judge implements Consumer<Event> {
       case Request request -> sent(request);
       case Answer answer -> answered(Objects.requireNonNull(open.remove(answer.id())), answer);
       case Phase phase -> enter(phase);
+      case OnDisk(String file, List<Integer> keys) -> {
+        violations.about(this::where);
+        receipts.foundOnDisk(file, keys, registers);
+      }
       case Garbled garbled -> report(Promise.WELL_FORMED, garbled);
       case Stuck stuck -> report(Promise.PROGRESS, stuck);
     }
@@ -109,6 +117,7 @@ public final class Judge implements Consumer<Event> {
       long horizon = open.firstEntry().getValue().start();
       for (Write write : writing.writes()) {
         attempts.add(registers[write.key()].sent(write, now, horizon));
+        receipts.sent(registers[write.key()], attempts.getLast());
       }
     }
   }
@@ -118,6 +127,10 @@ public final class Judge implements Consumer<Event> {
     switch (answer) {
       case Written written -> written(asked, written);
       case Got got -> got(asked, ((Getting) asked.request()).keys(), got.reads());
+      case Listed listed -> {
+        receipts.listed(listed, registers, asked.start());
+        wholeLists += listed.whole() ? 1 : 0;
+      }
       case Searched searched -> {
         List<Search> sent = ((Searching) asked.request()).searches();
         for (int i = 0; i < sent.size(); i++) {
@@ -203,6 +216,7 @@ public final class Judge implements Consumer<Event> {
         "\nChecked %,d answers: %,d searches with %,d hits, %,d GETs, %,d writes (%,d to shards known to lack a majority)."
             .formatted(
                 searches + gets + writes, searches, hits, gets, writes, writesWithoutMajority));
+    out.accept("Checked %,d whole lists of takedowns.".formatted(wholeLists));
     if (!violations().isEmpty()) {
       out.accept("FAILED: " + violations());
       return false;

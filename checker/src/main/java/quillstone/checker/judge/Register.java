@@ -62,6 +62,10 @@ final class Register {
     return attempt;
   }
 
+  boolean isTakenDownBefore(long time) {
+    return takenDownAt < time;
+  }
+
   private static void forbid(Attempt attempt, Promise promise) {
     attempt.forbiddenBy = promise;
     attempt.supersede(0, promise);
@@ -215,7 +219,8 @@ final class Register {
         }
       }
     }
-    violated(takenDownAt < start ? Promise.TAKEDOWN_FOR_EVER : broken, "put " + put + " was shown");
+    violated(
+        isTakenDownBefore(start) ? Promise.TAKEDOWN_FOR_EVER : broken, "put " + put + " was shown");
     return null;
   }
 

@@ -3,6 +3,7 @@ package quillstone.checker.load;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import quillstone.checker.history.Read;
+import quillstone.checker.history.Receipt;
 import quillstone.checker.history.Result;
 import quillstone.checker.history.Result.Bucket;
 import quillstone.checker.history.Result.Coverage;
@@ -44,6 +45,20 @@ record Answers(Documents documents) {
             total.required("relation").asText().equals("eq"),
             answer.requiredAt("/hits/hits").valueStream().map(this::hit).toList(),
             answer.at("/aggregations/puts/buckets").valueStream().map(this::bucket).toList()));
+  }
+
+  /** The receipts of this run in a page of takedowns. */
+  List<Receipt> receipts(JsonNode page) {
+    return page.required("receipts")
+        .valueStream()
+        .filter(receipt -> documents.owns(receipt.required("_id").asText()))
+        .map(
+            receipt ->
+                new Receipt(
+                    documents.keyOf(receipt.get("_id").asText()),
+                    documents.writeOfLabel(receipt.required("reason").asText()),
+                    receipt.hasNonNull("erased")))
+        .toList();
   }
 
   private static Coverage coverage(JsonNode answer) {

@@ -3,7 +3,10 @@ package quillstone.checker.load;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -13,6 +16,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import quillstone.checker.history.Event;
 import quillstone.checker.history.Read;
+import quillstone.checker.history.Receipt;
 import quillstone.checker.history.Result;
 import quillstone.checker.history.Search;
 import quillstone.checker.history.Write;
@@ -76,6 +80,32 @@ public final class Clients {
             status -> new Result(status, null));
     history.accept(new Event.Searched(id, got.micros(), got.items()));
     return got.items();
+  }
+
+  /** Reads the list of takedowns, up to the first page that fails. */
+  Event.Listed listTakedowns(Endpoint via) {
+    long id = ids.incrementAndGet();
+    history.accept(new Event.Listing(id, via.url()));
+    var receipts = new ArrayList<Receipt>();
+    ItemReader<JsonNode> reader =
+        (_, status, page) -> {
+          if (status != 200) {
+            return MissingNode.getInstance();
+          }
+          receipts.addAll(answers.receipts(page));
+          return page.required("next");
+        };
+    long micros = 0;
+    JsonNode next = TextNode.valueOf("");
+    while (next.isTextual()) {
+      Call call = requests.takedowns(next.asText());
+      Items<JsonNode> got = exchange(id, via, call, 1, reader, _ -> MissingNode.getInstance());
+      micros += got.micros();
+      next = got.items().getFirst();
+    }
+    var listed = new Event.Listed(id, micros, receipts, next.isNull());
+    history.accept(listed);
+    return listed;
   }
 
   private <T> Items<T> exchange(

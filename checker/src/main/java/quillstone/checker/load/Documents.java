@@ -3,6 +3,7 @@ package quillstone.checker.load;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
+import java.util.SplittableRandom;
 import quillstone.checker.history.Search;
 import quillstone.checker.history.Write;
 
@@ -11,6 +12,8 @@ import quillstone.checker.history.Write;
  * with other documents and with earlier runs.
  */
 record Documents(String tag) {
+  static final int SECRET_LENGTH = 12;
+
   private static final List<String> COLOURS = List.of("red", "green", "blue");
   private static final int FIRST_ID = 200_000_000;
 
@@ -19,8 +22,12 @@ record Documents(String tag) {
     return tag + "-" + (FIRST_ID + key);
   }
 
+  boolean owns(String id) {
+    return id.startsWith(tag + "-");
+  }
+
   int keyOf(String id) {
-    if (!id.startsWith(tag + "-")) {
+    if (!owns(id)) {
       throw new IllegalArgumentException("No client wrote the id " + id);
     }
     return Integer.parseInt(id.substring(tag.length() + 1)) - FIRST_ID;
@@ -41,7 +48,7 @@ record Documents(String tag) {
     return tag + COLOURS.get(colour);
   }
 
-  /** Names the put. It is the title, the first word of the body and the facet's value. */
+  /** Names a write: a put's title, first word and facet value, or a takedown's reason. */
   String label(int key, long write) {
     return tag + "k" + key + "w" + write;
   }
@@ -54,6 +61,13 @@ record Documents(String tag) {
     return Long.parseLong(label.substring(label.lastIndexOf('w') + 1));
   }
 
+  /** A word that every version of a document has, and no other document. */
+  static String secret(int key) {
+    var letters = new StringBuilder();
+    new SplittableRandom(key).ints(SECRET_LENGTH, 'k', 'z' + 1).forEach(letters::appendCodePoint);
+    return letters.toString();
+  }
+
   String body(int key, long write) {
     var body = new StringBuilder(label(key, write));
     for (int span : List.of(1, Search.NARROW, Search.WIDE)) {
@@ -61,7 +75,7 @@ record Documents(String tag) {
       body.repeat(" " + tag, Write.MAX_WEIGHT - Write.weight(write));
       body.append(' ').append(phrase(key, span, Write.colour(write)));
     }
-    return body.toString();
+    return body.append(' ').append(secret(key)).toString();
   }
 
   ObjectNode source(int key, long write) {

@@ -1,7 +1,9 @@
 package quillstone.checker.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import java.net.URLEncoder;
 import java.util.List;
 import java.util.stream.IntStream;
 import quillstone.checker.history.Search;
@@ -22,7 +24,7 @@ record Requests(String collection, Documents documents) {
     return switch (write.kind()) {
       case PUT -> new Call("PUT", path("_doc/" + id + version), source(write));
       case DELETE -> new Call("DELETE", path("_doc/" + id + version), "");
-      case TAKEDOWN -> post("_takedown/" + id, "{\"reason\":\"checked\"}");
+      case TAKEDOWN -> post("_takedown/" + id, "{" + reason(write) + "}");
     };
   }
 
@@ -34,8 +36,18 @@ record Requests(String collection, Documents documents) {
     return switch (write.kind()) {
       case PUT -> "{\"index\":{" + target + "}}\n" + source(write) + "\n";
       case DELETE -> "{\"delete\":{" + target + "}}\n";
-      case TAKEDOWN -> "{\"takedown\":{" + target + "}}\n";
+      case TAKEDOWN -> "{\"takedown\":{" + target + "," + reason(write) + "}}\n";
     };
+  }
+
+  private String reason(Write takedown) {
+    return "\"reason\":\"" + documents.label(takedown.key(), takedown.number()) + "\"";
+  }
+
+  /** The page of takedowns that follows {@code after}, which is empty for the first. */
+  Call takedowns(String after) {
+    String query = after.isEmpty() ? "" : "?after=" + URLEncoder.encode(after, UTF_8);
+    return new Call("GET", path("_takedowns" + query), "");
   }
 
   private String source(Write write) {

@@ -1,6 +1,7 @@
 package quillstone.checker.load;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -11,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import quillstone.checker.history.Event;
+import quillstone.checker.history.Receipt;
 import quillstone.checker.history.Search;
 import quillstone.checker.history.Search.Shape;
 import quillstone.checker.history.Write;
@@ -62,6 +64,29 @@ public record Sweep(
             via ->
                 clients.get(via, keysFrom(first).boxed().toList()).stream()
                     .allMatch(read -> read.status() == 200 || read.status() == 404));
+  }
+
+  /** Takes down one more key in each block. */
+  public void takeDownSome() throws InterruptedException {
+    untilServed(
+        "takedowns",
+        first -> {
+          List<Write> takedown = List.of(mix.write(Write.Kind.TAKEDOWN, first + 3));
+          return via -> clients.write(via, takedown).getFirst() == 200;
+        });
+  }
+
+  /** Lists the takedowns until the list is whole, and every receipt passes the test. */
+  public void listTakedownsUntil(String what, Predicate<Receipt> test) throws InterruptedException {
+    Instant deadline = Instant.now().plus(BETWEEN_ROUNDS.multipliedBy(4 * ROUNDS));
+    while (Instant.now().isBefore(deadline)) {
+      Event.Listed list = clients.listTakedowns(coordinators.get().getFirst());
+      if (list.whole() && list.receipts().stream().allMatch(test)) {
+        return;
+      }
+      Thread.sleep(500);
+    }
+    history.accept(new Event.Stuck("no list of takedowns was " + what));
   }
 
   private static IntStream keysFrom(int first) {

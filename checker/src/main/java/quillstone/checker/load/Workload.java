@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 public final class Workload implements AutoCloseable {
   private static final double WRITES_PER_SEARCH = 0.24;
   private static final double GETS_PER_SEARCH = 0.1;
+  private static final int SECONDS_BETWEEN_LISTS = 3;
 
   private final Clients clients;
   private final Mix mix;
@@ -43,6 +44,7 @@ public final class Workload implements AutoCloseable {
     long searches = 0;
     long writes = 0;
     long gets = 0;
+    long lists = 0;
     while (!closed) {
       if (searches > (System.nanoTime() - startNanos) / 1e9 * searchesPerSecond) {
         LockSupport.parkNanos(200_000);
@@ -57,6 +59,10 @@ public final class Workload implements AutoCloseable {
         if (writing) {
           offer(via -> clients.write(via, changes));
         }
+      }
+      if (lists < searches / searchesPerSecond / SECONDS_BETWEEN_LISTS) {
+        lists++;
+        offer(clients::listTakedowns);
       }
       if (gets < searches * GETS_PER_SEARCH) {
         var keys = mix.gets();

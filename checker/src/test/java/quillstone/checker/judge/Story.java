@@ -9,6 +9,7 @@ import java.util.Set;
 import quillstone.checker.history.Event;
 import quillstone.checker.history.Event.Header;
 import quillstone.checker.history.Read;
+import quillstone.checker.history.Receipt;
 import quillstone.checker.history.Result;
 import quillstone.checker.history.Result.Coverage;
 import quillstone.checker.history.Result.Hit;
@@ -82,6 +83,12 @@ final class Story {
 
   void getNothing() {
     events.add(new Event.Got(beginGet(), 1, List.of(Read.nothing(404))));
+  }
+
+  void list(boolean whole, Receipt... receipts) {
+    long id = events.size();
+    events.add(new Event.Listing(id, "n1"));
+    events.add(new Event.Listed(id, 1, List.of(receipts), whole));
   }
 
   long beginSearch(Search search) {

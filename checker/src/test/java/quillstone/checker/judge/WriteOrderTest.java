@@ -11,8 +11,10 @@ import static quillstone.checker.judge.Story.delete;
 import static quillstone.checker.judge.Story.put;
 import static quillstone.checker.judge.Story.takedown;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import quillstone.checker.history.Event;
+import quillstone.checker.history.Receipt;
 
 /** Each history is allowed up to its last step, which breaks exactly one promise. */
 class WriteOrderTest {
@@ -146,6 +148,30 @@ class WriteOrderTest {
     story.write(takedown(2), 200);
     story.answer(overlapping, 201);
     story.breaks(TAKEDOWN_FOR_EVER, () -> story.write(put(3, 99), 201));
+  }
+
+  @Test
+  void aWholeListLacksATakedown() {
+    story.write(takedown(1), 200);
+    story.list(/* whole= */ false);
+    story.breaks(Promise.RECEIPTS, () -> story.list(/* whole= */ true));
+  }
+
+  @Test
+  void aRepeatedTakedownReplacesTheReceipt() {
+    story.write(takedown(1), 200);
+    story.write(takedown(2), 200);
+    story.list(/* whole= */ true, new Receipt(0, 1, false));
+    story.breaks(Promise.RECEIPTS, () -> story.list(/* whole= */ true, new Receipt(0, 2, false)));
+  }
+
+  @Test
+  void textIsOnDiskThoughItsReceiptSaysErased() {
+    var onDisk = new Event.OnDisk("log", List.of(0));
+    story.write(takedown(1), 200);
+    story.events.add(onDisk);
+    story.list(/* whole= */ true, new Receipt(0, 1, true));
+    story.breaks(Promise.ERASURE, () -> story.events.add(onDisk));
   }
 
   @Test

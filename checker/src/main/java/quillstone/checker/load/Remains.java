@@ -1,0 +1,62 @@
+package quillstone.checker.load;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import quillstone.checker.history.Event;
+
+/**
+ * Looks for documents in files, knowing nothing of their formats. Each has a word of random
+ * letters, which compression by repeats leaves as it is.
+ */
+public final class Remains {
+  private static final Pattern LETTERS = Pattern.compile("[k-z]{" + Documents.SECRET_LENGTH + ",}");
+
+  private final Map<String, Integer> keyBySecret = new HashMap<>();
+
+  public Remains(int keys) {
+    for (int key = 0; key < keys; key++) {
+      keyBySecret.put(Documents.secret(key), key);
+    }
+  }
+
+  /** Records the keys in each file under {@code folder}, and returns all of them. */
+  public BitSet search(Path folder, Consumer<Event> history) throws IOException {
+    var all = new BitSet();
+    File[] children = folder.toFile().listFiles();
+    for (var child : children == null ? List.<File>of() : List.of(children)) {
+      all.or(child.isDirectory() ? search(child.toPath(), history) : read(child.toPath(), history));
+    }
+    return all;
+  }
+
+  private BitSet read(Path file, Consumer<Event> history) throws IOException {
+    var keys = new BitSet();
+    try {
+      for (var run = LETTERS.matcher(Files.readString(file, ISO_8859_1)); run.find(); ) {
+        for (int at = 0; at + Documents.SECRET_LENGTH <= run.group().length(); at++) {
+          Integer key = keyBySecret.get(run.group().substring(at, at + Documents.SECRET_LENGTH));
+          if (key != null) {
+            keys.set(key);
+          }
+        }
+      }
+    } catch (NoSuchFileException removedMeanwhile) {
+      return keys;
+    }
+    if (!keys.isEmpty()) {
+      history.accept(new Event.OnDisk(file.toString(), keys.stream().boxed().toList()));
+    }
+    return keys;
+  }
+}
