@@ -28,3 +28,19 @@ A record's declaration is its format. Tags come from a hash of the case's name, 
 no other, but renaming one or reordering components does change the bytes. `FormatsTest` pins a
 description of every stored and sent type, so such a change fails the build until the format's version
 is raised.
+
+## Reflection against composed method handles
+
+A profile at 14,500 queries a second put about a tenth of its samples in the codecs. Commit `f53b26b`
+replaced the reflective calls with one composed method handle for each record and direction. Thread CPU
+on a busy machine, for a 2.1 kB message of one task and 20 hits, over two runs each:
+
+| | write, µs | read, µs | deriving the search codecs at start, ms |
+| --- | --- | --- | --- |
+| reflection | 5.5 to 5.9 | 4.2 to 4.8 | 77 to 87 |
+| composed handles | 2.7 to 4.2 | 2.2 to 3.5 | 196 |
+
+A query sends about two such messages and costs 1,400 µs in all, so the saving is about 0.5%
+(calculated). Every restart and every command would pay more, for harder code. Reflection stayed. The
+wrong guess was to believe the profile's tenth: timed alone, the codecs are nearer 1.5%. Cache misses on
+the hits themselves may be the rest, and no codec would remove those.

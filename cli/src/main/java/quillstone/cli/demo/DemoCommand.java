@@ -46,6 +46,7 @@ public final class DemoCommand implements Callable<Integer> {
         "--shards=48",
         "--port=" + port,
         "--heap=1g",
+        "--erase-within-seconds=20",
         "--faults");
     show("Load the sample documents, which are all made up.", "load", at, samples.toString());
     show("Search.", "search", at, "--size=5", QUERY);
