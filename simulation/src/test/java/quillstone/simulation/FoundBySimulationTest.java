@@ -22,6 +22,7 @@ import quillstone.model.search.Answer;
 import quillstone.replication.message.Request;
 import quillstone.simulation.client.Client;
 import quillstone.simulation.cluster.Shape;
+import quillstone.simulation.fault.MessageKind;
 import quillstone.testkit.world.Delay;
 import quillstone.testkit.world.Drive;
 import quillstone.testkit.world.Fabric;
@@ -72,6 +73,43 @@ class FoundBySimulationTest {
     script.await(() -> script.group().seatOf(A).mark() == null);
 
     assertThat(script.comesToServe(B)).as("B copied A and D before they had it").isFalse();
+    script.healAndRecover();
+  }
+
+  @Test
+  void aFormerMemberThatLosesItsCopyBetweenTwoPagesVouchesForNothing() {
+    script.fillMoreThanAPage();
+    script.acknowledge(script.put());
+    Drive.Snapshot old = script.drive(B).snapshot();
+    script.crash(A);
+    script.acknowledge(script.takedown());
+    script.world.runFor(2 * script.cluster.shape().replication().checkpointNanos());
+    script.restart(B);
+    assertThat(script.comesToServe(B)).as("with a log that A cannot follow").isTrue();
+    Fabric.Rule handover = fabric.drop(any(ShardCommand.Recovered.class));
+    script.beginMove(B, D);
+    script.await(() -> script.group().leaving() != null);
+    fabric.drop(any(Request.Hello.class).and(sentBy(A)).and(to(C, D)));
+    Fabric.Rule secondPage =
+        fabric.hold(
+            sent ->
+                MessageKind.payload(sent) instanceof Request.Scan scan
+                    && !scan.afterId().isEmpty());
+    script.restart(A);
+    script.await(() -> secondPage.count() > 0);
+
+    script.crash(B);
+    script.drive(B).restore(old);
+    script.cluster.start(B);
+    script.world.runFor(200 * MILLIS);
+    secondPage.lift();
+    script.world.runFor(SECONDS);
+    handover.lift();
+    assertThat(script.comesToServe(D)).isTrue();
+    fabric.drop(sentBy(C).and(to(D)));
+    script.restartEmpty(C);
+
+    assertThat(script.comesToServe(C)).as("from A alone, who lacks the takedown").isFalse();
     script.healAndRecover();
   }
 

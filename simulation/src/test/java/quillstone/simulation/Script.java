@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.ShardCommand;
 import quillstone.control.shards.ShardOutcome;
@@ -99,6 +100,16 @@ final class Script {
 
   void acknowledge(Write write) {
     assertThat(send(write)).isInstanceOf(Outcome.Written.class);
+  }
+
+  /** Puts so many other ids before {@link #ID} that a scan reaches it on its second page. */
+  void fillMoreThanAPage() {
+    List<Write> writes =
+        IntStream.rangeClosed(0, cluster.shape().replication().pageSize())
+            .mapToObj(i -> new Write(Action.PUT, "a" + i, 0, Filing.source(++serial, 1)))
+            .toList();
+    assertThat(world.await(client(X).write(writes, 2 * SECONDS)))
+        .hasOnlyElementsOfType(Outcome.Written.class);
   }
 
   /** Leaves the write acknowledged by the other two, and the node marked and lagging. */

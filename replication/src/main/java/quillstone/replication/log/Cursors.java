@@ -29,6 +29,12 @@ public record Cursors(List<Cursor> entries) {
     return shards;
   }
 
+  /** Whether these cursors claim at least all that the others do. */
+  public boolean covers(Cursors others) {
+    return others.entries.stream()
+        .allMatch(cursor -> reaching(cursor.node, cursor.position).containsAll(cursor.shards));
+  }
+
   /** The mark's shards whose cursors have reached it in neither log. */
   public ShardSet shortOf(Mark mark) {
     return mark.shards()

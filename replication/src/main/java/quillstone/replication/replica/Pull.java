@@ -79,6 +79,12 @@ final class Pull {
   }
 
   private void compare(ShardSet unplaced, Scanned page, Moment begun) {
+    // A former member can lose its copy between two pages and no view ends. The pages would then
+    // fall short of what the first one vouched for.
+    if (!page.moment().vouched().covers(begun.vouched())) {
+      talk.fail();
+      return;
+    }
     Backfill.run(
         talk,
         unplaced,

@@ -192,11 +192,22 @@ final class Responder {
      */
     private void reply(Reply reply) {
       Obstacle obstacle = unfit();
-      if (obstacle == null) {
+      if (obstacle != null) {
+        decline(obstacle);
+      } else if (isStillTrue(reply)) {
         send(reply);
       } else {
-        decline(obstacle);
+        decline(Obstacle.NOT_READY);
       }
+    }
+
+    /** The shards may have been dropped and created anew while the store was reading them. */
+    private boolean isStillTrue(Reply reply) {
+      return switch (reply) {
+        case Reply.Scanned page -> local.vouched().covers(page.moment().vouched());
+        case Reply.Exported files -> local.vouched().covers(files.moment().vouched());
+        default -> true;
+      };
     }
 
     private void decline(Obstacle obstacle) {
