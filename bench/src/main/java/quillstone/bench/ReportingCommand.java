@@ -2,12 +2,14 @@ package quillstone.bench;
 
 import java.io.IOException;
 import java.nio.file.FileSystemException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import quillstone.bench.report.Plot;
 import quillstone.bench.report.Report;
 import quillstone.bench.report.ReportText;
 import quillstone.bench.report.Step;
@@ -19,6 +21,12 @@ abstract class ReportingCommand implements Callable<Integer> {
 
   @Option(names = "--json", paramLabel = "FILE", description = "Also write the report as JSON.")
   private @Nullable Path json;
+
+  @Option(
+      names = "--plot",
+      paramLabel = "FILE",
+      description = "Draw each second's latency, coverage and hedge load as SVG.")
+  private @Nullable Path plot;
 
   @Option(names = "--series", description = "Print each second of each step.")
   private boolean series;
@@ -32,6 +40,9 @@ abstract class ReportingCommand implements Callable<Integer> {
       ReportText.summary(report).forEach(this::print);
       if (json != null) {
         report.write(json);
+      }
+      if (plot != null) {
+        Files.writeString(plot, Plot.svg(report.steps()));
       }
       return report.voided() ? 1 : 0;
     } catch (IOException | IllegalArgumentException e) {

@@ -5,7 +5,6 @@ import static quillstone.bench.report.ReportText.format;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import quillstone.bench.cluster.Fault;
 import quillstone.bench.cluster.FaultRun;
 import quillstone.bench.cluster.FaultTable;
@@ -103,7 +102,7 @@ final class FaultText {
     List<Second> before = step.series().subList(0, step.series().size() - judged.size());
     double usual = sum(before, "shard_searches") / before.size();
     double most =
-        judged.stream().mapToDouble(each -> sum(List.of(each), "shard_searches")).max().orElse(0);
+        judged.stream().mapToDouble(each -> each.counted("shard_searches")).max().orElse(0);
     return new Check(
         format("shard searches at most %.0f%% of before", 100 * most / usual), most <= 1.1 * usual);
   }
@@ -134,10 +133,6 @@ final class FaultText {
   }
 
   private static double sum(List<Second> seconds, String nameHas) {
-    return seconds.stream()
-        .flatMap(second -> second.serverCounters().entrySet().stream())
-        .filter(counter -> counter.getKey().contains(nameHas))
-        .mapToDouble(Map.Entry::getValue)
-        .sum();
+    return seconds.stream().mapToDouble(second -> second.counted(nameHas)).sum();
   }
 }

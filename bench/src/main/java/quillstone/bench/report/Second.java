@@ -19,6 +19,14 @@ public record Second(
     long clientHedges,
     Map<String, Double> serverCounters,
     List<String> faults) {
+  /** How much the servers' counters rose whose names contain the text. */
+  double counted(String nameHas) {
+    return serverCounters.entrySet().stream()
+        .filter(counter -> counter.getKey().contains(nameHas))
+        .mapToDouble(Map.Entry::getValue)
+        .sum();
+  }
+
   Second plus(Second other) {
     return new Second(
         queries.plus(other.queries),

@@ -163,7 +163,7 @@ final class Router {
       }
       ShardSet offer = left.intersect(source.shards()).minus(avoid);
       double gain = offer.size();
-      double weight = gain * gain * weight(peer, nowNanos);
+      double weight = gain * gain * gain * gain * weight(peer, nowNanos);
       total += weight;
       if (loop.random().nextDouble() * total <= weight) {
         drawn = new Leg(peer, offer);

@@ -24,7 +24,10 @@ class LoadStudy {
   private final long seed = Long.getLong("seed", 1);
   private final Shape shape =
       Shape.of(Integer.getInteger("nodes", 999), Long.getLong("shardMicros", 25))
-          .withRacks(Integer.getInteger("racks", 10));
+          .withRacks(Integer.getInteger("racks", 10))
+          .with(
+              Tuning.DEFAULT.withRelayAbove(
+                  Integer.getInteger("relayAbove", Tuning.DEFAULT.relayAbove())));
 
   /** Tells the runs of a long study to take less than their standard time. */
   private final int maxSeconds = Integer.getInteger("seconds", Integer.MAX_VALUE);
