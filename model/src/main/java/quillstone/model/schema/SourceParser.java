@@ -23,8 +23,8 @@ import quillstone.model.schema.Mapping.Field;
 /**
  * Reads the values of a mapping's fields out of a JSON source. Thread-safe.
  *
- * <p>Invariant: a source that passes {@link #validate} parses on every replica, and Lucene accepts
- * its values. Otherwise an acknowledged write could never be applied.
+ * <p>Invariant: a source that passes {@link #validate} parses on every replica, Lucene accepts
+ * its values, and its words fit the heap. Otherwise an acknowledged write could never be applied.
  */
 public final class SourceParser {
   /** Keeps positions, with the gaps between values, far below Lucene's limit of 2^31. */
@@ -39,14 +39,17 @@ public final class SourceParser {
     void number(Field field, long value);
   }
 
-  private static final Sink DISCARD =
-      new Sink() {
-        @Override
-        public void text(Field field, String value) {}
+  private static final class CharCount implements Sink {
+    private long chars;
 
-        @Override
-        public void number(Field field, long value) {}
-      };
+    @Override
+    public void text(Field field, String value) {
+      chars += value.length();
+    }
+
+    @Override
+    public void number(Field field, long value) {}
+  }
 
   private final Map<String, List<Field>> fieldsByPath = new HashMap<>();
   private final Set<String> objectPaths = new HashSet<>();
@@ -72,7 +75,12 @@ public final class SourceParser {
         throw new InvalidValueException("the document is not valid UTF-8");
       }
     }
-    parse(source, DISCARD);
+    var count = new CharCount();
+    parse(source, count);
+    // Analysis is costly, and a text has no more words than characters.
+    if (count.chars > WordCount.MAX_DIFFERENT_WORDS) {
+      parse(source, new WordCount());
+    }
   }
 
   /** Gives the sink every value of every mapped field. */

@@ -1,5 +1,8 @@
 package quillstone.model.schema;
 
+import java.util.stream.IntStream;
+import java.util.function.IntFunction;
+import static java.util.stream.Collectors.joining;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -88,5 +91,29 @@ class SourceParserTest {
     assertThatThrownBy(() -> parser.validate(source))
         .isInstanceOf(InvalidValueException.class)
         .hasMessageContaining(cause);
+  }
+
+  @Test
+  void refusesADocumentWithMoreDifferentWordsThanAReplicaHasRoomFor() {
+    parser.validate(titled(WordCount.MAX_DIFFERENT_WORDS, Integer::toString));
+
+    assertThatThrownBy(
+            () -> parser.validate(titled(WordCount.MAX_DIFFERENT_WORDS + 1, Integer::toString)))
+        .isInstanceOf(InvalidValueException.class)
+        .hasMessageContaining("500000 different ones");
+  }
+
+  @Test
+  void refusesADocumentWithTooManyWords() {
+    assertThatThrownBy(() -> parser.validate(titled(WordCount.MAX_WORDS + 1, _ -> "a")))
+        .isInstanceOf(InvalidValueException.class)
+        .hasMessageContaining("12000000 words");
+  }
+
+  private static byte[] titled(int words, IntFunction<String> word) {
+    return IntStream.range(0, words)
+        .mapToObj(word)
+        .collect(joining(" ", "{\"title\":\"", "\"}"))
+        .getBytes(UTF_8);
   }
 }
