@@ -43,10 +43,6 @@ final class SegmentStore implements ShardStore, AutoCloseable {
     T from(Snapshot snapshot) throws IOException;
   }
 
-  private interface Conversion<T> {
-    T of(Key key, Held held) throws IOException;
-  }
-
   private final Archive archive;
   private final Segments segments;
   private final DocumentAnalyzer analyzer;
@@ -114,13 +110,32 @@ final class SegmentStore implements ShardStore, AutoCloseable {
 
   @Override
   public CompletableFuture<List<Head>> heads(List<Key> keys) {
-    return lookUp(keys, Head::absent, SegmentStore::head);
+    return reading(
+        () -> shardsOf(keys, key -> key),
+        snapshot -> {
+          var heads = new ArrayList<Head>(keys.size());
+          for (Key key : keys) {
+            Place place = snapshot.locate(key);
+            heads.add(place == null ? Head.absent(key) : head(key, place.held()));
+          }
+          return heads;
+        });
   }
 
   @Override
-  public CompletableFuture<List<Change>> read(List<Key> keys) {
-    return lookUp(
-        keys, Change::absent, (key, held) -> new Change(key, held.row().version(), held.body()));
+  public CompletableFuture<List<Change>> read(List<Key> keys, long enoughBytes) {
+    return reading(
+        () -> shardsOf(keys, key -> key),
+        snapshot -> {
+          var changes = new ArrayList<Change>();
+          for (long bytes = 0; changes.size() < keys.size() && bytes < enoughBytes; ) {
+            Key key = keys.get(changes.size());
+            Place place = snapshot.locate(key);
+            changes.add(place == null ? Change.absent(key) : change(key, place.held()));
+            bytes += changes.getLast().body().length;
+          }
+          return changes;
+        });
   }
 
   @Override
@@ -185,20 +200,6 @@ final class SegmentStore implements ShardStore, AutoCloseable {
         });
   }
 
-  private <T> CompletableFuture<List<T>> lookUp(
-      List<Key> keys, Function<Key, T> absent, Conversion<T> present) {
-    return reading(
-        () -> shardsOf(keys, key -> key),
-        snapshot -> {
-          var found = new ArrayList<T>(keys.size());
-          for (Key key : keys) {
-            Place place = snapshot.locate(key);
-            found.add(place == null ? absent.apply(key) : present.of(key, place.held()));
-          }
-          return found;
-        });
-  }
-
   private <T> CompletableFuture<T> reading(Supplier<ShardSet> shards, Reading<T> reading) {
     return watched(
         readers.call(
@@ -222,6 +223,10 @@ final class SegmentStore implements ShardStore, AutoCloseable {
 
   private static <T> ShardSet shardsOf(List<T> items, Function<T, Key> key) {
     return ShardSet.of(items.stream().map(key).mapToInt(Key::shard).toArray());
+  }
+
+  private static Change change(Key key, Held held) throws IOException {
+    return new Change(key, held.row().version(), held.body());
   }
 
   private static Head head(Key key, Held held) throws IOException {

@@ -37,8 +37,11 @@ public interface ShardStore {
   /** The head of each key, in order: {@link Head#absent} for an id never written. */
   CompletableFuture<List<Head>> heads(List<Key> keys);
 
-  /** The state of each key, in order: {@link Change#absent} for an id never written. */
-  CompletableFuture<List<Change>> read(List<Key> keys);
+  /**
+   * The state of each key, in order: {@link Change#absent} for an id never written. It stops after
+   * the key with which the bodies reach {@code enoughBytes}.
+   */
+  CompletableFuture<List<Change>> read(List<Key> keys, long enoughBytes);
 
   /**
    * Up to {@code limit} heads with ids above {@code afterId}, in the order of their UTF-8 bytes.

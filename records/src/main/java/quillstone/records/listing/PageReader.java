@@ -30,9 +30,6 @@ public final class PageReader {
   private static final int PAGE_IDS = 1024;
   private static final int PAGE_BYTES = 1 << 20;
 
-  /** Few, since their sizes are not known beforehand, and writes share the store's readers. */
-  private static final int BODIES_PER_READ = 16;
-
   private static final long NOT_SERVING = -1;
 
   private final Loop loop;
@@ -74,8 +71,6 @@ public final class PageReader {
     private final Ask ask;
     private final int shard;
     private final long view;
-    private final List<Change> found = new ArrayList<>();
-    private long bytes;
 
     Reading(NodeId from, Ask ask) {
       this.from = from;
@@ -113,20 +108,11 @@ public final class PageReader {
     }
 
     private void readBodies(List<Key> keys, @Nullable Key afterAll) {
-      if (found.size() == keys.size() || bytes >= PAGE_BYTES) {
-        answer(new Page(found, found.size() == keys.size() ? afterAll : found.getLast().key()));
-        return;
-      }
-      int end = Math.min(keys.size(), found.size() + BODIES_PER_READ);
       await(
-          store.read(keys.subList(found.size(), end)),
-          changes -> {
-            for (int i = 0; i < changes.size() && bytes < PAGE_BYTES; i++) {
-              found.add(changes.get(i));
-              bytes += changes.get(i).body().length;
-            }
-            readBodies(keys, afterAll);
-          });
+          store.read(keys, PAGE_BYTES),
+          found ->
+              answer(
+                  new Page(found, found.size() == keys.size() ? afterAll : found.getLast().key())));
     }
 
     private <T> void await(CompletableFuture<T> work, Consumer<T> then) {

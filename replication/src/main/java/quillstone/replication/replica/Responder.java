@@ -24,9 +24,6 @@ import quillstone.replication.storage.History;
 
 /** Answers coordinators and peers. */
 final class Responder {
-  /** Bodies are read a few at a time, since their sizes are not known beforehand. */
-  private static final int BODIES_PER_READ = 32;
-
   private final Local local;
   private final Clocks clocks;
   private final Exports exports;
@@ -74,8 +71,8 @@ final class Responder {
           reply(new Reply.Done());
         }
         case Request.Store(List<Change> changes) -> store(changes);
-        case Request.Read(List<Key> keys) -> readBodies(keys, new ArrayList<>(), 0);
-        case Request.Fetch(List<Key> keys) -> readBodies(keys, new ArrayList<>(), 0);
+        case Request.Read(List<Key> keys) -> readBodies(keys);
+        case Request.Fetch(List<Key> keys) -> readBodies(keys);
         case Request.Export() -> await(exports.open(call.id(), shards.next(0), now()), this::reply);
         case Request.ReadFile read -> await(exports.read(read), this::reply);
         case Request.Hello() -> reply(new Reply.Done());
@@ -130,22 +127,10 @@ final class Responder {
       }
     }
 
-    private void readBodies(List<Key> keys, List<Change> found, long bytes) {
-      if (found.size() == keys.size() || bytes >= local.settings.batchBytes()) {
-        reply(new Reply.Bodies(found));
-        return;
-      }
-      int end = Math.min(keys.size(), found.size() + BODIES_PER_READ);
+    private void readBodies(List<Key> keys) {
       await(
-          local.store.read(keys.subList(found.size(), end)),
-          changes -> {
-            long total = bytes;
-            for (int i = 0; i < changes.size() && total < local.settings.batchBytes(); i++) {
-              found.add(changes.get(i));
-              total += changes.get(i).body().length;
-            }
-            readBodies(keys, found, total);
-          });
+          local.store.read(keys, local.settings.batchBytes()),
+          changes -> reply(new Reply.Bodies(changes)));
     }
 
     private void follow(LogPosition after) {

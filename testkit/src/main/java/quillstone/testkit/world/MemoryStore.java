@@ -1,5 +1,6 @@
 package quillstone.testkit.world;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -106,8 +107,16 @@ public final class MemoryStore implements ShardStore {
   }
 
   @Override
-  public CompletableFuture<List<Change>> read(List<Key> keys) {
-    return later(() -> keys.stream().map(this::peek).toList());
+  public CompletableFuture<List<Change>> read(List<Key> keys, long enoughBytes) {
+    return later(
+        () -> {
+          var changes = new ArrayList<Change>();
+          for (long bytes = 0; changes.size() < keys.size() && bytes < enoughBytes; ) {
+            changes.add(peek(keys.get(changes.size())));
+            bytes += changes.getLast().body().length;
+          }
+          return changes;
+        });
   }
 
   @Override
