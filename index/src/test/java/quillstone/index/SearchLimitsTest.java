@@ -1,5 +1,6 @@
 package quillstone.index;
 
+import quillstone.model.document.Change;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.index.TestIndex.ROOMY;
@@ -64,6 +65,35 @@ class SearchLimitsTest {
 
     assertThat(index.run(new Task.Rank(search, Statistics.NONE, 0), index.all))
         .isEqualTo(new Finding.Rejected("the aggregation on [kind] has more than 65535 buckets"));
+  }
+
+  @Test
+  void aSearchStopsFetchingOnceItsHitsCarryTooMuchText() {
+    String source = "{\"unindexed\":\"" + "x".repeat(26 << 20) + "\"}";
+    IntStream.range(0, 4).forEach(i -> index.apply(List.of(changes.putJson("d" + i, source))));
+
+    assertThat(index.run(ALL, index.all)).isEqualTo(Finding.Rejected.TOO_MUCH_TEXT);
+    assertThat(index.search(Search.top(new Query.MatchAll(), 1, Fetch.SOURCE)).hits()).hasSize(1);
+  }
+
+  @Test
+  void aSnippetThatItsTagsWouldMakeTooLongIsNotBuilt() {
+    index.apply(List.of(changes.put("d", "q ".repeat(300_000))));
+    var whole = new Fetch.Highlight("body", 100, 0, "<".repeat(200), ">".repeat(200), false);
+    var fetch = new Fetch(false, List.of(), List.of(), List.of(whole));
+    var task = new Task.Rank(Search.top(new Query.Term("body", "q"), 1, fetch), Statistics.NONE, 0);
+
+    assertThat(index.run(task, index.all)).isEqualTo(Finding.Rejected.TOO_MUCH_TEXT);
+  }
+
+  @Test
+  void aReadStopsAtTheBodyThatMakesEnough() {
+    List<Change> puts = changes.puts(5, "x".repeat(100));
+    index.apply(puts);
+
+    assertThat(await(index.store().read(puts.stream().map(Change::key).toList(), 150)))
+        .extracting(Change::key)
+        .containsExactly(puts.get(0).key(), puts.get(1).key());
   }
 
   @Test

@@ -1,5 +1,6 @@
 package quillstone.index.highlight;
 
+import java.util.function.LongConsumer;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -33,13 +34,17 @@ public final class Highlighter {
   private final SourceParser parser;
   private final List<Wanted> wanted;
 
-  public Highlighter(Mapping mapping, Query query, List<Highlight> highlights) {
+  /**
+   * @param reserve is told each snippet's length before it is built, and throws to refuse it
+   */
+  public Highlighter(
+      Mapping mapping, Query query, List<Highlight> highlights, LongConsumer reserve) {
     parser = new SourceParser(mapping);
     wanted =
         highlights.stream()
             .map(
                 each ->
-                    wanted(each, new Sought(requireNonNull(mapping.field(each.field())), query)))
+                    wanted(each, new Sought(requireNonNull(mapping.field(each.field())), query), reserve))
             .filter(field -> !field.query.clauses().isEmpty())
             .toList();
   }
@@ -78,16 +83,16 @@ public final class Highlighter {
     return texts;
   }
 
-  private static Wanted wanted(Highlight highlight, Sought sought) {
-    return new Wanted(highlight, sought.query(), lucene(highlight, sought.analyzer()));
+  private static Wanted wanted(Highlight highlight, Sought sought, LongConsumer reserve) {
+    return new Wanted(highlight, sought.query(), lucene(highlight, sought.analyzer(), reserve));
   }
 
-  static UnifiedHighlighter lucene(Highlight highlight, Analyzer analyzer) {
+  static UnifiedHighlighter lucene(Highlight highlight, Analyzer analyzer, LongConsumer reserve) {
     return UnifiedHighlighter.builderWithoutSearcher(analyzer)
         .withWeightMatches(false)
         .withMaxLength(MAX_CHARS)
         .withMaxNoHighlightPassages(0)
-        .withFormatter(new Marker(highlight))
+        .withFormatter(new Marker(highlight, reserve))
         .withBreakIterator(
             () ->
                 highlight.fragments() == 0

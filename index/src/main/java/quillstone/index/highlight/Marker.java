@@ -1,5 +1,6 @@
 package quillstone.index.highlight;
 
+import java.util.function.LongConsumer;
 import org.apache.lucene.search.highlight.SimpleHTMLEncoder;
 import org.apache.lucene.search.uhighlight.Passage;
 import org.apache.lucene.search.uhighlight.PassageFormatter;
@@ -8,8 +9,10 @@ import quillstone.model.search.Fetch.Highlight;
 /** Turns passages into snippets, with tags around the matches. */
 final class Marker extends PassageFormatter {
   private final Highlight highlight;
+  private final LongConsumer reserve;
 
-  Marker(Highlight highlight) {
+  Marker(Highlight highlight, LongConsumer reserve) {
+    this.reserve = reserve;
     this.highlight = highlight;
   }
 
@@ -23,6 +26,8 @@ final class Marker extends PassageFormatter {
   }
 
   private String format(Passage passage, String text) {
+    long tagChars = highlight.preTag().length() + highlight.postTag().length();
+    reserve.accept(passage.getLength() + passage.getNumMatches() * tagChars);
     var snippet = new StringBuilder();
     int done = passage.getStartOffset();
     for (int i = 0; i < passage.getNumMatches(); i++) {

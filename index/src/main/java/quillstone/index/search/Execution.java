@@ -1,5 +1,6 @@
 package quillstone.index.search;
 
+import quillstone.model.runtime.Allowance;
 import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.util.concurrent.CancellationException;
@@ -24,7 +25,7 @@ final class Execution implements Scheduler.Work {
   private static final Logger LOG = LoggerFactory.getLogger(Execution.class);
 
   /** What all executions of a node share. */
-  record Context(Archive archive, Consumer<ShardSet> onFailure, Counter slowSearches) {}
+  record Context(Archive archive, Allowance text, Consumer<ShardSet> onFailure, Counter slowSearches) {}
 
   private enum Stage {
     SHORTCUT,
@@ -39,6 +40,7 @@ final class Execution implements Scheduler.Work {
   private final Job job;
   private final Snapshot snapshot;
   private final Leaves leaves;
+  private final HeldText text;
   private ShardSet shards;
   private @Nullable Tally tally;
   private Steps steps = Steps.NONE;
@@ -52,6 +54,7 @@ final class Execution implements Scheduler.Work {
     this.shards = shards;
     this.snapshot = snapshot;
     leaves = new Leaves(snapshot);
+    text = new HeldText(context.text());
   }
 
   @Override
@@ -74,7 +77,7 @@ final class Execution implements Scheduler.Work {
     } catch (TooComplexToDeterminizeException _) {
       finding = new Finding.Rejected("a wildcard pattern is too complex");
     } catch (CancellationException _) {
-      // Abandoned in the middle of a step.
+      // Abandoned in the middle of a step, or left no room for its text.
     } catch (IOException | RuntimeException | Error e) {
       LOG.warn("A search of shards {} failed", shards, e);
       context.onFailure().accept(shards);
@@ -105,7 +108,7 @@ final class Execution implements Scheduler.Work {
     if (tally == null) {
       tally =
           switch (job.task()) {
-            case Task.Rank rank -> new Ranking(context.archive(), rank, snapshot, job::abandoned);
+            case Task.Rank rank -> new Ranking(context.archive(), rank, snapshot, text, job::abandoned);
             case Task.Measure measure ->
                 new Measuring(context.archive().mapping(), measure.terms(), snapshot);
           };
@@ -144,6 +147,7 @@ final class Execution implements Scheduler.Work {
 
   private void finish(@Nullable Finding finding) {
     snapshot.close();
+    text.close();
     try {
       if (finding == null) {
         job.decline(shards);

@@ -34,20 +34,22 @@ final class Fetcher {
       byte[] caption,
       IOSupplier<Held> held) {}
 
+  private final HeldText text;
   private final SourceFilter filter;
   private final @Nullable Summary summaries;
   private final @Nullable Highlighter highlighter;
 
   private boolean readsBodies;
 
-  Fetcher(Mapping mapping, Search search) {
+  Fetcher(Mapping mapping, Search search, HeldText text) {
+    this.text = text;
     Fetch fetch = search.fetch();
     filter = new SourceFilter(fetch.includes(), fetch.excludes());
     summaries = fetch.source() ? new Summary(filter) : null;
     highlighter =
         fetch.highlights().isEmpty()
             ? null
-            : new Highlighter(mapping, search.query(), fetch.highlights());
+            : new Highlighter(mapping, search.query(), fetch.highlights(), text::add);
   }
 
   /** Whether the last hit needed its body. */
@@ -60,13 +62,17 @@ final class Fetcher {
         summaries == null ? NO_SOURCE : summaries.filter(winner.caption, Row.CAPTION_SUMMARY);
     readsBodies = source == null || highlighter != null;
     byte[] body = readsBodies ? winner.held.get().body() : NO_SOURCE;
+    if (source == null) {
+      source = filter.apply(body);
+      text.add(source.length);
+    }
     return new Hit(
         winner.shard,
         winner.id,
         Row.versionNumberIn(winner.caption),
         winner.score,
         winner.sortValues,
-        source == null ? filter.apply(body) : source,
+        source,
         highlighter == null ? Map.of() : highlighter.snippets(body));
   }
 }

@@ -27,15 +27,17 @@ final class Ranking implements Tally {
   private final Archive archive;
   private final Task.Rank task;
   private final Snapshot snapshot;
+  private final HeldText text;
   private final BooleanSupplier abandoned;
   private final List<Hit> hits = new ArrayList<>();
   private @Nullable List<Match> matches;
   private @Nullable Collecting collecting;
 
-  Ranking(Archive archive, Task.Rank task, Snapshot snapshot, BooleanSupplier abandoned) {
+  Ranking(Archive archive, Task.Rank task, Snapshot snapshot, HeldText text, BooleanSupplier abandoned) {
     this.archive = archive;
     this.task = task;
     this.snapshot = snapshot;
+    this.text = text;
     this.abandoned = abandoned;
   }
 
@@ -55,7 +57,7 @@ final class Ranking implements Tally {
 
   @Override
   public Steps conclude() throws IOException {
-    var fetcher = new Fetcher(archive.mapping(), task.search());
+    var fetcher = new Fetcher(archive.mapping(), task.search(), text);
     List<Winner> winners = matches == null ? collecting().winners() : winners(matches);
     // Unpacking or highlighting a long filing takes milliseconds, and a title takes no time.
     return () -> {

@@ -1,5 +1,6 @@
 package quillstone.index.search;
 
+import quillstone.model.runtime.Allowance;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.function.Consumer;
@@ -12,6 +13,9 @@ import quillstone.model.store.ShardSearcher;
 
 /** Searches the shards of a ledger. */
 public final class Searcher implements ShardSearcher, AutoCloseable {
+  /** While other searches hold this much fetched text, one that needs more is declined. */
+  private static final long TEXT_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
   private final Ledger ledger;
   private final Pace pace;
   private final Scheduler scheduler;
@@ -33,7 +37,7 @@ public final class Searcher implements ShardSearcher, AutoCloseable {
     scheduler = new Scheduler(threads, costlyCores, meters);
     context =
         new Execution.Context(
-            archive, onFailure, meters.counter("quillstone.index.searches.lucene"));
+            archive, new Allowance(TEXT_BYTES), onFailure, meters.counter("quillstone.index.searches.lucene"));
   }
 
   @Override

@@ -92,7 +92,7 @@ class SkimmerTest {
       throws IOException {
     var highlight = new Fetch.Highlight("body", chars, 1000, "[", "]", false);
     return (String[])
-        Highlighter.lucene(highlight, analyzer)
+        Highlighter.lucene(highlight, analyzer, _ -> {})
             .highlightWithoutSearcher("body", sought.query(), text, 1000);
   }
 }

@@ -8,6 +8,9 @@ import java.util.Map;
 
 /** What a task found in some set of shards. */
 public sealed interface Finding {
+  /** The most text in one finding, well within what the network carries. */
+  long MAX_TEXT_BYTES = 100 << 20;
+
   /**
    * The best hits, in {@link HitOrder}.
    *
@@ -61,7 +64,12 @@ public sealed interface Finding {
   /**
    * The task is past a limit of work, such as too many facet buckets. No replica would do better.
    */
-  record Rejected(String reason) implements Finding {}
+  record Rejected(String reason) implements Finding {
+    public static final Rejected TOO_MUCH_TEXT =
+        new Rejected(
+            "the hits carry more than %d MiB of text: lower size, or ask for less of _source"
+                .formatted(MAX_TEXT_BYTES >> 20));
+  }
 
   /** About how much of the documents' text it carries. */
   default long textBytes() {

@@ -1,5 +1,6 @@
 package quillstone.replication.coordinator;
 
+import quillstone.model.runtime.Allowance;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,5 +1,6 @@
 package quillstone.replication.coordinator;
 
+import quillstone.model.runtime.Allowance;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -39,7 +39,7 @@ final class Round implements Gather.Listener {
 
   @Override
   public void found(Part part) {
-    all = all.plus(part, task);
+    all = all.plus(part, task).withinTextLimit();
     // Whatever a short list left out ranks below every hit that is here.
     boolean mayLackHits =
         task instanceof Task.Rank rank && all.cut() && all.hits().size() < rank.search().limit();

@@ -48,6 +48,13 @@ public record Part(ShardSet shards, Finding finding, boolean cut) {
         : this;
   }
 
+  /** This part, or a rejection if it carries too much text. */
+  public Part withinTextLimit() {
+    return finding.textBytes() <= Finding.MAX_TEXT_BYTES
+        ? this
+        : new Part(shards, Finding.Rejected.TOO_MUCH_TEXT, false);
+  }
+
   /** Drops the hits that an unseen hit of a cut list could beat. */
   private Part knownAfter(Part source, Task.Rank rank) {
     if (!source.cut) {

@@ -109,20 +109,10 @@ public final class Order {
     if (unsent == null && unsentDeclines.isEmpty()) {
       return null;
     }
-    Part part = unsent == null ? null : withinLimit(unsent.shortenedTo(errand.shortList()));
+    Part part = unsent == null ? null : unsent.shortenedTo(errand.shortList()).withinTextLimit();
     var piece = new Reply.Piece(errand.id(), part, unsentDeclines);
     unsent = null;
     unsentDeclines = ShardSet.EMPTY;
     return piece;
-  }
-
-  private static Part withinLimit(Part part) {
-    if (part.finding().textBytes() <= Shipment.MAX_TEXT_BYTES) {
-      return part;
-    }
-    String reason =
-        "the hits carry more than %d MiB of text: lower size, or ask for less of _source"
-            .formatted(Shipment.MAX_TEXT_BYTES >> 20);
-    return new Part(part.shards(), new Finding.Rejected(reason), false);
   }
 }

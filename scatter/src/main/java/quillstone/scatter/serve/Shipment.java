@@ -1,5 +1,6 @@
 package quillstone.scatter.serve;
 
+import quillstone.model.search.Finding;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -16,9 +17,6 @@ import quillstone.scatter.message.Reply;
  * and otherwise after lingering a little for company.
  */
 final class Shipment {
-  /** The most text in one reply, well within what the network carries. */
-  static final long MAX_TEXT_BYTES = 100 << 20;
-
   private static final long MIN_LINGER_NANOS = MICROSECONDS.toNanos(1_500);
   private static final long MAX_LINGER_NANOS = MILLISECONDS.toNanos(8);
 
@@ -81,7 +79,7 @@ final class Shipment {
       }
       Part part = piece.part();
       long more = part == null ? 0 : part.finding().textBytes();
-      if (bytes + more > MAX_TEXT_BYTES) {
+      if (bytes + more > Finding.MAX_TEXT_BYTES) {
         send.accept(pieces);
         pieces = new ArrayList<>();
         bytes = 0;

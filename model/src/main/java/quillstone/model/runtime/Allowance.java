@@ -1,32 +1,32 @@
-package quillstone.replication.coordinator;
+package quillstone.model.runtime;
 
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The memory that a coordinator's calls may hold between them. Anything is let in while they are
+ * The memory that some calls may hold between them. Anything is let in while they are
  * under the limit, so that it never shuts out a large document for good. Thread-safe.
  */
-final class Allowance {
+public final class Allowance {
   private final long limitBytes;
   private final AtomicLong heldBytes = new AtomicLong();
 
-  Allowance(long limitBytes) {
+  public Allowance(long limitBytes) {
     this.limitBytes = limitBytes;
   }
 
   /**
    * Takes the bytes, unless the limit is reached by all but {@code exemptBytes} of what is held.
    */
-  boolean tryTake(long bytes, long exemptBytes) {
+  public boolean tryTake(long bytes, long exemptBytes) {
     long before = heldBytes.getAndUpdate(b -> b - exemptBytes < limitBytes ? b + bytes : b);
     return before - exemptBytes < limitBytes;
   }
 
-  void release(long bytes) {
+  public void release(long bytes) {
     heldBytes.addAndGet(-bytes);
   }
 
-  long heldBytes() {
+  public long heldBytes() {
     return heldBytes.get();
   }
 }
