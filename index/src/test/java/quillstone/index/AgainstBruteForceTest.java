@@ -79,7 +79,8 @@ class AgainstBruteForceTest {
         truth.stream()
             .sorted(Comparator.comparing(change -> change.key().id(), HitOrder::compareText))
             .toList();
-    List<Change> read = await(index.store().read(expected.stream().map(Change::key).toList(), Long.MAX_VALUE));
+    List<Change> read =
+        await(index.store().read(expected.stream().map(Change::key).toList(), Long.MAX_VALUE));
     for (int i = 0; i < read.size(); i++) {
       assertThat(read.get(i).head()).isEqualTo(expected.get(i).head());
       assertThat(read.get(i).body()).isEqualTo(expected.get(i).body());

@@ -1,6 +1,5 @@
 package quillstone.index;
 
-import quillstone.model.document.Change;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.index.TestIndex.ROOMY;
@@ -16,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Change;
 import quillstone.model.runtime.DiskGate;
 import quillstone.model.search.Facet;
 import quillstone.model.search.Fetch;

@@ -1,6 +1,5 @@
 package quillstone.index.highlight;
 
-import java.util.function.LongConsumer;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.function.LongConsumer;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.uhighlight.UnifiedHighlighter;
@@ -44,7 +44,10 @@ public final class Highlighter {
         highlights.stream()
             .map(
                 each ->
-                    wanted(each, new Sought(requireNonNull(mapping.field(each.field())), query), reserve))
+                    wanted(
+                        each,
+                        new Sought(requireNonNull(mapping.field(each.field())), query),
+                        reserve))
             .filter(field -> !field.query.clauses().isEmpty())
             .toList();
   }

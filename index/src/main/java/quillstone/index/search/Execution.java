@@ -1,6 +1,5 @@
 package quillstone.index.search;
 
-import quillstone.model.runtime.Allowance;
 import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.util.concurrent.CancellationException;
@@ -12,6 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.index.state.Snapshot;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.runtime.Allowance;
 import quillstone.model.schema.Archive;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Task;
@@ -25,7 +25,8 @@ final class Execution implements Scheduler.Work {
   private static final Logger LOG = LoggerFactory.getLogger(Execution.class);
 
   /** What all executions of a node share. */
-  record Context(Archive archive, Allowance text, Consumer<ShardSet> onFailure, Counter slowSearches) {}
+  record Context(
+      Archive archive, Allowance text, Consumer<ShardSet> onFailure, Counter slowSearches) {}
 
   private enum Stage {
     SHORTCUT,
@@ -108,7 +109,8 @@ final class Execution implements Scheduler.Work {
     if (tally == null) {
       tally =
           switch (job.task()) {
-            case Task.Rank rank -> new Ranking(context.archive(), rank, snapshot, text, job::abandoned);
+            case Task.Rank rank ->
+                new Ranking(context.archive(), rank, snapshot, text, job::abandoned);
             case Task.Measure measure ->
                 new Measuring(context.archive().mapping(), measure.terms(), snapshot);
           };

@@ -33,7 +33,12 @@ final class Ranking implements Tally {
   private @Nullable List<Match> matches;
   private @Nullable Collecting collecting;
 
-  Ranking(Archive archive, Task.Rank task, Snapshot snapshot, HeldText text, BooleanSupplier abandoned) {
+  Ranking(
+      Archive archive,
+      Task.Rank task,
+      Snapshot snapshot,
+      HeldText text,
+      BooleanSupplier abandoned) {
     this.archive = archive;
     this.task = task;
     this.snapshot = snapshot;

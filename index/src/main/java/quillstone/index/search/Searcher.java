@@ -1,6 +1,5 @@
 package quillstone.index.search;
 
-import quillstone.model.runtime.Allowance;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.function.Consumer;
@@ -8,6 +7,7 @@ import quillstone.index.state.Ledger;
 import quillstone.index.state.Snapshot;
 import quillstone.index.upkeep.Pace;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.runtime.Allowance;
 import quillstone.model.schema.Archive;
 import quillstone.model.store.ShardSearcher;
 
@@ -37,7 +37,10 @@ public final class Searcher implements ShardSearcher, AutoCloseable {
     scheduler = new Scheduler(threads, costlyCores, meters);
     context =
         new Execution.Context(
-            archive, new Allowance(TEXT_BYTES), onFailure, meters.counter("quillstone.index.searches.lucene"));
+            archive,
+            new Allowance(TEXT_BYTES),
+            onFailure,
+            meters.counter("quillstone.index.searches.lucene"));
   }
 
   @Override

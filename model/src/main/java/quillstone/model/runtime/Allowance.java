@@ -3,8 +3,8 @@ package quillstone.model.runtime;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The memory that some calls may hold between them. Anything is let in while they are
- * under the limit, so that it never shuts out a large document for good. Thread-safe.
+ * The memory that some calls may hold between them. Anything is let in while they are under the
+ * limit, so that it never shuts out a large document for good. Thread-safe.
  */
 public final class Allowance {
   private final long limitBytes;

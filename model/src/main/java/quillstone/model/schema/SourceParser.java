@@ -23,8 +23,8 @@ import quillstone.model.schema.Mapping.Field;
 /**
  * Reads the values of a mapping's fields out of a JSON source. Thread-safe.
  *
- * <p>Invariant: a source that passes {@link #validate} parses on every replica, Lucene accepts
- * its values, and its words fit the heap. Otherwise an acknowledged write could never be applied.
+ * <p>Invariant: a source that passes {@link #validate} parses on every replica, Lucene accepts its
+ * values, and its words fit the heap. Otherwise an acknowledged write could never be applied.
  */
 public final class SourceParser {
   /** Keeps positions, with the gaps between values, far below Lucene's limit of 2^31. */

@@ -2,7 +2,6 @@ package quillstone.records.listing;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -14,7 +13,6 @@ import quillstone.control.shards.Seat;
 import quillstone.http.document.Receipt;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
-import quillstone.model.document.Change;
 import quillstone.model.document.Head;
 import quillstone.model.document.Key;
 import quillstone.model.freshness.Prover;

@@ -1,6 +1,5 @@
 package quillstone.replication.coordinator;
 
-import quillstone.model.runtime.Allowance;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -9,6 +8,7 @@ import quillstone.control.Controllers;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
+import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 import quillstone.replication.ReplicationSettings;

@@ -1,6 +1,5 @@
 package quillstone.replication.coordinator;
 
-import quillstone.model.runtime.Allowance;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -11,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
+import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.Loop;
 
 /**

@@ -1,6 +1,5 @@
 package quillstone.replication.replica;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

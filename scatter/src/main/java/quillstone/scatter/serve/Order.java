@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
-import quillstone.model.search.Finding;
 import quillstone.model.search.Task;
 import quillstone.scatter.message.Parcel;
 import quillstone.scatter.message.Part;

@@ -1,6 +1,5 @@
 package quillstone.scatter.serve;
 
-import quillstone.model.search.Finding;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.runtime.Loop;
+import quillstone.model.search.Finding;
 import quillstone.scatter.message.Part;
 import quillstone.scatter.message.Reply;
 
