@@ -49,6 +49,10 @@ final class HeldSegment {
     return tokens * live() / Math.max(1, segment.size());
   }
 
+  long liveTerms() {
+    return (long) segment.termCount() * live() / Math.max(1, segment.size());
+  }
+
   long liveBytes() {
     return segment.bytesUsed() * live() / Math.max(1, segment.size());
   }

@@ -9,7 +9,7 @@ import quillstone.postings.segment.Totals;
  * merge costs about ten microseconds for each document, so small segments merge only with their
  * like.
  */
-record MergePolicy(int capacity, long idleTailBytes) {
+record MergePolicy(int capacity, long maxTerms, long idleTailBytes) {
   /** A merge must make its largest part this many times larger. */
   private static final double GROWTH = 2;
 
@@ -64,9 +64,10 @@ record MergePolicy(int capacity, long idleTailBytes) {
 
   /** The share of a full segment that the live documents would take. */
   private double fullness(HeldSegment held) {
-    return Math.max(
-        (double) held.live() / capacity,
-        (double) held.liveTokens() / PostingsSettings.tokensFor(capacity));
+    // Tails share most of their terms, and what they take of the heap bounds them already.
+    double byTerms = held.isTail() ? 0 : (double) held.liveTerms() / maxTerms;
+    double byTokens = (double) held.liveTokens() / PostingsSettings.tokensFor(capacity);
+    return Math.max((double) held.live() / capacity, Math.max(byTokens, byTerms));
   }
 
   private static boolean isHalfDead(HeldSegment held) {

@@ -73,4 +73,12 @@ public record PostingsSettings(
   static long tokensFor(int documents) {
     return 400L * documents;
   }
+
+  /**
+   * The most different terms to pack together, at about 130 bytes of heap each. Prose stays far
+   * below it, and tables of numbers or checksums do not.
+   */
+  long segmentTerms() {
+    return 24L * segmentDocuments;
+  }
 }

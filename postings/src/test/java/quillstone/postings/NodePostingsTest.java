@@ -1,5 +1,10 @@
 package quillstone.postings;
 
+import quillstone.model.document.Stamp;
+import quillstone.model.document.Version;
+import quillstone.model.document.Key;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static quillstone.postings.Node.ALL;
@@ -57,6 +62,28 @@ class NodePostingsTest {
       for (int i = 0; i < 60; i++) {
         node.check(node.task(i % 2 == 0 ? queries.plain() : queries.any(), 20), ALL);
       }
+    }
+  }
+
+  @Test
+  void documentsThatShareNoTermsAreNotAllPackedTogether() throws IOException {
+    var settings = new PostingsSettings(4, 128, 0, Long.MAX_VALUE, LONG);
+    int documents = 64;
+    int termsEach = 200;
+    long fewestSegments = documents * termsEach / settings.segmentTerms();
+    try (var node = new Node(RICH_MAPPING, settings)) {
+      for (int i = 0; i < documents; i++) {
+        String body = random.longs(termsEach).mapToObj(Long::toHexString).collect(joining(" "));
+        byte[] source = ("{\"body\":\"" + body + "\"}").getBytes(UTF_8);
+        var version = new Version(false, 0, new Stamp(1, i + 1, 0));
+        node.apply(List.of(new Change(Key.of("d" + i, Node.SHARDS), version, source)));
+        node.runBackground(Integer.MAX_VALUE);
+      }
+      assertThat(node.postings.segmentCount()).isGreaterThanOrEqualTo((int) fewestSegments);
+
+      var _ = load(node, ALL);
+      node.runBackground(Integer.MAX_VALUE);
+      assertThat(node.postings.segmentCount()).isGreaterThanOrEqualTo((int) fewestSegments);
     }
   }
 

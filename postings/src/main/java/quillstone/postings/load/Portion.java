@@ -1,5 +1,6 @@
 package quillstone.postings.load;
 
+import org.apache.lucene.util.IOFunction;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,13 +11,17 @@ import org.apache.lucene.index.Terms;
 public record Portion(StoredDocuments stored, int from, int to) {
   /** Cuts and groups Lucene segments so that each group's live documents fill one of ours. */
   public static List<List<Portion>> groups(
-      List<StoredDocuments> segments, int maxDocuments, long maxTokens) throws IOException {
+      List<StoredDocuments> segments, int maxDocuments, long maxTokens, long maxTerms) throws IOException {
     var groups = new ArrayList<List<Portion>>();
     var group = new ArrayList<Portion>();
     double room = maxDocuments;
     for (StoredDocuments stored : segments) {
       int size = stored.reader().maxDoc();
-      double weight = Math.max(1, (double) tokens(stored) / size * maxDocuments / maxTokens);
+      double fills =
+          Math.max(
+              (double) sum(stored, Terms::getSumTotalTermFreq) / maxTokens,
+              (double) sum(stored, Terms::size) / maxTerms);
+      double weight = Math.max(1, fills / size * maxDocuments);
       int from = 0;
       for (int document = 0; document < size; document++) {
         room -= stored.live().test(document) ? weight : 0;
@@ -36,12 +41,13 @@ public record Portion(StoredDocuments stored, int from, int to) {
     return groups;
   }
 
-  private static long tokens(StoredDocuments stored) throws IOException {
-    long tokens = 0;
+  private static long sum(StoredDocuments stored, IOFunction<Terms, Long> ofField)
+      throws IOException {
+    long sum = 0;
     for (FieldInfo field : stored.reader().getFieldInfos()) {
       Terms terms = stored.reader().terms(field.name);
-      tokens += terms == null ? 0 : terms.getSumTotalTermFreq();
+      sum += terms == null ? 0 : ofField.apply(terms);
     }
-    return tokens;
+    return sum;
   }
 }
