@@ -1,5 +1,8 @@
 package quillstone.index;
 
+import quillstone.model.cluster.ShardSet;
+import java.util.concurrent.CompletableFuture;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static quillstone.index.TestIndex.ROOMY;
@@ -81,6 +84,20 @@ class CopyTest {
 
     assertThat(to.ids(SEALED)).containsExactly("folded", "recent");
     assertThat(to.segmentFiles()).hasSize(1);
+  }
+
+  @Test
+  void anImportThatCannotBeCommittedIsNotShown() throws IOException {
+    var lost = new CompletableFuture<ShardSet>();
+    to.store().onLoss(lost::complete);
+    Files.createDirectories(folder.resolve("to/manifest.pending/in-the-way"));
+    try (ShardExport export = await(from.store().export(0))) {
+      ShardImport incoming = copy(export, UnaryOperator.identity());
+      assertThatThrownBy(() -> await(incoming.finish())).hasCauseInstanceOf(IOException.class);
+    }
+
+    assertThat(to.store().shards()).isEqualTo(ShardSet.EMPTY);
+    assertThat(lost).isCompletedWithValue(to.all);
   }
 
   @Test

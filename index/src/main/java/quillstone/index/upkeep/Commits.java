@@ -77,7 +77,15 @@ public final class Commits implements AutoCloseable {
             throw e;
           }
           ledger.replace(opened);
-          write();
+          try {
+            write();
+          } catch (IOException e) {
+            // It now shows versions that are in no log and that a crash may take back.
+            ShardSet lost = ShardSet.of(shard.number());
+            ledger.remove(lost);
+            onLoss.accept(lost);
+            throw e;
+          }
         });
   }
 

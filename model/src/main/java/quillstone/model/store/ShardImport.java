@@ -13,7 +13,8 @@ public interface ShardImport {
   /**
    * Verifies the files and durably holds the shard as they have it, in place of whatever was held
    * of it. A crash leaves the old shard or the new. If a file is damaged or incomplete, the call
-   * fails and the old shard stays.
+   * fails and the old shard stays. If the disk fails, the shard may be lost instead: see {@link
+   * ShardStore#onLoss}.
    */
   CompletableFuture<Void> finish();
 
