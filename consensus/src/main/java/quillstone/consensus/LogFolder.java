@@ -1,5 +1,6 @@
 package quillstone.consensus;
 
+import quillstone.model.runtime.Folders;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -56,7 +57,7 @@ final class LogFolder {
   static LogFolder open(Path root, List<NodeId> controllers, DiskGate gate) throws IOException {
     var folder = new LogFolder(root.toAbsolutePath(), controllers, gate);
     Files.createDirectories(root);
-    IOUtils.fsync(folder.root.resolve(".."), true);
+    Folders.sync(folder.root.resolve(".."));
     folder.readClaim();
     return folder;
   }
@@ -93,16 +94,16 @@ final class LogFolder {
     passGate();
     cluster = 0;
     Files.deleteIfExists(claimFile());
-    IOUtils.fsync(root, true);
+    Folders.sync(root);
     IOUtils.rm(aside);
     Files.move(ratisRoot(), aside);
-    IOUtils.fsync(root, true);
+    Folders.sync(root);
   }
 
   /** Makes durable the names in the folder of segments and votes. Ratis syncs their content. */
   void syncNames() throws IOException {
     passGate();
-    IOUtils.fsync(segmentFolder(), true);
+    Folders.sync(segmentFolder());
   }
 
   void syncIfSegmentsChanged() throws IOException {
@@ -117,12 +118,16 @@ final class LogFolder {
     passGate();
     for (Path path : listAll()) {
       try {
-        IOUtils.fsync(path, Files.isDirectory(path));
+        if (Files.isDirectory(path)) {
+          Folders.sync(path);
+        } else {
+          IOUtils.fsync(path, false);
+        }
       } catch (NoSuchFileException _) {
         // Purged or renamed since the listing.
       }
     }
-    IOUtils.fsync(root, true);
+    Folders.sync(root);
   }
 
   private List<Path> listAll() throws IOException {
@@ -159,7 +164,7 @@ final class LogFolder {
     try (OutputStream out = new AtomicFileOutputStream(file.toFile())) {
       out.write(content);
     }
-    IOUtils.fsync(root, true);
+    Folders.sync(root);
   }
 
   private Path segmentFolder() {

@@ -1,5 +1,6 @@
 package quillstone.index;
 
+import quillstone.model.runtime.Folders;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.Closeable;
@@ -43,7 +44,7 @@ public final class NodeIndex implements Closeable {
     var index =
         new NodeIndex(new IndexFolder(folder, Pace.restingAt(gate)), archive, settings, meters);
     // The folder may be new, and its own name must be durable before any commit inside it is.
-    IOUtils.fsync(folder.toAbsolutePath().getParent(), true);
+    Folders.sync(folder.resolve(".."));
     return index;
   }
 

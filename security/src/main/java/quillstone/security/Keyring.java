@@ -1,5 +1,7 @@
 package quillstone.security;
 
+import org.apache.lucene.util.IOUtils;
+import quillstone.model.runtime.Folders;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -114,5 +116,7 @@ public final class Keyring {
             file,
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"))),
         secret);
+    IOUtils.fsync(file, false);
+    Folders.sync(file.resolveSibling("."));
   }
 }

@@ -1,5 +1,6 @@
 package quillstone.index.disk;
 
+import quillstone.model.runtime.Folders;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.READ;
 
@@ -68,9 +69,7 @@ public final class IndexFolder extends MMapDirectory {
   @Override
   public void syncMetaData() throws IOException {
     pass();
-    try (var folder = FileChannel.open(directory, READ)) {
-      folder.force(true);
-    }
+    Folders.sync(directory);
   }
 
   @Override

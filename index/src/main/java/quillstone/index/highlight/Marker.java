@@ -26,7 +26,7 @@ final class Marker extends PassageFormatter {
   }
 
   private String format(Passage passage, String text) {
-    long tagChars = highlight.preTag().length() + highlight.postTag().length();
+    long tagChars = (long) highlight.preTag().length() + highlight.postTag().length();
     reserve.accept(passage.getLength() + passage.getNumMatches() * tagChars);
     var snippet = new StringBuilder();
     int done = passage.getStartOffset();

@@ -1,5 +1,6 @@
 package quillstone.transport.disk;
 
+import quillstone.model.runtime.Folders;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNull;
 
@@ -22,7 +23,7 @@ public final class DurableFiles {
       Path parent = parent(folder);
       createFolders(parent);
       Files.createDirectories(folder);
-      IOUtils.fsync(parent, true);
+      Folders.sync(parent);
     }
   }
 
@@ -32,7 +33,7 @@ public final class DurableFiles {
     Files.write(scratch, content);
     IOUtils.fsync(scratch, false);
     Files.move(scratch, file, ATOMIC_MOVE);
-    IOUtils.fsync(parent(file), true);
+    Folders.sync(parent(file));
   }
 
   static boolean isScratch(Path file) {

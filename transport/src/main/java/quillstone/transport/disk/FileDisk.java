@@ -1,5 +1,6 @@
 package quillstone.transport.disk;
 
+import quillstone.model.runtime.Folders;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -106,7 +107,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         () -> {
           open(name).force(false);
           if (!durablyNamed.contains(name)) {
-            IOUtils.fsync(folder, true);
+            Folders.sync(folder);
             durablyNamed.add(name);
           }
         });
@@ -132,7 +133,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         () -> {
           forget(name);
           Files.deleteIfExists(folder.resolve(name));
-          IOUtils.fsync(folder, true);
+          Folders.sync(folder);
         });
   }
 
