@@ -1,6 +1,5 @@
 package quillstone.consensus;
 
-import quillstone.model.runtime.Folders;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -19,6 +18,7 @@ import org.slf4j.LoggerFactory;
 import quillstone.control.log.StoredFormat;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.DiskGate;
+import quillstone.model.runtime.Folders;
 import quillstone.model.wire.Codec;
 import quillstone.model.wire.MalformedException;
 

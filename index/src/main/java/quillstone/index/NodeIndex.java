@@ -1,6 +1,5 @@
 package quillstone.index;
 
-import quillstone.model.runtime.Folders;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.Closeable;
@@ -19,6 +18,7 @@ import quillstone.index.upkeep.Recovery;
 import quillstone.index.upkeep.Upkeep;
 import quillstone.index.upkeep.Workers;
 import quillstone.model.runtime.DiskGate;
+import quillstone.model.runtime.Folders;
 import quillstone.model.schema.Archive;
 import quillstone.model.store.ShardSearcher;
 import quillstone.model.store.ShardStore;

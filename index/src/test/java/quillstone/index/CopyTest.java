@@ -1,21 +1,21 @@
 package quillstone.index;
 
-import quillstone.model.cluster.ShardSet;
-import java.util.concurrent.CompletableFuture;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static quillstone.index.TestIndex.ROOMY;
 import static quillstone.index.TestIndex.await;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Head;
 import quillstone.model.runtime.Disk.FileInfo;
 import quillstone.model.search.Query;

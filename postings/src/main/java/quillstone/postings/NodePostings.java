@@ -160,7 +160,9 @@ public final class NodePostings implements AutoCloseable {
         holdings.segments().stream().filter(held -> held.live() == 0 && !held.isMerging()).toList(),
         null);
     long documents = holdings.segments().stream().mapToLong(HeldSegment::live).sum();
-    var policy = new MergePolicy(settings.capacity(documents), settings.segmentTerms(), settings.idleTailBytes());
+    var policy =
+        new MergePolicy(
+            settings.capacity(documents), settings.segmentTerms(), settings.idleTailBytes());
     while (!closed && merges < MERGE_THREADS) {
       List<HeldSegment> sources =
           policy.choose(
@@ -225,7 +227,8 @@ public final class NodePostings implements AutoCloseable {
     try {
       int capacity =
           settings.capacity(stored.stream().mapToLong(each -> each.reader().maxDoc()).sum());
-      return Portion.groups(stored, capacity, PostingsSettings.tokensFor(capacity), settings.segmentTerms());
+      return Portion.groups(
+          stored, capacity, PostingsSettings.tokensFor(capacity), settings.segmentTerms());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,8 +1,5 @@
 package quillstone.postings;
 
-import quillstone.model.document.Stamp;
-import quillstone.model.document.Version;
-import quillstone.model.document.Key;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,6 +19,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
+import quillstone.model.document.Key;
+import quillstone.model.document.Stamp;
+import quillstone.model.document.Version;
 import quillstone.model.search.Query;
 import quillstone.model.search.Task;
 import quillstone.postings.load.StoredDocuments;

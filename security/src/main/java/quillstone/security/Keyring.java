@@ -1,13 +1,13 @@
 package quillstone.security;
 
-import org.apache.lucene.util.IOUtils;
-import quillstone.model.runtime.Folders;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Locale;
+import org.apache.lucene.util.IOUtils;
+import quillstone.model.runtime.Folders;
 import quillstone.transport.disk.DurableFiles;
 
 /**

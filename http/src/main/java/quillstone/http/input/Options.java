@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.server.ApiException;
 import quillstone.http.server.Values;
@@ -162,6 +163,10 @@ public final class Options implements Values {
   private String textOf(String key, JsonNode node) {
     if (node.isContainerNode() || node.isNull()) {
       throw ApiException.malformed(describe(key) + " takes text, a number, true or false");
+    }
+    // Half a surrogate pair would reach other nodes as "?", and this node's replicas unchanged.
+    if (!UnicodeUtil.validUTF16String(node.asText())) {
+      throw ApiException.badRequest(describe(key) + " is not valid Unicode");
     }
     return node.asText();
   }

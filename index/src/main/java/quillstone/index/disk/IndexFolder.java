@@ -1,12 +1,9 @@
 package quillstone.index.disk;
 
-import quillstone.model.runtime.Folders;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.READ;
 
 import java.io.FilterOutputStream;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -16,6 +13,7 @@ import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.MMapDirectory;
 import org.apache.lucene.store.OutputStreamIndexOutput;
 import quillstone.model.runtime.DiskGate;
+import quillstone.model.runtime.Folders;
 
 /**
  * A folder whose every write and fsync passes the gate. Reads are mapped, and hold no open file.

@@ -1,17 +1,18 @@
 package quillstone.postings.load;
 
-import org.apache.lucene.util.IOFunction;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.index.FieldInfo;
 import org.apache.lucene.index.Terms;
+import org.apache.lucene.util.IOFunction;
 
 /** The documents of a Lucene segment from one number up to, but not including, another. */
 public record Portion(StoredDocuments stored, int from, int to) {
   /** Cuts and groups Lucene segments so that each group's live documents fill one of ours. */
   public static List<List<Portion>> groups(
-      List<StoredDocuments> segments, int maxDocuments, long maxTokens, long maxTerms) throws IOException {
+      List<StoredDocuments> segments, int maxDocuments, long maxTokens, long maxTerms)
+      throws IOException {
     var groups = new ArrayList<List<Portion>>();
     var group = new ArrayList<Portion>();
     double room = maxDocuments;

@@ -1,6 +1,5 @@
 package quillstone.transport.disk;
 
-import quillstone.model.runtime.Folders;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.lucene.util.IOUtils;
+import quillstone.model.runtime.Folders;
 
 /**
  * Blocking file operations that survive a power loss. A new name is durable once its folder is

@@ -1,6 +1,5 @@
 package quillstone.transport.disk;
 
-import quillstone.model.runtime.Folders;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -26,6 +25,7 @@ import java.util.concurrent.RejectedExecutionException;
 import org.apache.lucene.util.IOUtils;
 import quillstone.model.runtime.Disk;
 import quillstone.model.runtime.DiskGate;
+import quillstone.model.runtime.Folders;
 
 /**
  * A folder on a real disk. One thread makes every change, in order, and owns the open files. Reads
