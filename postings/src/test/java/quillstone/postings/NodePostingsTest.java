@@ -70,7 +70,7 @@ class NodePostingsTest {
     var settings = new PostingsSettings(4, 128, 0, Long.MAX_VALUE, LONG);
     int documents = 64;
     int termsEach = 200;
-    long fewestSegments = documents * termsEach / settings.segmentTerms();
+    long fewestSegments = (long) documents * termsEach / settings.segmentTerms();
     try (var node = new Node(RICH_MAPPING, settings)) {
       for (int i = 0; i < documents; i++) {
         String body = random.longs(termsEach).mapToObj(Long::toHexString).collect(joining(" "));
