@@ -7,6 +7,7 @@ import static jdk.incubator.vector.VectorOperators.LSHR;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
 import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorSpecies;
 import org.apache.lucene.util.FixedBitSet;
 
@@ -16,14 +17,14 @@ final class ListPostings implements Postings.OfTerm {
   private static final int LANES = INTS.length();
   private static final int ENTRIES_PER_LINE = 16;
 
+  /** Processors with narrower vectors mostly lack the instruction, and emulate it slowly. */
+  private static final boolean CAN_COMPRESS = LANES >= 8;
+
   /** The hardware prefetcher takes over in a longer scan. */
   private static final int TOUCHED_AT_START = 16 * ENTRIES_PER_LINE;
 
   /** About how far a guess is off in a list of a thousand entries. */
   private static final int SPREAD = ENTRIES_PER_LINE;
-
-  /** With more entries than this between documents, jumping ahead beats walking. */
-  private static final int MAX_WALK_PER_DOCUMENT = 48;
 
   private final MemorySegment memory;
   private final long start;
@@ -107,14 +108,24 @@ final class ListPostings implements Postings.OfTerm {
     batch.size = 0;
     for (; at < count && batch.hasRoom() && documentAt(at) < to; at += LANES) {
       IntVector entries = vectorAt(at);
-      long hits =
-          entries.and(Entries.IMPACT_MASK).compare(GE, least).toLong()
-              & entries.and(signature).eq(signature).toLong()
-              & Batch.firstLanes(count - at);
-      for (; hits != 0; hits &= hits - 1) {
-        int entry = entryAt(at + Long.numberOfTrailingZeros(hits));
-        batch.add(entry >>> shift, Entries.impact(entry));
+      VectorMask<Integer> hits =
+          entries
+              .and(Entries.IMPACT_MASK)
+              .compare(GE, least)
+              .and(entries.and(signature).eq(signature))
+              .and(INTS.indexInRange(at, count));
+      if (CAN_COMPRESS) {
+        entries.compress(hits).intoArray(batch.values, batch.size);
+        batch.size += hits.trueCount();
+      } else {
+        for (long lanes = hits.toLong(); lanes != 0; lanes &= lanes - 1) {
+          batch.values[batch.size++] = entryAt(at + Long.numberOfTrailingZeros(lanes));
+        }
       }
+    }
+    for (int i = 0; i < batch.size; i++) {
+      batch.documents[i] = batch.values[i] >>> shift;
+      batch.values[i] = Entries.impact(batch.values[i]);
     }
     while (batch.size > 0 && batch.documents[batch.size - 1] >= to) {
       batch.size--;
@@ -126,34 +137,10 @@ final class ListPostings implements Postings.OfTerm {
   @Override
   public void probe(Batch batch, int[] impacts) {
     int last = Math.max(0, count - LANES);
-    int span = guess(batch.documents[batch.size - 1] - batch.documents[0]);
-    if (last > 0 && span < MAX_WALK_PER_DOCUMENT * batch.size) {
-      walk(batch, impacts, last);
-      return;
-    }
     int at = 0;
     for (int i = 0; i < batch.size; i++) {
       at = Math.min(last, near(batch.documents[i], at));
       impacts[i] = impactIn(at, batch.documents[i]);
-    }
-  }
-
-  /**
-   * Moves on either to the next vector or to the next document. Which one is too random to predict,
-   * so it is settled by arithmetic, and a document's result is overwritten until it is final.
-   */
-  private void walk(Batch batch, int[] impacts, int last) {
-    int at = Math.min(last, near(batch.documents[0], 0));
-    int i = 0;
-    while (i < batch.size && at < last) {
-      int document = batch.documents[i];
-      impacts[i] = impactIn(at, document);
-      int behind = (documentAt(at + LANES - 1) - document) >>> 31;
-      at += behind * LANES;
-      i += 1 - behind;
-    }
-    for (; i < batch.size; i++) {
-      impacts[i] = impactIn(last, batch.documents[i]);
     }
   }
 
