@@ -169,8 +169,8 @@ final class SegmentStore implements ShardStore, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Void> erase(ShardSet shards) {
-    return upkeep.eraser().erase(shards);
+  public CompletableFuture<Void> erase(ShardSet shards, long spareNanos) {
+    return upkeep.eraser().erase(shards, spareNanos);
   }
 
   @Override

@@ -60,7 +60,7 @@ class AgainstBruteForceTest {
             index.restart();
             index.apply(log);
           }
-          case 5 -> await(index.store().erase(index.all));
+          case 5 -> await(index.store().erase(index.all, 0));
           case 4 -> index.apply(changes);
           default -> {}
         }

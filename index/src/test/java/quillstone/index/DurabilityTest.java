@@ -64,7 +64,7 @@ class DurabilityTest {
     index.apply(List.of(takedown, delete));
     for (int round = 0; round < 4; round++) {
       index.apply(changes.puts(3, "sealed"));
-      await(index.store().erase(index.all));
+      await(index.store().erase(index.all, 0));
       await(index.node.tidy());
       index.restart();
     }
@@ -88,7 +88,7 @@ class DurabilityTest {
     assertThat(index.ids(SEALED)).isEmpty();
     assertThat(await(index.store().heads(List.of(recent.getFirst().key()))))
         .containsExactly(Head.absent(recent.getFirst().key()));
-    await(index.store().erase(index.all));
+    await(index.store().erase(index.all, 0));
     assertThat(index.segmentFiles()).isEmpty();
     index.restart();
     assertThat(index.store().shards()).isEqualTo(index.all);

@@ -30,7 +30,7 @@ class ErasureTest {
       index.apply(List.of(changes.takedown("sealed"), changes.takedown("redacted")));
       assertThat(DecodedFiles.text(folder)).contains("secretsecondtitle", "secretsecondbody");
 
-      await(index.store().erase(index.all));
+      await(index.store().erase(index.all, 0));
 
       assertThat(DecodedFiles.text(folder)).contains("public").doesNotContain("secret");
       assertThat(index.ids(new Query.Term("body", "public"))).hasSize(600);
@@ -45,7 +45,7 @@ class ErasureTest {
       CompletableFuture<Void> erased;
       try (ShardExport _ = await(index.store().export(secret.key().shard()))) {
         index.apply(List.of(changes.takedown("sealed")));
-        erased = index.store().erase(index.all);
+        erased = index.store().erase(index.all, 0);
         index.checkpoint();
         index.checkpoint();
         assertThat(DecodedFiles.text(folder)).contains("secret");

@@ -66,7 +66,7 @@ class UpkeepTest {
         first = round == 0 ? bytesOnDisk(index) : first;
       }
       await(index.node.tidy());
-      await(index.store().erase(index.all));
+      await(index.store().erase(index.all, 0));
 
       assertThat(bytesOnDisk(index)).isLessThan(2 * first);
       assertThat(index.ids(SEALED)).hasSize(600);

@@ -6,6 +6,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -26,13 +27,18 @@ import quillstone.records.listing.Page;
     description =
         "Copies every write acknowledged so far to a new folder, while the cluster goes on serving.")
 public final class BackupCommand implements Callable<Integer> {
+  private static final int NODES_PER_READER = 4;
+
   @Mixin final Connection connection = new Connection();
 
   @Parameters(paramLabel = "FOLDER", description = "A folder that is new or empty.")
   Path path = Path.of("");
 
-  @Option(names = "--parallel", paramLabel = "N", description = "How many shards to read at once.")
-  int parallel = 4;
+  @Option(
+      names = "--parallel",
+      paramLabel = "N",
+      description = "How many shards to read at once. Without it: one for every four data nodes.")
+  @Nullable Integer parallel;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -45,7 +51,9 @@ public final class BackupCommand implements Callable<Integer> {
       var parts = new Part[shards];
       Session.forEach(
           shards,
-          parallel,
+          parallel == null
+              ? Math.clamp(session.dataNodes() / NODES_PER_READER, 1, Session.MAX_PARALLEL)
+              : parallel,
           shard ->
               parts[shard] = folder.write(shard, id -> read(session, new Key(shard, id), tally)));
       var manifest =

@@ -19,6 +19,8 @@ import quillstone.records.backup.Bundle;
  */
 final class Session implements AutoCloseable {
 
+  static final int MAX_PARALLEL = 32;
+
   /** The work on one of many items. */
   interface Job {
     void run(int item) throws IOException, InterruptedException;
@@ -51,6 +53,10 @@ final class Session implements AutoCloseable {
     return mapping;
   }
 
+  int dataNodes() throws IOException, InterruptedException {
+    return insist(Request.read("/_cluster/health")).json().path("number_of_data_nodes").asInt();
+  }
+
   String collection() {
     return collection;
   }
@@ -63,8 +69,8 @@ final class Session implements AutoCloseable {
 
   /** Runs the job on each item, so many at a time, and stops at the first failure. */
   static void forEach(int items, int parallel, Job job) throws IOException, InterruptedException {
-    if (parallel < 1 || parallel > 32) {
-      throw new IllegalArgumentException("--parallel must be from 1 to 32");
+    if (parallel < 1 || parallel > MAX_PARALLEL) {
+      throw new IllegalArgumentException("--parallel must be from 1 to " + MAX_PARALLEL);
     }
     try (var threads = Executors.newFixedThreadPool(parallel)) {
       var ended = new ExecutorCompletionService<Integer>(threads);

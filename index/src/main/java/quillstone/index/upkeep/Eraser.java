@@ -1,6 +1,7 @@
 package quillstone.index.upkeep;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -17,6 +18,9 @@ import quillstone.model.cluster.ShardSet;
 
 /** Takes the versions of taken-down ids off the disk. One erasure runs at a time, on one thread. */
 public final class Eraser implements AutoCloseable {
+  /** With time to spare, it takes a twentieth of a core. */
+  private static final int REST_PER_WORK = 19;
+
   private final Ledger ledger;
   private final Segments segments;
   private final Folds folds;
@@ -33,11 +37,11 @@ public final class Eraser implements AutoCloseable {
   }
 
   /** See {@link quillstone.model.store.ShardStore#erase}. */
-  public CompletableFuture<Void> erase(ShardSet shards) {
+  public CompletableFuture<Void> erase(ShardSet shards, long spareNanos) {
     return folds
         // After the fold, whatever was superseded before this call is in a settled mask.
         .flush()
-        .thenCompose(_ -> thread.run(() -> rewrite(shards)))
+        .thenCompose(_ -> thread.run(() -> rewrite(shards, spareNanos)))
         .thenCompose(_ -> commitAndAwaitRemoval(shards))
         .thenCompose(_ -> thread.run(segments.folder()::syncMetaData));
   }
@@ -47,11 +51,20 @@ public final class Eraser implements AutoCloseable {
     thread.close();
   }
 
-  private void rewrite(ShardSet shards) throws IOException, InterruptedException {
+  private void rewrite(ShardSet shards, long spareNanos) throws IOException, InterruptedException {
+    long longestRestNanos = spareNanos / Math.max(1, ledger.peek().held().size());
     for (int shard : shards) {
       // A merge that is under way may have chosen its rows before those were settled.
       merges.awaitMergesOf(shard);
-      merges.rewrite(shard, holdingTakenDown(shard));
+      long startNanos = System.nanoTime();
+      Set<Segment> impure = holdingTakenDown(shard);
+      if (!impure.isEmpty()) {
+        merges.rewrite(shard, impure);
+        long workNanos = System.nanoTime() - startNanos;
+        // Lets the old files go, or the disk would need room for a second copy of every shard.
+        commits.commit().join();
+        Thread.sleep(Duration.ofNanos(Math.min(REST_PER_WORK * workNanos, longestRestNanos)));
+      }
     }
   }
 

@@ -64,6 +64,8 @@ public interface ShardStore {
    * Completes once no file of these shards, held or dropped, has the text or terms of any version
    * of an id whose takedown had been applied. It takes a checkpoint, and a rewrite of the segments
    * that have such versions. A later import may bring old versions with it.
+   *
+   * @param spareNanos how much longer it may take, so as to leave the cores to searches
    */
-  CompletableFuture<Void> erase(ShardSet shards);
+  CompletableFuture<Void> erase(ShardSet shards, long spareNanos);
 }

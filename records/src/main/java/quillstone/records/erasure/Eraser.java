@@ -53,6 +53,7 @@ public final class Eraser {
   private ShardSet serving = ShardSet.EMPTY;
   private long dueNanos;
   private boolean passing;
+  private ShardSet nextShards = ShardSet.EMPTY;
   private @Nullable CompletableFuture<Void> nextPass;
 
   private Eraser(Loop loop, Network network, Copies copies, Duration within, MeterRegistry meters) {
@@ -78,7 +79,7 @@ public final class Eraser {
     boolean recovered = !serving.containsAll(copies.serving.get());
     serving = copies.serving.get();
     if (recovered || loop.nanos() - dueNanos >= 0) {
-      var _ = pass();
+      var _ = pass(EVERY_SHARD);
     }
   }
 
@@ -103,20 +104,22 @@ public final class Eraser {
     List<Key> keys = order.takenDown().stream().filter(key -> held.contains(key.shard())).toList();
     ShardSet misplaced =
         shardsOf(order.takenDown().stream()).minus(held).union(order.foreign().intersect(held));
+    ShardSet covered = order.takenDown().isEmpty() ? order.foreign().minus(held) : EVERY_SHARD;
     return copies
         .store
         .heads(keys)
         .thenApply(
             heads -> shardsOf(heads.stream().filter(h -> !h.version().takenDown()).map(Head::key)))
-        .thenComposeAsync(behind -> pass().thenApply(_ -> misplaced.union(behind)), loop);
+        .thenComposeAsync(behind -> pass(covered).thenApply(_ -> misplaced.union(behind)), loop);
   }
 
   static ShardSet shardsOf(Stream<Key> keys) {
     return ShardSet.of(keys.mapToInt(Key::shard).toArray());
   }
 
-  /** The end of a pass that begins after this call. */
-  private CompletableFuture<Void> pass() {
+  /** The end of a pass over the log and these shards, or more, that begins after this call. */
+  private CompletableFuture<Void> pass(ShardSet shards) {
+    nextShards = nextShards.union(shards);
     CompletableFuture<Void> pass = nextPass == null ? new CompletableFuture<>() : nextPass;
     nextPass = pass;
     beginNext();
@@ -130,9 +133,13 @@ public final class Eraser {
     }
     nextPass = null;
     passing = true;
-    dueNanos = loop.nanos() + periodNanos;
+    ShardSet shards = nextShards;
+    nextShards = ShardSet.EMPTY;
+    if (shards.equals(EVERY_SHARD)) {
+      dueNanos = loop.nanos() + periodNanos;
+    }
     loop.when(
-        copies.trimLog.get().thenCompose(_ -> copies.store.erase(EVERY_SHARD)),
+        copies.trimLog.get().thenCompose(_ -> copies.store.erase(shards, periodNanos / 4)),
         _ -> {
           passes.increment();
           pass.complete(null);

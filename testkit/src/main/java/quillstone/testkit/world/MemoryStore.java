@@ -148,7 +148,7 @@ public final class MemoryStore implements ShardStore {
   }
 
   @Override
-  public CompletableFuture<Void> erase(ShardSet shards) {
+  public CompletableFuture<Void> erase(ShardSet shards, long spareNanos) {
     return checkpoint();
   }
 
