@@ -37,6 +37,10 @@ final class SegmentStore implements ShardStore, AutoCloseable {
   private static final int PIECE_BYTES = 64 << 10;
 
   private static final int PIECE_CHANGES = 64;
+
+  /** Analysis can take 20 times a text's size in heap, so larger pieces go one at a time. */
+  private static final int LARGE_PIECE_BYTES = 1 << 20;
+
   private static final int READ_THREADS = 2;
 
   private interface Reading<T> {
@@ -49,6 +53,7 @@ final class SegmentStore implements ShardStore, AutoCloseable {
   private final Ledger ledger;
   private final Upkeep upkeep;
   private final Workers writers;
+  private final Workers largeWriter = new Workers("index-apply-large", 1);
   private final Workers readers = new Workers("index-read", READ_THREADS);
 
   private final Workers copier = new Workers("index-copy", 1);
@@ -95,15 +100,15 @@ final class SegmentStore implements ShardStore, AutoCloseable {
   public CompletableFuture<Void> apply(List<Change> changes) {
     var pieces = new ArrayList<CompletableFuture<Void>>();
     for (int from = 0, to = 0; from < changes.size(); from = to) {
-      for (long bytes = 0;
-          to < Math.min(changes.size(), from + PIECE_CHANGES) && bytes < PIECE_BYTES;
-          to++) {
-        bytes += changes.get(to).body().length;
+      long bytes = 0;
+      while (to < Math.min(changes.size(), from + PIECE_CHANGES) && bytes < PIECE_BYTES) {
+        bytes += changes.get(to++).body().length;
       }
+      Workers threads = bytes > LARGE_PIECE_BYTES ? largeWriter : writers;
       List<Change> piece = List.copyOf(changes.subList(from, to));
       pieces.add(
           watched(
-              writers.run(() -> ledger.apply(prepare(piece))), () -> shardsOf(piece, Change::key)));
+              threads.run(() -> ledger.apply(prepare(piece))), () -> shardsOf(piece, Change::key)));
     }
     return CompletableFuture.allOf(pieces.toArray(CompletableFuture<?>[]::new));
   }
@@ -177,6 +182,7 @@ final class SegmentStore implements ShardStore, AutoCloseable {
   public void close() {
     copier.close();
     writers.close();
+    largeWriter.close();
     readers.close();
   }
 

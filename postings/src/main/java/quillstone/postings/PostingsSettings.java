@@ -75,10 +75,10 @@ public record PostingsSettings(
   }
 
   /**
-   * The most different terms to pack together, at about 130 bytes of heap each. Prose stays far
-   * below it, and tables of numbers or checksums do not.
+   * The most different terms to pack together, at about 150 bytes of heap each. Prose stays below
+   * it, and tables of numbers or checksums do not.
    */
   long segmentTerms() {
-    return 24L * segmentDocuments;
+    return 12L * segmentDocuments;
   }
 }

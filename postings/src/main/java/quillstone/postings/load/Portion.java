@@ -18,10 +18,8 @@ public record Portion(StoredDocuments stored, int from, int to) {
     double room = maxDocuments;
     for (StoredDocuments stored : segments) {
       int size = stored.reader().maxDoc();
-      double fills =
-          Math.max(
-              (double) sum(stored, Terms::getSumTotalTermFreq) / maxTokens,
-              (double) sum(stored, Terms::size) / maxTerms);
+      double tokens = sum(stored, Terms::getSumTotalTermFreq);
+      double fills = Math.max(tokens / maxTokens, ownTerms(stored) / maxTerms);
       double weight = Math.max(1, fills / size * maxDocuments);
       int from = 0;
       for (int document = 0; document < size; document++) {
@@ -40,6 +38,12 @@ public record Portion(StoredDocuments stored, int from, int to) {
     }
     groups.add(group);
     return groups;
+  }
+
+  /** Estimates the terms that no other segment has: the more its documents share, the fewer. */
+  private static double ownTerms(StoredDocuments stored) throws IOException {
+    double terms = sum(stored, Terms::size);
+    return terms * terms / Math.max(1, sum(stored, Terms::getSumDocFreq));
   }
 
   private static long sum(StoredDocuments stored, IOFunction<Terms, Long> ofField)
