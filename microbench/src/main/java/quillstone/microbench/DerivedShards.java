@@ -5,7 +5,8 @@ import static java.util.Objects.requireNonNull;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.LeafReader;
 import quillstone.bench.workload.Corpus;
@@ -36,6 +37,7 @@ final class DerivedShards implements AutoCloseable {
   final CpuClock applying = new CpuClock();
   final CpuClock merging = new CpuClock();
 
+  private final ExecutorService mergers = Executors.newFixedThreadPool(NodePostings.MERGE_THREADS);
   private final Layout layout;
   private final NodePostings postings;
   private final DocumentAnalyzer analyzer = new DocumentAnalyzer(Mapping.DEFAULT);
@@ -46,15 +48,17 @@ final class DerivedShards implements AutoCloseable {
 
   private volatile PostingsSnapshot snapshot;
 
-  DerivedShards(Layout layout, List<LeafReader> shards, Executor threads, long seed) {
+  DerivedShards(Layout layout, List<LeafReader> shards, int threads, long seed) {
     this.layout = layout;
     writes = new WriteMix(layout.documents(), layout.documents(), seed, Share.ALL);
     postings =
         new NodePostings(
-            Mapping.DEFAULT, PostingsSettings.standard(Long.MAX_VALUE), merging.timing(threads));
+            Mapping.DEFAULT, PostingsSettings.standard(Long.MAX_VALUE), merging.timing(mergers));
     List<StoredDocuments> stored =
         IntStream.range(0, shards.size()).mapToObj(i -> stored(i, shards.get(i))).toList();
-    postings.load(ShardSet.range(0, shards.size()), stored, loading.timing(threads)).join();
+    try (var loaders = Executors.newFixedThreadPool(threads)) {
+      postings.load(ShardSet.range(0, shards.size()), stored, loading.timing(loaders)).join();
+    }
     snapshot = postings.snapshot();
   }
 
@@ -94,6 +98,7 @@ final class DerivedShards implements AutoCloseable {
   @Override
   public void close() {
     postings.close();
+    mergers.close();
   }
 
   private void publishAfter(Runnable change) {

@@ -92,12 +92,11 @@ public final class RankingBenchmark implements Callable<Integer> {
     long size = corpus instanceof TextCorpus real ? real.size() : documents;
     var layout = new Layout(corpus, size, shards, Math.min(held, shards));
     var mix = new QueryMix(QueryMix.Kind.UNIQUE, corpus, size, seed, Share.ALL, given(corpus));
-    try (var pool = Executors.newFixedThreadPool(threads);
-        var background = Executors.newFixedThreadPool(threads)) {
+    try (var pool = Executors.newFixedThreadPool(threads)) {
       List<LeafReader> readers = open(layout, pool);
       long loaded = readers.stream().mapToLong(LeafReader::maxDoc).sum();
       long start = System.nanoTime();
-      try (var derived = new DerivedShards(layout, readers, background, seed)) {
+      try (var derived = new DerivedShards(layout, readers, threads, seed)) {
         out.printf(
             "Loaded %d documents in %.1f s: %.1f us of CPU each, %s%n",
             loaded,
