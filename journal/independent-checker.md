@@ -1,0 +1,68 @@
+# An independent check of the promises
+
+## The problem
+
+The simulation runs the real cores, but not Netty, Lucene, Ratis, the HTTP layer or a disk, and its
+oracle was written with the protocol in mind. The checker was designed from the manual alone, before
+its author read any of the source. Its current figures are in [docs/checker.md](../docs/checker.md).
+
+## Judging ten million answers
+
+| option | verdict |
+| --- | --- |
+| Search for a linearization of each key | Not built. It is exponential in the writes left open by a pause, and searches are not linearizable by promise, so it would judge only the `GET`s. |
+| Keep the last acknowledged version of each key, with one writer to a key | Not built. Overlapping writes, 504s and external versions are where the protocol is subtle. |
+| Give each put its own text, and keep for each write when it was settled and when superseded | Chosen. One pass, and one rule for hits, absences, counts, facets and `GET`s. A replay judged 1.1 million answers in 18 s on a busy machine, from 92 MB. |
+
+Three choices made it sharper than a check for stale hits:
+
+- **Absence is judged too.** All documents are equally long and repeat their words one to four times,
+  so the ranking is known without any statistics. A document that is left out needs a version that
+  does not match or ranks lower. Only this and the counts caught the build that calls a missing shard
+  covered (1,932 and 168 of its 2,112 violations).
+- **A write that alone explains an answer is remembered**, so a refusal that comes after it is caught.
+  In a build that is already stale this blames a refused delete for what is really a stale absence:
+  3 to 12 such reports came with hundreds of right ones.
+- **The clients wait 30 s for a reply.** A write with no reply may take effect at any time, and would
+  excuse its key for the rest of the run.
+
+## What it found
+
+The first round checked 12.3 million answers on 12 machines at commit 4e907c2, and 1.1 million on one
+machine at e752ac1.
+
+- **One flipped bit in the file `owner` kept a node from ever starting.** The file had no checksum, so
+  damage looked like another node's folder. Fixed in 453b768. Each of the ten other files in a small
+  node's folder was then flipped, cut and removed, and the node came back all 30 times.
+- **No wrong answer and no lost write**, in any run of an unpatched build.
+- **Service under faults falls short when the nodes are busy.** At commit 4e907c2, 12 machines of 4
+  cores took 6,000 of the checker's searches a second. `bench` had found a goodput of 10,525, but the
+  checker's mix, with facets, snippets and sorts, kept the busiest nodes at about 90% CPU. Without
+  faults most 5 s windows were 100% complete and on time. With them:
+
+  | fault | searches complete and on time, in 5 s windows |
+  | --- | --- |
+  | A data node without power for 30 s | 98.6% at first, then 99.8% to 99.9%. For 10 s after its start 94%, as it answered 503 itself. |
+  | A data node destroyed and replaced | 69% to 98% |
+  | A controller destroyed and replaced | 57% to 98%, for 100 s |
+  | One rack of three paused for 10 s | 70% to 89%, its own coordinators included |
+  | One disk at 20 operations a second; one disk full | 100% |
+  | A controller's disk at 10 operations a second | 93% to 99.9% |
+  | After power loss of the whole cluster | Under 90% for 35 s from the restart, and not back to 99.9% after 80 s. |
+
+  Nearly all misses were refusals, and not partial or late answers. The three controllers had
+  been placed as a copyset of their own with 250 shards, so the loss of one fell wholly on two nodes.
+
+## Is the power loss real?
+
+The same 12 machines ran the `no-fsync` patch, and all lost power at once. All 3,000 replicas came back
+with logs that ended before what they had reported, said that they lacked acknowledged writes, and
+served nothing. That run was ended before the checker's four minutes of patience. The unpatched build
+had come back from two such losses with every write.
+
+## Wrong guesses
+
+- The first violation was the checker's. The id before the first was a digit shorter and sorted last,
+  so a second page from it was rightly empty.
+- Random damage found `owner` by luck, at the first try. Drawing a top-level entry first and then a
+  file in it is what gave a two-byte file a fair chance against the index.
