@@ -12,7 +12,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 public record Tuning(Span window, Hedging hedging, Routing routing, int relayAbove) {
   public static final Tuning DEFAULT =
       new Tuning(
-          new Span(MICROSECONDS.toNanos(1_000), MILLISECONDS.toNanos(20)),
+          new Span(MICROSECONDS.toNanos(1_000), MILLISECONDS.toNanos(25)),
           new Hedging(0.05, new Span(MILLISECONDS.toNanos(5), MILLISECONDS.toNanos(40)), true),
           new Routing(MILLISECONDS.toNanos(20), true),
           144);

@@ -1,7 +1,5 @@
 package quillstone.scatter.dispatch;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -13,8 +11,6 @@ import quillstone.model.runtime.Loop;
  * later rounds of earlier queries wait for a batch that is nearly due, and so cost no message.
  */
 public final class Departures {
-  /** A gather with less time than this waits for nothing. */
-  private static final long HURRY_NANOS = MILLISECONDS.toNanos(120);
 
   private final Loop loop;
   private final Consumer<List<Gather>> launch;
@@ -37,10 +33,11 @@ public final class Departures {
   public void add(Gather gather) {
     waiting.add(gather);
     long nowNanos = loop.nanos();
-    if (batchDueNanos - nowNanos <= 0 || gather.remainingNanos(nowNanos) < HURRY_NANOS) {
+    long waitNanos = batchDueNanos - nowNanos;
+    if (waitNanos <= 0 || waitNanos > gather.remainingNanos(nowNanos) / 3) {
       leave();
     } else if (hold == null) {
-      hold = loop.schedule(batchDueNanos - nowNanos, this::leave);
+      hold = loop.schedule(waitNanos, this::leave);
     }
   }
 

@@ -40,6 +40,9 @@ public final class Dispatcher {
   /** A leaf then gets a third of at most about 1,500 batches a second. */
   private static final double GAP_NANOS_PER_COORDINATOR = MICROSECONDS.toNanos(650);
 
+  /** With relays, a node also sends and gathers as many messages as it gets as a leaf. */
+  private static final int RELAYED_GAP_FACTOR = 3;
+
   private final Level level;
   private final Loop loop;
   private final Tuning.Span window;
@@ -111,7 +114,9 @@ public final class Dispatcher {
     double sparing =
         Math.max(
             GAP_NANOS_PER_PEER * router.fanOut(),
-            GAP_NANOS_PER_COORDINATOR * router.coordinators());
+            GAP_NANOS_PER_COORDINATOR
+                * router.coordinators()
+                * (router.usesRelays() ? RELAYED_GAP_FACTOR : 1));
     return window.clamp(Math.max(sparing, paceNanos / 4));
   }
 

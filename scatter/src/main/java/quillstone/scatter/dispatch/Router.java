@@ -70,6 +70,10 @@ final class Router {
         : Math.ceilDiv(relays.sources().size(), Layout.RELAYS_PER_SLICE);
   }
 
+  boolean usesRelays() {
+    return chart().relays != null;
+  }
+
   int coordinators() {
     return chart().coordinators;
   }

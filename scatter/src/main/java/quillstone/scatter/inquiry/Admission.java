@@ -1,6 +1,7 @@
 package quillstone.scatter.inquiry;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -23,12 +24,19 @@ final class Admission {
   // Between the two, the share settles where 3 queries in 100 use over 75% of their time.
   private static final double NEAR_MISS_SHARE = 0.75;
   private static final double NEAR_MISSES = 0.03;
-  private static final double SHARE_STEP = 0.01;
+
+  /** It moves with time, not with each query, so that the burst after one stall hardly moves it. */
+  private static final double SHARE_PER_NANO = 1.5 / SECONDS.toNanos(1);
+
+  private static final long MAX_STEP_NANOS = MILLISECONDS.toNanos(5);
+
+  /** Queries that use less of their time than this show that an overload is over. */
+  private static final double EASY_SHARE = 0.25;
 
   /** A queue stands once its head has waited for the share less this. */
   private static final double STANDING_GAP = 0.3;
 
-  private static final double RATE_MEMORY_NANOS = MILLISECONDS.toNanos(500);
+  private static final double RATE_MEMORY_NANOS = SECONDS.toNanos(1);
 
   /** So many may arrive at once at an idle coordinator, for each 250 ms that they can wait. */
   private static final double BURST_PER_NANO = 256.0 / MILLISECONDS.toNanos(250);
@@ -76,6 +84,7 @@ final class Admission {
   private double finished;
 
   private long fadedNanos;
+  private long learntNanos;
 
   /**
    * So many in flight are never refused, which covers rates too low to measure. It shrinks on a
@@ -85,6 +94,7 @@ final class Admission {
 
   Admission(long nowNanos) {
     fadedNanos = nowNanos;
+    learntNanos = nowNanos;
   }
 
   @Nullable Ticket admit(long arrivedNanos, long deadlineNanos, long nowNanos) {
@@ -113,8 +123,14 @@ final class Admission {
       fade(nowNanos);
       finished++;
     }
-    double step = usedShare > NEAR_MISS_SHARE ? -SHARE_STEP : SHARE_STEP * NEAR_MISSES;
-    share = Math.clamp(share + step, STRICT_SHARE, LENIENT_SHARE);
+    double step = SHARE_PER_NANO * Math.min(nowNanos - learntNanos, MAX_STEP_NANOS);
+    double rise = usedShare < EASY_SHARE ? 10 * NEAR_MISSES : NEAR_MISSES;
+    share =
+        Math.clamp(
+            share + (usedShare > NEAR_MISS_SHARE ? -step : rise * step),
+            STRICT_SHARE,
+            LENIENT_SHARE);
+    learntNanos = nowNanos;
     if (usedShare < STRICT_SHARE) {
       allowance = Math.min(MAX_ALLOWANCE, allowance + 1 / allowance);
     } else if (usedShare > NEAR_MISS_SHARE && !ticket.overtaken) {
