@@ -6,6 +6,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import quillstone.http.input.Lines;
 import quillstone.http.input.Names;
@@ -17,8 +19,10 @@ import quillstone.http.server.Parameters;
 import quillstone.http.server.Request;
 import quillstone.http.server.Response;
 import quillstone.http.server.Route;
+import quillstone.model.runtime.Allowance;
 import quillstone.model.schema.Archive;
 import quillstone.model.search.Answer;
+import quillstone.model.search.Finding;
 import quillstone.model.search.Search;
 import quillstone.model.search.Searches;
 
@@ -29,6 +33,9 @@ public final class SearchApi {
   private final Archive archive;
   private final SearchParser parser;
   private final SearchRunner runner;
+
+  /** For findings that wait for the rest of their {@code _msearch}. */
+  private final Allowance waiting = Allowance.shareOfHeap();
 
   public SearchApi(Archive archive, Searches searches) {
     this.archive = archive;
@@ -52,7 +59,7 @@ public final class SearchApi {
 
   private CompletableFuture<Response> search(Request request) {
     Options body = Options.parse("search", request.body());
-    return run(request, parser.search(request.parameters(), body, policy(request)))
+    return run(request, parser.search(request.parameters(), body, policy(request)), _ -> {})
         .thenApply(Result::toResponse);
   }
 
@@ -75,6 +82,7 @@ public final class SearchApi {
   private CompletableFuture<Response> searchMany(Request request) {
     SearchRequest.Policy shared = policy(request);
     var lines = new Lines(request.body());
+    var heldBytes = new AtomicLong();
     // No search starts until every line has proved to be JSON.
     var starters = new ArrayList<Supplier<CompletableFuture<Result>>>();
     do {
@@ -83,10 +91,11 @@ public final class SearchApi {
       }
       Options header = lines.nextOptions();
       Options body = lines.nextOptions();
-      starters.add(() -> searchOneOfMany(request, shared, header, body));
+      starters.add(() -> searchOneOfMany(request, shared, header, body, heldBytes));
     } while (lines.hasMoreThanBlanks());
     List<CompletableFuture<Result>> pending = starters.stream().map(Supplier::get).toList();
     return CompletableFuture.allOf(pending.toArray(CompletableFuture<?>[]::new))
+        .whenComplete((_, _) -> waiting.release(heldBytes.get()))
         .thenApply(
             _ -> {
               List<Result> results = pending.stream().map(CompletableFuture::join).toList();
@@ -96,15 +105,32 @@ public final class SearchApi {
   }
 
   private CompletableFuture<Result> searchOneOfMany(
-      Request request, SearchRequest.Policy shared, Options header, Options body) {
+      Request request,
+      SearchRequest.Policy shared,
+      Options header,
+      Options body,
+      AtomicLong heldBytes) {
     try {
       header.texts("index").forEach(index -> Names.requireSelected(archive, index));
       var _ = header.node("request_cache");
       SearchRequest.Policy policy = SearchParser.policy(shared, header);
       header.finish();
-      return run(request, parser.search(request.parameters(), body, policy));
+      return run(
+          request,
+          parser.search(request.parameters(), body, policy),
+          finding -> hold(finding, heldBytes));
     } catch (ApiException error) {
       return CompletableFuture.completedFuture(Result.failed(error));
+    }
+  }
+
+  private void hold(Finding finding, AtomicLong heldBytes) {
+    long bytes = finding.heapBytes();
+    if (bytes > Finding.SMALL_BYTES) {
+      if (!waiting.tryTake(bytes, 0)) {
+        throw ApiException.overloaded("too many large results are waiting: send fewer at once");
+      }
+      heldBytes.addAndGet(bytes);
     }
   }
 
@@ -129,12 +155,15 @@ public final class SearchApi {
     return SearchParser.policy(SearchParser.DEFAULT_POLICY, url);
   }
 
-  private CompletableFuture<Result> run(Request request, SearchRequest search) {
+  private CompletableFuture<Result> run(
+      Request request, SearchRequest search, Consumer<Finding> onFound) {
     return runner.run(
         request,
         search.search(),
         search.policy(),
-        found ->
-            new SearchResult(archive.name(), search, found, request.arrivalNanos()).toResult());
+        found -> {
+          onFound.accept(found.ranked());
+          return new SearchResult(archive.name(), search, found, request.arrivalNanos()).toResult();
+        });
   }
 }

@@ -36,12 +36,14 @@ final class Collecting {
   private boolean totalExact = true;
   private int window = FIRST_WINDOW;
 
-  Collecting(Archive archive, Task.Rank task, BooleanSupplier abandoned) {
+  Collecting(Archive archive, Task.Rank task, HeldMemory memory, BooleanSupplier abandoned) {
     search = task.search();
     query = new LuceneQuery(archive, search.query(), task.statistics(), abandoned);
     best = new BestHits(archive.mapping(), search, task.floor());
     facets =
-        search.facets().stream().map(facet -> new FacetCounts(archive.mapping(), facet)).toList();
+        search.facets().stream()
+            .map(facet -> new FacetCounts(archive.mapping(), facet, memory))
+            .toList();
     if (!best.needsScores()) {
       mode = ScoreMode.COMPLETE_NO_SCORES;
     } else if (best.byScore() && facets.isEmpty() && search.countUpTo() < Integer.MAX_VALUE) {

@@ -26,7 +26,7 @@ final class Execution implements Scheduler.Work {
 
   /** What all executions of a node share. */
   record Context(
-      Archive archive, Allowance text, Consumer<ShardSet> onFailure, Counter slowSearches) {}
+      Archive archive, Allowance memory, Consumer<ShardSet> onFailure, Counter slowSearches) {}
 
   private enum Stage {
     SHORTCUT,
@@ -41,7 +41,7 @@ final class Execution implements Scheduler.Work {
   private final Job job;
   private final Snapshot snapshot;
   private final Leaves leaves;
-  private final HeldText text;
+  private final HeldMemory memory;
   private ShardSet shards;
   private @Nullable Tally tally;
   private Steps steps = Steps.NONE;
@@ -55,7 +55,7 @@ final class Execution implements Scheduler.Work {
     this.shards = shards;
     this.snapshot = snapshot;
     leaves = new Leaves(snapshot);
-    text = new HeldText(context.text());
+    memory = new HeldMemory(context.memory());
   }
 
   @Override
@@ -78,7 +78,7 @@ final class Execution implements Scheduler.Work {
     } catch (TooComplexToDeterminizeException _) {
       finding = new Finding.Rejected("a wildcard pattern is too complex");
     } catch (CancellationException _) {
-      // Abandoned in the middle of a step, or left no room for its text.
+      // Abandoned in the middle of a step, or left no memory.
     } catch (IOException | RuntimeException | Error e) {
       LOG.warn("A search of shards {} failed", shards, e);
       context.onFailure().accept(shards);
@@ -110,7 +110,7 @@ final class Execution implements Scheduler.Work {
       tally =
           switch (job.task()) {
             case Task.Rank rank ->
-                new Ranking(context.archive(), rank, snapshot, text, job::abandoned);
+                new Ranking(context.archive(), rank, snapshot, memory, job::abandoned);
             case Task.Measure measure ->
                 new Measuring(context.archive().mapping(), measure.terms(), snapshot);
           };
@@ -149,7 +149,7 @@ final class Execution implements Scheduler.Work {
 
   private void finish(@Nullable Finding finding) {
     snapshot.close();
-    text.close();
+    memory.close();
     try {
       if (finding == null) {
         job.decline(shards);

@@ -14,6 +14,7 @@ import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.index.SortedSetDocValues;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Facet;
+import quillstone.model.search.Finding;
 import quillstone.model.search.Value;
 
 /** One facet's buckets. */
@@ -35,8 +36,11 @@ final class FacetCounts {
   private final boolean keyword;
   private final Map<Value, Long> texts = new LinkedHashMap<>();
   private final LongLongHashMap numbers = new LongLongHashMap();
+  private final HeldMemory memory;
+  private int bucketCount;
 
-  FacetCounts(Mapping mapping, Facet facet) {
+  FacetCounts(Mapping mapping, Facet facet, HeldMemory memory) {
+    this.memory = memory;
     this.facet = facet;
     field =
         switch (facet) {
@@ -62,6 +66,8 @@ final class FacetCounts {
   }
 
   private InLeaf keywords(SortedSetDocValues values) {
+    long leafBytes = values.getValueCount() * Integer.BYTES;
+    memory.add(leafBytes);
     int[] byOrdinal = new int[Math.toIntExact(values.getValueCount())];
     return new InLeaf() {
       @Override
@@ -79,9 +85,10 @@ final class FacetCounts {
           if (byOrdinal[ordinal] > 0) {
             var text = new Value.Text(values.lookupOrd(ordinal).utf8ToString());
             texts.merge(text, (long) byOrdinal[ordinal], Long::sum);
-            requireWithinLimit(texts.size());
+            grownTo(texts.size());
           }
         }
+        memory.subtract(leafBytes);
       }
     };
   }
@@ -95,7 +102,7 @@ final class FacetCounts {
         long bucket = bucketOf(values.nextValue());
         if (i == 0 || bucket != previous) {
           numbers.addTo(bucket, 1);
-          requireWithinLimit(numbers.size());
+          grownTo(numbers.size());
         }
         previous = bucket;
       }
@@ -121,7 +128,9 @@ final class FacetCounts {
     };
   }
 
-  private void requireWithinLimit(int buckets) {
+  private void grownTo(int buckets) {
+    memory.add((buckets - bucketCount) * Finding.ITEM_BYTES);
+    bucketCount = buckets;
     if (buckets > MAX_BUCKETS) {
       throw new TooMuchWorkException(
           "the aggregation on [" + field + "] has more than " + MAX_BUCKETS + " buckets");

@@ -34,22 +34,22 @@ final class Fetcher {
       byte[] caption,
       IOSupplier<Held> held) {}
 
-  private final HeldText text;
+  private final HeldMemory memory;
   private final SourceFilter filter;
   private final @Nullable Summary summaries;
   private final @Nullable Highlighter highlighter;
 
   private boolean readsBodies;
 
-  Fetcher(Mapping mapping, Search search, HeldText text) {
-    this.text = text;
+  Fetcher(Mapping mapping, Search search, HeldMemory memory) {
+    this.memory = memory;
     Fetch fetch = search.fetch();
     filter = new SourceFilter(fetch.includes(), fetch.excludes());
     summaries = fetch.source() ? new Summary(filter) : null;
     highlighter =
         fetch.highlights().isEmpty()
             ? null
-            : new Highlighter(mapping, search.query(), fetch.highlights(), text::add);
+            : new Highlighter(mapping, search.query(), fetch.highlights(), memory::addText);
   }
 
   /** Whether the last hit needed its body. */
@@ -64,7 +64,7 @@ final class Fetcher {
     byte[] body = readsBodies ? winner.held.get().body() : NO_SOURCE;
     if (source == null) {
       source = filter.apply(body);
-      text.add(source.length);
+      memory.addText(source.length);
     }
     return new Hit(
         winner.shard,

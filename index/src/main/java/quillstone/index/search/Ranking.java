@@ -27,7 +27,7 @@ final class Ranking implements Tally {
   private final Archive archive;
   private final Task.Rank task;
   private final Snapshot snapshot;
-  private final HeldText text;
+  private final HeldMemory memory;
   private final BooleanSupplier abandoned;
   private final List<Hit> hits = new ArrayList<>();
   private @Nullable List<Match> matches;
@@ -37,13 +37,14 @@ final class Ranking implements Tally {
       Archive archive,
       Task.Rank task,
       Snapshot snapshot,
-      HeldText text,
+      HeldMemory memory,
       BooleanSupplier abandoned) {
     this.archive = archive;
     this.task = task;
     this.snapshot = snapshot;
-    this.text = text;
+    this.memory = memory;
     this.abandoned = abandoned;
+    memory.add(task.search().limit() * Finding.ITEM_BYTES);
   }
 
   @Override
@@ -62,7 +63,7 @@ final class Ranking implements Tally {
 
   @Override
   public Steps conclude() throws IOException {
-    var fetcher = new Fetcher(archive.mapping(), task.search(), text);
+    var fetcher = new Fetcher(archive.mapping(), task.search(), memory);
     List<Winner> winners = matches == null ? collecting().winners() : winners(matches);
     // Unpacking or highlighting a long filing takes milliseconds, and a title takes no time.
     return () -> {
@@ -106,7 +107,7 @@ final class Ranking implements Tally {
 
   private Collecting collecting() {
     if (collecting == null) {
-      collecting = new Collecting(archive, task, abandoned);
+      collecting = new Collecting(archive, task, memory, abandoned);
     }
     return collecting;
   }

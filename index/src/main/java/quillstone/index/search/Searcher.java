@@ -13,9 +13,6 @@ import quillstone.model.store.ShardSearcher;
 
 /** Searches the shards of a ledger. */
 public final class Searcher implements ShardSearcher, AutoCloseable {
-  /** While other searches hold this much fetched text, one that needs more is declined. */
-  private static final long TEXT_BYTES = Runtime.getRuntime().maxMemory() / 16;
-
   private final Ledger ledger;
   private final Pace pace;
   private final Scheduler scheduler;
@@ -38,7 +35,7 @@ public final class Searcher implements ShardSearcher, AutoCloseable {
     context =
         new Execution.Context(
             archive,
-            new Allowance(TEXT_BYTES),
+            Allowance.shareOfHeap(),
             onFailure,
             meters.counter("quillstone.index.searches.lucene"));
   }

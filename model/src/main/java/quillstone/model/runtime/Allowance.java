@@ -14,6 +14,11 @@ public final class Allowance {
     this.limitBytes = limitBytes;
   }
 
+  /** A sixteenth of this process's heap. */
+  public static Allowance shareOfHeap() {
+    return new Allowance(Runtime.getRuntime().maxMemory() / 16);
+  }
+
   /**
    * Takes the bytes, unless the limit is reached by all but {@code exemptBytes} of what is held.
    */

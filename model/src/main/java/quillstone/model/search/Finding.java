@@ -11,6 +11,12 @@ public sealed interface Finding {
   /** The most text in one finding, well within what the network carries. */
   long MAX_TEXT_BYTES = 100 << 20;
 
+  /** The heap that any search may hold. What it needs beyond that, it shares with the others. */
+  long SMALL_BYTES = 64 << 10;
+
+  /** About the heap of one hit without its text, or of one bucket. */
+  long ITEM_BYTES = 150;
+
   /**
    * The best hits, in {@link HitOrder}.
    *
@@ -30,6 +36,15 @@ public sealed interface Finding {
         bytes += hit.textBytes();
       }
       return bytes;
+    }
+
+    @Override
+    public long heapBytes() {
+      long items = hits.size();
+      for (Map<Value, Long> buckets : facets) {
+        items += buckets.size();
+      }
+      return items * ITEM_BYTES + textBytes();
     }
 
     private Ranked plus(Ranked other, Search search) {
@@ -73,6 +88,11 @@ public sealed interface Finding {
 
   /** About how much of the documents' text it carries. */
   default long textBytes() {
+    return 0;
+  }
+
+  /** About how much heap it takes, where that may be much. */
+  default long heapBytes() {
     return 0;
   }
 

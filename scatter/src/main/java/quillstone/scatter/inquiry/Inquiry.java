@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.Evidence;
+import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.Loop;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Coverage;
@@ -19,7 +20,8 @@ import quillstone.scatter.message.Part;
 /** One admitted query, from the moment that its statistics are known to its answer. */
 final class Inquiry {
   /** What all of a coordinator's inquiries share. */
-  record Context(Loop loop, Dispatcher dispatcher, TextPolicy text, Outcomes outcomes) {}
+  record Context(
+      Loop loop, Allowance memory, Dispatcher dispatcher, TextPolicy text, Outcomes outcomes) {}
 
   /** When text has a round of its own, ranking may take this share of the time. */
   private static final double RANKING_SHARE = 0.75;
@@ -144,6 +146,7 @@ final class Inquiry {
     var round =
         new Round(
             task,
+            context.memory,
             this::stall,
             ended -> {
               noteLaggards(ended);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import quillstone.model.freshness.Evidence;
 import quillstone.model.freshness.EvidenceSource;
+import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.Loop;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Search;
@@ -44,8 +45,10 @@ public final class Reception {
     this.evidenceSource = evidenceSource;
 
     this.admission = new Admission(loop.nanos());
-    this.surveyor = new Surveyor(loop, dispatcher, meters);
-    this.context = new Inquiry.Context(loop, dispatcher, new TextPolicy(), new Outcomes(meters));
+    var memory = Allowance.shareOfHeap();
+    this.surveyor = new Surveyor(loop, memory, dispatcher, meters);
+    this.context =
+        new Inquiry.Context(loop, memory, dispatcher, new TextPolicy(), new Outcomes(meters));
     this.nextBatchNanos = loop.nanos();
   }
 

@@ -2,6 +2,8 @@ package quillstone.scatter.inquiry;
 
 import java.util.function.Consumer;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.runtime.Allowance;
+import quillstone.model.search.Finding;
 import quillstone.model.search.Task;
 import quillstone.scatter.dispatch.Gather;
 import quillstone.scatter.message.Part;
@@ -9,13 +11,16 @@ import quillstone.scatter.message.Part;
 /** Joins the parts of one gather, and checks the guesses that it was sent with. */
 final class Round implements Gather.Listener {
   private final Task task;
+  private final Allowance memory;
   private final Runnable onStall;
   private final Consumer<Round> onEnd;
+  private long heldBytes;
   private Part all;
   private Part exact;
   private String laggards = "";
 
-  Round(Task task, Runnable onStall, Consumer<Round> onEnd) {
+  Round(Task task, Allowance memory, Runnable onStall, Consumer<Round> onEnd) {
+    this.memory = memory;
     this.task = task;
     this.onStall = onStall;
     this.onEnd = onEnd;
@@ -39,6 +44,13 @@ final class Round implements Gather.Listener {
 
   @Override
   public void found(Part part) {
+    long bytes = part.finding().heapBytes();
+    if (bytes > Finding.SMALL_BYTES) {
+      if (!memory.tryTake(bytes, heldBytes)) {
+        return; // Its shards stay out of the result, which is then partial.
+      }
+      heldBytes += bytes;
+    }
     all = all.plus(part, task).withinTextLimit();
     // Whatever a short list left out ranks below every hit that is here.
     boolean mayLackHits =
@@ -57,6 +69,7 @@ final class Round implements Gather.Listener {
   @Override
   public void ended(ShardSet missing, String laggards) {
     this.laggards = laggards;
+    memory.release(heldBytes);
     onEnd.accept(this);
   }
 }

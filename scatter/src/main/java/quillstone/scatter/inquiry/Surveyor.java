@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.Evidence;
+import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.Loop;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Query;
@@ -45,12 +46,14 @@ final class Surveyor {
   }
 
   private final Loop loop;
+  private final Allowance memory;
   private final Dispatcher dispatcher;
   private final StatisticsCache cache = new StatisticsCache();
   private final Counter cached;
   private final Counter surveyed;
 
-  Surveyor(Loop loop, Dispatcher dispatcher, MeterRegistry meters) {
+  Surveyor(Loop loop, Allowance memory, Dispatcher dispatcher, MeterRegistry meters) {
+    this.memory = memory;
     this.loop = loop;
     this.dispatcher = dispatcher;
     cached = meters.counter("quillstone.search.statistics", "from", "cache");
@@ -107,6 +110,7 @@ final class Surveyor {
     var round =
         new Round(
             task,
+            memory,
             () -> survey.waiters.forEach(waiter -> waiter.inquiry.stall()),
             ended -> {
               if (ended.exact().finding() instanceof Finding.Measured(Statistics statistics)

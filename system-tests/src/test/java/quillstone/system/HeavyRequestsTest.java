@@ -1,0 +1,85 @@
+package quillstone.system;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quillstone.system.harness.Http;
+import quillstone.system.harness.RunningCluster;
+
+/** Each of these requests asks for more than a node's whole heap, and no node may stop. */
+class HeavyRequestsTest {
+  private static RunningCluster cluster;
+  private final Http http = cluster.http("n1");
+
+  @BeforeAll
+  static void start(@TempDir Path folder) {
+    cluster = new RunningCluster(folder, 3, 4, "--heap", "512m");
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+  }
+
+  @AfterEach
+  void everyNodeStillTakesWrites() {
+    for (String node : cluster.names()) {
+      assertThat(cluster.http(node).put("small", "text").status()).isIn(200, 201);
+    }
+  }
+
+  @Test
+  void aDocumentOfMillionsOfDifferentWordsIsRefused() {
+    String words = each(2_000_000, word -> Integer.toString(word, 36), " ");
+
+    assertThat(put("words", "{\"body\":\"" + words + "\"}").status()).isEqualTo(400);
+  }
+
+  @Test
+  void readsOfManyLargeDocumentsAreRefused() {
+    String source = "{\"kind\":\"large\",\"unindexed\":\"" + "x".repeat(12 << 20) + "\"}";
+    for (int i = 0; i < 48; i++) {
+      assertThat(put("large" + i, source).status()).isEqualTo(201);
+    }
+    String ids = each(48, "\"large%d\""::formatted, ",");
+
+    assertThat(http.get("/archive/_search?q=kind:large&size=48&timeout=30s").text())
+        .contains("more than 100 MiB of text");
+    assertThat(http.post("/archive/_mget?timeout=30s", "{\"ids\":[" + ids + "]}").status())
+        .isEqualTo(400);
+  }
+
+  @Test
+  void manySearchesWithManyBucketsAreAnsweredOrRefused() {
+    String values = each(30_000, "\"v%d\""::formatted, ",");
+    assertThat(put("values", "{\"source\":[" + values + "]}").status()).isEqualTo(201);
+    String aggs = each(16, "\"a%d\":{\"terms\":{\"field\":\"source\"}}"::formatted, ",");
+    String search = "{}\n{\"timeout\":\"5s\",\"size\":0,\"aggs\":{" + aggs + "}}\n";
+
+    Http.Reply reply = http.post("/archive/_msearch", search.repeat(256));
+
+    // Whether enough of them finish to pass the limit on a response depends on the machine's speed.
+    if (reply.status() == 200) {
+      assertThat(reply.json().required("responses")).hasSize(256);
+    } else {
+      assertThat(reply.text()).contains("the response would pass this node's limit");
+    }
+  }
+
+  private Http.Reply put(String id, String source) {
+    return http.send("PUT", "/archive/_doc/" + id + "?timeout=60s", source);
+  }
+
+  private static String each(int count, IntFunction<String> text, String separator) {
+    return IntStream.range(0, count).mapToObj(text).collect(joining(separator));
+  }
+}
