@@ -48,9 +48,8 @@ public final class Checker {
       @Option(names = "--launcher", defaultValue = "${sys:quillstone.launcher}") Path launcher)
       throws IOException, InterruptedException {
     Path dir = trial.createDir();
-    try (var cluster = new LocalCluster(launcher, dir)) {
-      Runtime.getRuntime().addShutdownHook(new Thread(cluster::close));
-      cluster.up(nodes, shards, port, heap);
+    try (var cluster = new LocalCluster(launcher, dir, port)) {
+      cluster.up(nodes, shards, heap);
       Trial.Harm harm =
           (workload, history) ->
               new Nemesis(cluster, workload, history, System.out::println, trial.seed)

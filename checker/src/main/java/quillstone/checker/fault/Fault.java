@@ -44,6 +44,8 @@ public enum Fault {
   COLD_START_WITHOUT_ONE,
   /** While nothing is written, two of the trio lose their disks. One at most is a controller. */
   TWO_EMPTY_DISKS,
+  /** A backup is taken while a node lags, and restored to a new cluster with later takedowns. */
+  BACKUP_AND_RESTORE,
   /** A node is drained, another is killed meanwhile, and the drain is cancelled. */
   DRAIN,
   /** A node is killed and then drained, so its replicas are rebuilt. It returns with stale ones. */

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import quillstone.checker.load.Endpoint;
 
@@ -20,8 +22,11 @@ import quillstone.checker.load.Endpoint;
  * any may call {@link #coordinators} and {@link #close}.
  */
 public final class LocalCluster implements AutoCloseable {
+  private static final String BACKUP = "backup";
+  private static final String TAKEDOWNS = "takedowns.ndjson";
   private static final ObjectMapper JSON = new ObjectMapper();
 
+  private final int port;
   private final Path launcher;
   private final Path dir;
   private final Shell shell;
@@ -40,14 +45,16 @@ public final class LocalCluster implements AutoCloseable {
   @JsonIgnoreProperties(ignoreUnknown = true)
   private record Listing(List<Node> nodes) {}
 
-  public LocalCluster(Path launcher, Path workDir) {
+  /** It uses the ports from {@code port}, or any that are free if that is 0. */
+  public LocalCluster(Path launcher, Path workDir, int port) {
+    this.port = port;
     this.launcher = launcher;
     dir = workDir.resolve("cluster");
     shell = new Shell(workDir.resolve("commands.log"));
   }
 
-  public void up(int nodes, int shards, int port, String heap)
-      throws IOException, InterruptedException {
+  public void up(int nodes, int shards, String heap) throws IOException, InterruptedException {
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     int first = port == 0 ? freePorts(4 * nodes) : port;
     quillstone(
         List.of("cluster", "up", "--faults", "--erase-within-seconds", "20"),
@@ -57,11 +64,11 @@ public final class LocalCluster implements AutoCloseable {
   /** The first of a run of free ports, below those that the system gives to outgoing sockets. */
   private static int freePorts(int count) {
     int first = ThreadLocalRandom.current().nextInt(20_000, 30_000);
-    for (int port = first; port < first + count; port++) {
+    for (int next = first; next < first + count; next++) {
       try {
-        new ServerSocket(port, 1, InetAddress.getLoopbackAddress()).close();
+        new ServerSocket(next, 1, InetAddress.getLoopbackAddress()).close();
       } catch (IOException inUse) {
-        first = port + 1;
+        first = next + 1;
       }
     }
     return first;
@@ -77,6 +84,41 @@ public final class LocalCluster implements AutoCloseable {
 
   List<Node> nodes() {
     return nodes;
+  }
+
+  List<String> all() {
+    return names(_ -> true);
+  }
+
+  List<String> others(String name) {
+    return names(node -> !node.name().equals(name));
+  }
+
+  List<String> names(Predicate<Node> test) {
+    return nodes.stream().filter(test).map(Node::name).toList();
+  }
+
+  /** Returns a new folder that holds a backup. */
+  Path backUp() throws IOException, InterruptedException {
+    Path folder = Files.createTempDirectory(dir.getParent(), "restore");
+    quillstone(List.of("backup"), List.of(folder.resolve(BACKUP)));
+    return folder;
+  }
+
+  void exportTakedowns(Path folder) throws IOException, InterruptedException {
+    quillstone(List.of("receipts"), List.of("--out", folder.resolve(TAKEDOWNS)));
+  }
+
+  /** Another cluster, not yet started, in a folder that {@link #backUp} gave. */
+  LocalCluster beside(Path folder) {
+    return new LocalCluster(launcher, folder, port == 0 ? 0 : port + 4 * nodes.size());
+  }
+
+  void upFromBackup(int shards) throws IOException, InterruptedException {
+    up(3, shards, "512m");
+    quillstone(
+        List.of("restore"),
+        List.of(dir.resolveSibling(BACKUP), "--takedowns", dir.resolveSibling(TAKEDOWNS)));
   }
 
   Shell shell() {
@@ -176,5 +218,6 @@ public final class LocalCluster implements AutoCloseable {
     // A node that is being launched is not listed yet.
     ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
     nodes.forEach(node -> ProcessHandle.of(node.pid()).ifPresent(ProcessHandle::destroyForcibly));
+    nodes = List.of();
   }
 }

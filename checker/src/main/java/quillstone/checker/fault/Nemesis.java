@@ -1,8 +1,7 @@
 package quillstone.checker.fault;
 
-import static java.util.function.Predicate.not;
-
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -14,11 +13,10 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import quillstone.checker.fault.LocalCluster.Node;
 import quillstone.checker.fault.Status.StuckException;
 import quillstone.checker.history.Event;
 import quillstone.checker.history.Event.Phase;
+import quillstone.checker.load.BackupReader;
 import quillstone.checker.load.Workload;
 
 /**
@@ -38,7 +36,7 @@ public final class Nemesis {
   private final Disks disks;
   private final int maxNodes;
   private Map<Integer, Set<String>> placement = Map.of();
-  private String phaseName = "";
+  private Strikes strikes;
 
   public Nemesis(
       LocalCluster cluster,
@@ -53,6 +51,7 @@ public final class Nemesis {
     status = new Status(cluster::coordinators);
     random = new Random(seed);
     disks = new Disks(cluster, random);
+    strikes = new Strikes("no fault", cluster, placement, random, history);
     maxNodes = cluster.nodes().size() + MAX_ADDED_NODES;
   }
 
@@ -68,7 +67,8 @@ public final class Nemesis {
       history.accept(Phase.of("no fault"));
       awaitSteadyPlacement();
       Fault fault = round.get(i % round.size());
-      phaseName = fault.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+      String phase = fault.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+      strikes = new Strikes(phase, cluster, placement, random, history);
       inflict(fault);
       history.accept(Phase.of("healing"));
       status.awaitHealthy();
@@ -90,59 +90,62 @@ public final class Nemesis {
     String c = trio.getLast();
     List<String> two = trio.subList(0, 2);
     List<String> leader = List.of(status.leader().orElse(c));
-    List<String> rack = names(node -> node.rack().equals(cluster.node(c).rack()));
+    List<String> rack = cluster.names(node -> node.rack().equals(cluster.node(c).rack()));
     switch (fault) {
       case STALE_LEFT_ALONE -> pauseAroundStale(c, two);
       case STALE_WITHOUT_CONTROLLERS ->
           pauseAroundStale(
               c,
-              names(
+              cluster.names(
                   n ->
                       !n.name().equals(c)
                           && (n.isController() || n.name().equals(two.getFirst()))));
-      case ISOLATE -> inject(List.of(c), cut(c, "both"));
-      case ISOLATE_LEADER -> inject(leader, cut(leader.getFirst(), "both"));
-      case ONE_WAY_CUT -> inject(List.of(c), cut(c, random.nextBoolean() ? "in" : "out"));
-      case STALL_DISK -> inject(List.of(c), Map.of("kind", "disk_stall"));
-      case STALL_LEADER -> inject(leader, Map.of("kind", "disk_stall"));
-      case LAG_RACK -> inject(rack, Map.of("kind", "lag"));
+      case ISOLATE -> strikes.inject(List.of(c), strikes.cut(c, "both"));
+      case ISOLATE_LEADER -> strikes.inject(leader, strikes.cut(leader.getFirst(), "both"));
+      case ONE_WAY_CUT ->
+          strikes.inject(List.of(c), strikes.cut(c, random.nextBoolean() ? "in" : "out"));
+      case STALL_DISK -> strikes.inject(List.of(c), Map.of("kind", "disk_stall"));
+      case STALL_LEADER -> strikes.inject(leader, Map.of("kind", "disk_stall"));
+      case LAG_RACK -> strikes.inject(rack, Strikes.LAG);
       case SLOW_SHARDS ->
-          inject(all(), Map.of("kind", "slow_shards", "share", 0.01, "delay_ms", 1000));
-      case PAUSE_NODE -> pause(List.of(c));
-      case PAUSE_LEADER -> pause(leader);
-      case PAUSE_RACK -> pause(rack);
-      case KILL_NODE -> restart(List.of(c));
-      case KILL_LEADER -> restart(leader);
-      case KILL_RACK -> restart(rack);
-      case NO_MAJORITY -> restart(two);
-      case KILL_CLUSTER -> restart(all());
-      case COLD_START_WITHOUT_ONE -> restartInTwoSteps(others(c), List.of(c));
+          strikes.inject(
+              cluster.all(), Map.of("kind", "slow_shards", "share", 0.01, "delay_ms", 1000));
+      case PAUSE_NODE -> strikes.pause(List.of(c));
+      case PAUSE_LEADER -> strikes.pause(leader);
+      case PAUSE_RACK -> strikes.pause(rack);
+      case KILL_NODE -> strikes.restart(List.of(c));
+      case KILL_LEADER -> strikes.restart(leader);
+      case KILL_RACK -> strikes.restart(rack);
+      case NO_MAJORITY -> strikes.restart(two);
+      case KILL_CLUSTER -> strikes.restart(cluster.all());
+      case COLD_START_WITHOUT_ONE -> strikes.restartInTwoSteps(cluster.others(c), List.of(c));
       case STALE_RETURNS_FIRST -> {
-        makeStale(c);
-        restartInTwoSteps(List.of(c), two);
+        strikes.makeStale(c);
+        strikes.restartInTwoSteps(List.of(c), two);
       }
       case OLD_DISK_OUTVOTES -> oldDiskOutvotes(trio.get(0), trio.get(1), c);
       case OLD_DISK -> {
         if (!disks.hasCopy(c)) {
-          announce(List.of(c));
+          strikes.announce(List.of(c));
           disks.copy(c);
-          hold();
+          strikes.hold();
         }
-        kill(List.of(c));
+        strikes.kill(List.of(c));
         disks.restoreCopy(c);
         cluster.start(List.of(c));
       }
       case EMPTY_DISK_TWICE -> {
         returnEmpty(List.of(c));
         Thread.sleep(1500 + random.nextInt(4000));
-        restart(List.of(c));
+        strikes.restart(List.of(c));
       }
       case TWO_EMPTY_DISKS -> twoEmptyDisks();
       case CORRUPT_FILE -> {
-        kill(List.of(c));
+        strikes.kill(List.of(c));
         out.accept("  " + disks.corrupt(c));
         cluster.start(List.of(c));
       }
+      case BACKUP_AND_RESTORE -> backUpAndRestore(c);
       case RANDOM_CUTS -> randomCuts();
       case SHORT_PAUSES -> shortPauses();
       case DRAIN -> drain(c, rack, trio.getFirst());
@@ -154,11 +157,10 @@ public final class Nemesis {
   private void drain(String node, List<String> rack, String peer)
       throws IOException, InterruptedException, StuckException {
     if (rack.size() > 1) {
-      announce(List.of());
+      strikes.announce(List.of());
       cluster.setDraining(peer, node, true);
       Thread.sleep(random.nextInt(2000));
-      placement = Map.of(); // Replicas are moving, so it is not known which shards lack a majority.
-      restart(List.of(peer));
+      strikes.whileReplicasMove().restart(List.of(peer));
       status.awaitReplicas(node, held -> held == 0);
       takeBack(node);
     }
@@ -167,7 +169,7 @@ public final class Nemesis {
   private void rebuild(String node, List<String> rack, String peer)
       throws IOException, InterruptedException, StuckException {
     if (rack.size() > 1) {
-      kill(List.of(node));
+      strikes.kill(List.of(node));
       cluster.setDraining(peer, node, true);
       status.awaitReplicas(node, held -> held == 0);
       cluster.start(List.of(node));
@@ -178,6 +180,7 @@ public final class Nemesis {
   private void takeBack(String node) throws IOException, InterruptedException, StuckException {
     status.awaitHealthy();
     cluster.setDraining(node, node, false);
+    placement = Map.of();
     status.awaitReplicas(node, held -> held > 0);
   }
 
@@ -185,34 +188,28 @@ public final class Nemesis {
       throws IOException, InterruptedException, StuckException {
     if (cluster.nodes().size() < maxNodes) {
       cluster.addNode(rack);
-      inject(List.of(laggard), Map.of("kind", "lag"));
-      status.awaitReplicas(all().getLast(), held -> held > 0);
+      strikes.inject(List.of(laggard), Strikes.LAG);
+      status.awaitReplicas(cluster.all().getLast(), held -> held > 0);
     }
-  }
-
-  private void makeStale(String node) throws IOException, InterruptedException {
-    announce(List.of(node));
-    cluster.inject(node, Map.of("kind", "lag"));
-    Thread.sleep(2000);
   }
 
   private void pauseAroundStale(String stale, List<String> paused)
       throws IOException, InterruptedException {
-    makeStale(stale);
-    pause(paused);
+    strikes.makeStale(stale);
+    strikes.pause(paused);
     cluster.clearFaults(List.of(stale));
   }
 
   private void oldDiskOutvotes(String a, String b, String c)
       throws IOException, InterruptedException {
-    announce(List.of(b, c));
+    strikes.announce(List.of(b, c));
     disks.copy(b);
-    cluster.inject(c, cut(c, "both"));
+    cluster.inject(c, strikes.cut(c, "both"));
     // Often less than the 2 s between reports, so that nobody can tell that the disk is old.
     Thread.sleep(500 + random.nextInt(2500));
     cluster.signal("STOP", List.of(a));
     cluster.kill(List.of(b));
-    announce(List.of(a, b));
+    strikes.announce(List.of(a, b));
     disks.restoreCopy(b);
     cluster.clearFaults(List.of(c));
     cluster.start(List.of(b));
@@ -236,115 +233,51 @@ public final class Nemesis {
     workload.setWriting(true);
   }
 
+  private void backUpAndRestore(String laggard)
+      throws IOException, InterruptedException, StuckException {
+    strikes.makeStale(laggard);
+    BackupReader reader = workload.beforeBackup();
+    Path folder = cluster.backUp();
+    strikes.hold();
+    reader.beforeExport();
+    cluster.exportTakedowns(folder);
+    cluster.clearFaults(List.of(laggard));
+    try (LocalCluster restored = cluster.beside(folder)) {
+      restored.upFromBackup(placement.size());
+      if (!reader.readFrom(restored.coordinators().getFirst())) {
+        throw new StuckException("A restored cluster does not answer.");
+      }
+    }
+  }
+
   private void randomCuts() throws IOException, InterruptedException {
-    announce(List.of());
+    strikes.announce(List.of());
     for (int second = 0; second < 8; second++) {
-      for (String node : all()) {
-        List<String> peers = shuffled(others(node)).subList(0, 1 + random.nextInt(2));
+      for (String node : cluster.all()) {
+        List<String> peers = shuffled(cluster.others(node)).subList(0, 1 + random.nextInt(2));
         cluster.inject(node, Map.of("kind", "cut", "peers", peers, "direction", pick(DIRECTIONS)));
       }
       Thread.sleep(1000);
-      cluster.clearFaults(all());
+      cluster.clearFaults(cluster.all());
     }
   }
 
   private void shortPauses() throws IOException, InterruptedException {
-    announce(List.of());
+    strikes.announce(List.of());
     for (int i = 0; i < 12; i++) {
-      List<String> node = List.of(pick(all()));
+      List<String> node = List.of(pick(cluster.all()));
       cluster.signal("STOP", node);
       Thread.sleep(50 + random.nextInt(950));
       cluster.signal("CONT", node);
     }
   }
 
-  private void inject(List<String> nodes, Map<String, ?> fault)
-      throws IOException, InterruptedException {
-    announce(nodes.equals(all()) ? List.of() : nodes);
-    for (String node : nodes) {
-      cluster.inject(node, fault);
-    }
-    hold();
-    cluster.clearFaults(nodes);
-  }
-
-  private void pause(List<String> nodes) throws IOException, InterruptedException {
-    announce(nodes);
-    cluster.signal("STOP", nodes);
-    holdDown(nodes);
-    cluster.signal("CONT", nodes);
-  }
-
-  private void restart(List<String> nodes) throws IOException, InterruptedException {
-    kill(nodes);
-    holdDown(nodes);
-    cluster.start(nodes);
-  }
-
-  private void restartInTwoSteps(List<String> first, List<String> later)
-      throws IOException, InterruptedException {
-    kill(names(node -> first.contains(node.name()) || later.contains(node.name())));
-    cluster.start(first);
-    Thread.sleep(12_000);
-    cluster.start(later);
-  }
-
   private void returnEmpty(List<String> nodes) throws IOException, InterruptedException {
-    kill(nodes);
+    strikes.kill(nodes);
     for (String node : nodes) {
       disks.empty(node);
     }
     cluster.start(nodes);
-  }
-
-  private void kill(List<String> nodes) throws IOException, InterruptedException {
-    announce(nodes);
-    cluster.kill(nodes);
-  }
-
-  /** Waits, and tells the judge which shards lack a majority for that time. */
-  private void holdDown(List<String> down) throws InterruptedException {
-    List<Integer> withoutMajority =
-        placement.entrySet().stream()
-            .filter(shard -> shard.getValue().stream().filter(not(down::contains)).count() < 2)
-            .map(Map.Entry::getKey)
-            .toList();
-    if (withoutMajority.isEmpty()) {
-      hold();
-      return;
-    }
-    Thread.sleep(200); // A signal takes a moment to reach every thread.
-    history.accept(new Phase(phaseName, System.currentTimeMillis(), urls(down), withoutMajority));
-    hold();
-    announce(down);
-  }
-
-  private void hold() throws InterruptedException {
-    Thread.sleep(3000 + random.nextInt(3000));
-  }
-
-  private void announce(List<String> struck) {
-    history.accept(new Phase(phaseName, System.currentTimeMillis(), urls(struck), List.of()));
-  }
-
-  private Map<String, ?> cut(String node, String direction) {
-    return Map.of("kind", "cut", "peers", others(node), "direction", direction);
-  }
-
-  private List<String> urls(List<String> nodes) {
-    return nodes.stream().map(name -> cluster.node(name).http()).toList();
-  }
-
-  private List<String> all() {
-    return names(_ -> true);
-  }
-
-  private List<String> others(String name) {
-    return names(node -> !node.name().equals(name));
-  }
-
-  private List<String> names(Predicate<Node> test) {
-    return cluster.nodes().stream().filter(test).map(Node::name).toList();
   }
 
   private <T> T pick(List<T> items) {

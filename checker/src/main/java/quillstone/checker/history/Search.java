@@ -26,6 +26,11 @@ public record Search(
     COUNT
   }
 
+  /** Asks patiently for all of the {@link #WIDE} documents from a key, or nothing. */
+  public static Search ofWholeBlock(int firstKey) {
+    return new Search(Shape.MATCH, firstKey, WIDE, ANY_COLOUR, WIDE + 1, 5000, /* strict= */ true);
+  }
+
   /** The first key that can be a hit. A second page starts half way. */
   public int firstHitKey() {
     return shape == Shape.SECOND_PAGE ? firstKey + span / 2 : firstKey;

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import quillstone.checker.history.Event;
@@ -68,8 +69,17 @@ public final class Clients {
   }
 
   List<Result> search(Endpoint via, List<Search> searches) {
+    return beginSearch(via.url(), searches).apply(via);
+  }
+
+  /** Records the request now, and sends it when the result is applied. */
+  Function<Endpoint, List<Result>> beginSearch(String name, List<Search> searches) {
     long id = ids.incrementAndGet();
-    history.accept(new Event.Searching(id, via.url(), searches));
+    history.accept(new Event.Searching(id, name, searches));
+    return via -> finishSearch(id, via, searches);
+  }
+
+  private List<Result> finishSearch(long id, Endpoint via, List<Search> searches) {
     Items<Result> got =
         exchange(
             id,
@@ -84,8 +94,16 @@ public final class Clients {
 
   /** Reads the list of takedowns, up to the first page that fails. */
   Event.Listed listTakedowns(Endpoint via) {
+    return beginListing(via.url()).apply(via);
+  }
+
+  Function<Endpoint, Event.Listed> beginListing(String name) {
     long id = ids.incrementAndGet();
-    history.accept(new Event.Listing(id, via.url()));
+    history.accept(new Event.Listing(id, name));
+    return via -> finishListing(id, via);
+  }
+
+  private Event.Listed finishListing(long id, Endpoint via) {
     var receipts = new ArrayList<Receipt>();
     ItemReader<JsonNode> reader =
         (_, status, page) -> {

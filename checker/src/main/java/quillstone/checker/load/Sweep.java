@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import quillstone.checker.history.Event;
 import quillstone.checker.history.Receipt;
 import quillstone.checker.history.Search;
-import quillstone.checker.history.Search.Shape;
 import quillstone.checker.history.Write;
 import quillstone.checker.judge.Outcome;
 
@@ -50,9 +49,7 @@ public record Sweep(
     untilServed(
         "complete searches",
         first -> {
-          var all =
-              new Search(
-                  Shape.MATCH, first, Search.WIDE, Search.ANY_COLOUR, Search.WIDE + 1, 5000, true);
+          var all = Search.ofWholeBlock(first);
           return via -> clients.search(via, List.of(all)).getFirst().status() == 200;
         });
   }

@@ -39,6 +39,10 @@ public final class Workload implements AutoCloseable {
     this.writing = writing;
   }
 
+  public BackupReader beforeBackup() {
+    return new BackupReader(clients, mix.keys());
+  }
+
   private void pace(int searchesPerSecond) {
     long startNanos = System.nanoTime();
     long searches = 0;

@@ -1,0 +1,107 @@
+package quillstone.checker.fault;
+
+import static java.util.function.Predicate.not;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Consumer;
+import quillstone.checker.history.Event;
+import quillstone.checker.history.Event.Phase;
+
+/**
+ * The steps that one fault is made of. Each tells the history whom it strikes.
+ *
+ * @param placement the nodes of each shard, or nothing if replicas may be moving
+ */
+record Strikes(
+    String phase,
+    LocalCluster cluster,
+    Map<Integer, Set<String>> placement,
+    Random random,
+    Consumer<Event> history) {
+  static final Map<String, ?> LAG = Map.of("kind", "lag");
+
+  Strikes whileReplicasMove() {
+    return new Strikes(phase, cluster, Map.of(), random, history);
+  }
+
+  Map<String, ?> cut(String node, String direction) {
+    return Map.of("kind", "cut", "peers", cluster.others(node), "direction", direction);
+  }
+
+  /** Leaves the node lagging, and returns once it has missed many writes. */
+  void makeStale(String node) throws IOException, InterruptedException {
+    announce(List.of(node));
+    cluster.inject(node, LAG);
+    Thread.sleep(2000);
+  }
+
+  void inject(List<String> nodes, Map<String, ?> fault) throws IOException, InterruptedException {
+    announce(nodes.equals(cluster.all()) ? List.of() : nodes);
+    for (String node : nodes) {
+      cluster.inject(node, fault);
+    }
+    hold();
+    cluster.clearFaults(nodes);
+  }
+
+  void pause(List<String> nodes) throws IOException, InterruptedException {
+    announce(nodes);
+    cluster.signal("STOP", nodes);
+    holdDown(nodes);
+    cluster.signal("CONT", nodes);
+  }
+
+  void restart(List<String> nodes) throws IOException, InterruptedException {
+    kill(nodes);
+    holdDown(nodes);
+    cluster.start(nodes);
+  }
+
+  void restartInTwoSteps(List<String> first, List<String> later)
+      throws IOException, InterruptedException {
+    kill(cluster.names(node -> first.contains(node.name()) || later.contains(node.name())));
+    cluster.start(first);
+    announce(later);
+    Thread.sleep(12_000);
+    cluster.start(later);
+  }
+
+  void kill(List<String> nodes) throws IOException, InterruptedException {
+    announce(nodes);
+    cluster.kill(nodes);
+  }
+
+  /** Waits, and tells the judge which shards lack a majority for that time. */
+  private void holdDown(List<String> down) throws InterruptedException {
+    List<Integer> withoutMajority =
+        placement.entrySet().stream()
+            .filter(shard -> shard.getValue().stream().filter(not(down::contains)).count() < 2)
+            .map(Map.Entry::getKey)
+            .toList();
+    if (withoutMajority.isEmpty()) {
+      hold();
+      return;
+    }
+    Thread.sleep(200); // A signal takes a moment to reach every thread.
+    announce(down, withoutMajority);
+    hold();
+    announce(down);
+  }
+
+  void hold() throws InterruptedException {
+    Thread.sleep(3000 + random.nextInt(3000));
+  }
+
+  void announce(List<String> struck) {
+    announce(struck, List.of());
+  }
+
+  private void announce(List<String> struck, List<Integer> withoutMajority) {
+    List<String> urls = struck.stream().map(name -> cluster.node(name).http()).toList();
+    history.accept(new Phase(phase, System.currentTimeMillis(), urls, withoutMajority));
+  }
+}
