@@ -12,7 +12,7 @@ Only the last was built. The figures for the others are calculated.
 | option | against it |
 | --- | --- |
 | A directory from term to shards, pointing into Lucene's postings | A word in 1% of documents is in every shard, so 500 scorers remain. |
-| One more Lucene index of everything | It needs a refresh for each write, and doubles the disk. On one large shard Lucene measured 2.2 ms a query. |
+| One more Lucene index of everything | It needs a refresh for each write, and doubles the disk. On one shard of 2 million Lucene measured 2.2 ms a query. |
 | Block-max bounds for aligned blocks of documents, summed with vectors | This was the first plan. It pays when similar documents lie together. Ours arrive at random and must stay in order of shard, and it does nothing for phrases. |
 | Accumulators over all words' postings | Cheap for a flat OR, but a Boolean of best-field clauses has no flat form, and the first segment has no floor. |
 | **Lossy postings that nominate, and a row of term numbers that scores** | It reads a whole row for each hit. |
@@ -35,7 +35,7 @@ Cached results were not built either: they hold only while the statistics and th
 
 ## Not kept on disk
 
-Files would make a start take about a second instead of 5. But three replicas of 1.9 KB would nearly double the 5.8 KB that a document
+Files should make a start take about a second instead of 5 (calculated). But three replicas of 1.9 KB would nearly double the 5.8 KB that a document
 takes, and erasure would have to rewrite them.
 
 ## Where it loses

@@ -20,7 +20,7 @@ A segment costs a search about 2 µs. Past 65,536 the gain is within the noise h
 
 ## On millions
 
-With 65,536 at most (d8496f3), 20 million documents made 313 segments, and look-ups were a fifth of the profile. Side by side on 6 million, on a busy machine:
+With 65,536 at most (until dc7c9c0), 20 million documents made 313 segments. On 6 million, look-ups were a fifth of the profile. Side by side there, on a busy machine:
 
 | largest segment | mean µs | median | bytes a document |
 | --- | --- | --- | --- |
