@@ -2,13 +2,16 @@ package quillstone.cli.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.io.File;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 
 /**
@@ -17,6 +20,8 @@ import java.util.Optional;
 record NodeProcess(Path folder, ClusterFile.Entry entry) {
   /** Gives the node a session of its own, so that it outlives the terminal. */
   private static final Path SETSID = Path.of("/usr/bin/setsid");
+
+  private static final long FULL_SIZE_HEAP_BYTES = 4L << 30;
 
   Path settings() {
     return folder.resolve(entry.name() + ".properties");
@@ -54,9 +59,26 @@ record NodeProcess(Path folder, ClusterFile.Entry entry) {
     environment.put("QUILLSTONE_HEAP", heap);
     environment.merge(
         "QUILLSTONE_JAVA_OPTS",
-        "-XX:ActiveProcessorCount=" + processors + " -Dquillstone.nodesOnMachine=" + nodes,
+        "-XX:ActiveProcessorCount="
+            + processors
+            + " -Dquillstone.nodesOnMachine="
+            + nodes
+            + touchedHeap(heap, nodes),
         (theirs, ours) -> ours + " " + theirs);
     return builder.start();
+  }
+
+  /**
+   * Has a full-size heap mapped in at the start, if the machine has ample memory. A heap that grows
+   * under load pays for its page faults inside searches and collections.
+   */
+  private static String touchedHeap(String heap, int nodes) {
+    long amount = Long.parseLong(heap.substring(0, heap.length() - 1));
+    long bytes = amount << (heap.toLowerCase(Locale.ROOT).endsWith("g") ? 30 : 20);
+    long memory =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    boolean worthIt = bytes >= FULL_SIZE_HEAP_BYTES && bytes * nodes <= memory / 4;
+    return worthIt ? " -Xms" + heap + " -XX:+AlwaysPreTouch" : "";
   }
 
   private static String launcherProperty(String name) {
