@@ -32,7 +32,15 @@ public record Operator(ControlClient client) {
 
   /** How many replicas the node must keep, those that it is still handing over included. */
   public CompletableFuture<Integer> replicasOn(NodeId node) {
-    return client.read(PATIENCE_NANOS).thenApply(state -> count(state, node));
+    return client
+        .read(PATIENCE_NANOS)
+        .thenApply(
+            state -> {
+              if (state.members().stream().noneMatch(member -> member.id().equals(node))) {
+                throw new IllegalArgumentException("no node is named " + node);
+              }
+              return count(state, node);
+            });
   }
 
   /**
@@ -89,9 +97,7 @@ public record Operator(ControlClient client) {
   }
 
   private static int count(ClusterState state, NodeId node) {
-    if (state.members().stream().noneMatch(member -> member.id().equals(node))) {
-      throw new IllegalArgumentException("no node is named " + node);
-    }
+
     return state.groups().list().stream()
         .filter(group -> group.concerns(node))
         .mapToInt(group -> group.shards().size())

@@ -9,6 +9,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quillstone.client.Client;
 import quillstone.client.Request;
+import quillstone.client.Response;
 
 /** Empties a node, and follows the progress. */
 @Command(
@@ -31,12 +32,13 @@ public final class DrainCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     String path = "/_cluster/drain/" + Request.escape(node);
     try (var client = connection.open()) {
-      int left = replicas(client, Request.write(cancel ? "DELETE" : "PUT", path, new byte[0]));
+      int left =
+          replicas(client.send(Request.write(cancel ? "DELETE" : "PUT", path, new byte[0])).join());
       if (cancel) {
         System.out.println(node + " takes replicas again.");
         return 0;
       }
-      for (int shown = 0; left > 0; left = replicas(client, Request.read(path))) {
+      for (int shown = 0; left > 0; left = poll(client, path)) {
         if (left != shown) {
           System.out.println(node + " has " + left + " replicas left.");
           shown = left;
@@ -48,7 +50,13 @@ public final class DrainCommand implements Callable<Integer> {
     }
   }
 
-  private static int replicas(Client client, Request request) throws IOException {
-    return Connection.expectOk(client.send(request).join()).path("replicas").asInt();
+  /** A node that is down leaves the list once it is drained, and its name is then refused. */
+  private static int poll(Client client, String path) throws IOException {
+    Response response = client.send(Request.read(path)).join();
+    return response.status() == 400 ? 0 : replicas(response);
+  }
+
+  private static int replicas(Response response) throws IOException {
+    return Connection.expectOk(response).path("replicas").asInt();
   }
 }

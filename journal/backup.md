@@ -1,0 +1,48 @@
+# Back up writes, not files
+
+## The problem
+
+A backup must hold every acknowledged write, be taken under load, and be restored without serving
+what was taken down since.
+
+## Options
+
+Only the first was built.
+
+| | writes, read a page at a time from proven replicas | each shard's files, as a move copies them |
+| --- | --- | --- |
+| size for 1 million documents | 665 MB | about 1.8 GB (a third of the cluster's 5.5 GB) |
+| restore | indexes everything again | copies |
+| text taken down since | refused, so it never reaches a disk | on three disks until erased |
+| superseded text in the backup | none | whatever is not merged away |
+| stamps | given afresh | carry the old cluster's views, which would outrank the new one's writes |
+| holds open | nothing between pages | files, which delays erasure |
+| new shard count or index format | works | no |
+
+Files would restore faster, but need a second way into a replica, outside the quorum. Writes need no
+new rule: a takedown goes in first, and the ordinary 410 does the rest. The export of receipts and the
+search for unerased takedowns are the same listing with a filter.
+
+## How many shards at once
+
+1 million standard documents, 1,000 shards, 6 nodes on one 32-core machine that was very busy (load 64
+to 95). Each row is a run of 15 or 20 s at 1,000 queries and 240 writes a second, in order.
+
+| readers | backup took | queries in time | p50 ms | p99 ms | CPU ms a query |
+| --- | --- | --- | --- | --- | --- |
+| none | | 100% | 7.0 | 34 | 5.4 |
+| 4 | 23 s | 99.6% | 13.7 | 125 | 6.9 |
+| none | | 100% | 5.4 | 42 | 5.9 |
+| 4 | 18 s | 100% | 9.7 | 55 | 7.0 |
+| none | | 100% | 4.3 | 29 | 4.5 |
+| 4 | 21 s | 100% | 11.3 | 81 | 6.3 |
+| none | | 100% | 7.1 | 57 | 4.3 |
+| none | | 100% | 9.2 | 43 | 3.7 |
+| 1 | 65 s | 100% | 10.6 | 39 | 3.9 |
+| 1 | the same backup | 100% | 10.0 | 44 | 3.8 |
+
+Four was the first default. It doubled the median and once missed the target, while one could hardly
+be seen. The default is now one for every four data nodes.
+
+A cluster restored from a backup taken after those runs passed `bench`'s checks against the first
+cluster's ledger: 255,583 answers, and 200 held against exhaustive search.
