@@ -17,6 +17,7 @@ import quillstone.control.shards.ShardCommand;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
+import quillstone.model.runtime.Disk;
 import quillstone.model.runtime.Protocol.Traffic;
 import quillstone.model.search.Answer;
 import quillstone.replication.message.Request;
@@ -110,6 +111,24 @@ class FoundBySimulationTest {
     script.restartEmpty(C);
 
     assertThat(script.comesToServe(C)).as("from A alone, who lacks the takedown").isFalse();
+    script.healAndRecover();
+  }
+
+  @Test
+  void aDamagedLogThatLostTheRecordOfARebuildVouchesForNothing() {
+    script.acknowledge(script.put());
+    script.acknowledgeWithout(B, script.takedown());
+    fabric.drop(any(ShardCommand.Report.class));
+    fabric.drop(sentBy(A).and(to(C)));
+    Fabric.Rule alone = fabric.drop(sentBy(A).and(to(B)));
+    Disk.FileInfo log = script.drive(A).files().getLast();
+    script.drive(A).corruptShard(0);
+    script.world.runFor(SECONDS);
+
+    script.restart(A, () -> script.drive(A).flipBit(log.name(), log.bytes() * Byte.SIZE));
+    alone.lift();
+
+    assertThat(script.comesToServe(A)).as("from B alone, who lacks the takedown").isFalse();
     script.healAndRecover();
   }
 
