@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 import quillstone.control.log.StoredFormat;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.DiskGate;
-import quillstone.model.runtime.Folders;
+import quillstone.model.runtime.DurableFiles;
 import quillstone.model.wire.Codec;
 import quillstone.model.wire.MalformedException;
 
@@ -56,8 +56,7 @@ final class LogFolder {
 
   static LogFolder open(Path root, List<NodeId> controllers, DiskGate gate) throws IOException {
     var folder = new LogFolder(root.toAbsolutePath(), controllers, gate);
-    Files.createDirectories(root);
-    Folders.sync(folder.root.resolve(".."));
+    DurableFiles.createFolders(root);
     folder.readClaim();
     return folder;
   }
@@ -94,16 +93,16 @@ final class LogFolder {
     passGate();
     cluster = 0;
     Files.deleteIfExists(claimFile());
-    Folders.sync(root);
+    DurableFiles.syncFolder(root);
     IOUtils.rm(aside);
     Files.move(ratisRoot(), aside);
-    Folders.sync(root);
+    DurableFiles.syncFolder(root);
   }
 
   /** Makes durable the names in the folder of segments and votes. Ratis syncs their content. */
   void syncNames() throws IOException {
     passGate();
-    Folders.sync(segmentFolder());
+    DurableFiles.syncFolder(segmentFolder());
   }
 
   void syncIfSegmentsChanged() throws IOException {
@@ -119,7 +118,7 @@ final class LogFolder {
     for (Path path : listAll()) {
       try {
         if (Files.isDirectory(path)) {
-          Folders.sync(path);
+          DurableFiles.syncFolder(path);
         } else {
           IOUtils.fsync(path, false);
         }
@@ -127,7 +126,7 @@ final class LogFolder {
         // Purged or renamed since the listing.
       }
     }
-    Folders.sync(root);
+    DurableFiles.syncFolder(root);
   }
 
   private List<Path> listAll() throws IOException {
@@ -161,10 +160,7 @@ final class LogFolder {
 
   private void write(Path file, byte[] content) throws IOException {
     passGate();
-    try (OutputStream out = new AtomicFileOutputStream(file.toFile())) {
-      out.write(content);
-    }
-    Folders.sync(root);
+    DurableFiles.replace(file, content);
   }
 
   private Path segmentFolder() {

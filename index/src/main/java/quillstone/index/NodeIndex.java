@@ -18,7 +18,7 @@ import quillstone.index.upkeep.Recovery;
 import quillstone.index.upkeep.Upkeep;
 import quillstone.index.upkeep.Workers;
 import quillstone.model.runtime.DiskGate;
-import quillstone.model.runtime.Folders;
+import quillstone.model.runtime.DurableFiles;
 import quillstone.model.schema.Archive;
 import quillstone.model.store.ShardSearcher;
 import quillstone.model.store.ShardStore;
@@ -44,7 +44,7 @@ public final class NodeIndex implements Closeable {
     var index =
         new NodeIndex(new IndexFolder(folder, Pace.restingAt(gate)), archive, settings, meters);
     // The folder may be new, and its own name must be durable before any commit inside it is.
-    Folders.sync(folder.resolve(".."));
+    DurableFiles.syncFolder(folder.resolve(".."));
     return index;
   }
 

@@ -12,7 +12,7 @@ import quillstone.control.log.StoredFormat;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.wire.Codec;
 import quillstone.model.wire.MalformedException;
-import quillstone.transport.disk.DurableFiles;
+import quillstone.model.runtime.DurableFiles;
 
 /**
  * A node's stored state. One process at a time may use it, and only under the name that made it.

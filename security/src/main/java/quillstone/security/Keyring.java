@@ -7,8 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Locale;
 import org.apache.lucene.util.IOUtils;
-import quillstone.model.runtime.Folders;
-import quillstone.transport.disk.DurableFiles;
+import quillstone.model.runtime.DurableFiles;
 
 /**
  * The operator's folder of credentials: the authority, a file for each API key, and a folder for
@@ -117,6 +116,6 @@ public final class Keyring {
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"))),
         secret);
     IOUtils.fsync(file, false);
-    Folders.sync(file.resolveSibling("."));
+    DurableFiles.syncFolder(file.resolveSibling("."));
   }
 }

@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import quillstone.client.ClientOptions;
 import quillstone.security.Keyring;
-import quillstone.transport.disk.DurableFiles;
+import quillstone.model.runtime.DurableFiles;
 
 /** The content of a local cluster's {@code cluster.json}. */
 public record ClusterFile(

@@ -16,7 +16,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import quillstone.cli.client.Connection;
 import quillstone.client.Request;
-import quillstone.transport.disk.DurableFiles;
+import quillstone.model.runtime.DurableFiles;
 
 /** Exports the list of takedowns. */
 @Command(

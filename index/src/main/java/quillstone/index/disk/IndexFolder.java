@@ -13,7 +13,7 @@ import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.MMapDirectory;
 import org.apache.lucene.store.OutputStreamIndexOutput;
 import quillstone.model.runtime.DiskGate;
-import quillstone.model.runtime.Folders;
+import quillstone.model.runtime.DurableFiles;
 
 /**
  * A folder whose every write and fsync passes the gate. Reads are mapped, and hold no open file.
@@ -67,7 +67,7 @@ public final class IndexFolder extends MMapDirectory {
   @Override
   public void syncMetaData() throws IOException {
     pass();
-    Folders.sync(directory);
+    DurableFiles.syncFolder(directory);
   }
 
   @Override

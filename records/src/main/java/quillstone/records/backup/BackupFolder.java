@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import quillstone.model.document.Action;
 import quillstone.records.backup.Manifest.Part;
-import quillstone.transport.disk.DurableFiles;
+import quillstone.model.runtime.DurableFiles;
 
 /**
  * A backup's files. Each shard has one: a Zstandard stream of its bundles, each after its length.

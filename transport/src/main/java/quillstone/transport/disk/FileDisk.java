@@ -25,7 +25,7 @@ import java.util.concurrent.RejectedExecutionException;
 import org.apache.lucene.util.IOUtils;
 import quillstone.model.runtime.Disk;
 import quillstone.model.runtime.DiskGate;
-import quillstone.model.runtime.Folders;
+import quillstone.model.runtime.DurableFiles;
 
 /**
  * A folder on a real disk. One thread makes every change, in order, and owns the open files. Reads
@@ -107,7 +107,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         () -> {
           open(name).force(false);
           if (!durablyNamed.contains(name)) {
-            Folders.sync(folder);
+            DurableFiles.syncFolder(folder);
             durablyNamed.add(name);
           }
         });
@@ -133,7 +133,7 @@ public final class FileDisk implements Disk, AutoCloseable {
         () -> {
           forget(name);
           Files.deleteIfExists(folder.resolve(name));
-          Folders.sync(folder);
+          DurableFiles.syncFolder(folder);
         });
   }
 

@@ -1,5 +1,7 @@
-package quillstone.transport.disk;
+package quillstone.model.runtime;
 
+import java.nio.channels.FileChannel;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.util.Objects.requireNonNull;
 
@@ -7,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.lucene.util.IOUtils;
-import quillstone.model.runtime.Folders;
 
 /**
  * Blocking file operations that survive a power loss. A new name is durable once its folder is
@@ -23,7 +24,7 @@ public final class DurableFiles {
       Path parent = parent(folder);
       createFolders(parent);
       Files.createDirectories(folder);
-      Folders.sync(parent);
+      syncFolder(parent);
     }
   }
 
@@ -33,10 +34,18 @@ public final class DurableFiles {
     Files.write(scratch, content);
     IOUtils.fsync(scratch, false);
     Files.move(scratch, file, ATOMIC_MOVE);
-    Folders.sync(parent(file));
+    syncFolder(parent(file));
   }
 
-  static boolean isScratch(Path file) {
+  /** Makes the names in the folder durable. Lucene's fsync of a folder would hide a failure. */
+  public static void syncFolder(Path folder) throws IOException {
+    try (var names = FileChannel.open(folder, READ)) {
+      names.force(true);
+    }
+  }
+
+  /** Whether it is what a {@link #replace} left behind. */
+  public static boolean isScratch(Path file) {
     return file.toString().endsWith(SCRATCH_SUFFIX);
   }
 
