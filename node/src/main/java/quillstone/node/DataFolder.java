@@ -10,9 +10,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import quillstone.control.log.StoredFormat;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.runtime.DurableFiles;
 import quillstone.model.wire.Codec;
 import quillstone.model.wire.MalformedException;
-import quillstone.model.runtime.DurableFiles;
 
 /**
  * A node's stored state. One process at a time may use it, and only under the name that made it.

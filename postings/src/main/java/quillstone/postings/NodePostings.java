@@ -57,7 +57,7 @@ public final class NodePostings implements AutoCloseable {
 
   /** Starts to hold these shards, empty. */
   public synchronized void create(ShardSet shards) {
-    holdings.endLoad(holdings.beginLoad(shards), true);
+    holdings.endLoad(holdings.beginLoad(shards), !closed);
   }
 
   /**
@@ -69,6 +69,9 @@ public final class NodePostings implements AutoCloseable {
    */
   public synchronized CompletableFuture<Void> load(
       ShardSet shards, List<StoredDocuments> stored, Executor threads) {
+    if (closed) {
+      return CompletableFuture.completedFuture(null);
+    }
     Holdings.Load load = holdings.beginLoad(shards);
     return CompletableFuture.supplyAsync(() -> groups(stored), threads)
         .thenCompose(

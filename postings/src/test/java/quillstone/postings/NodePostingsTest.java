@@ -88,6 +88,18 @@ class NodePostingsTest {
   }
 
   @Test
+  void onceClosedItTakesNoShardThatItCouldNeverPack() throws IOException {
+    try (var node = new Node(RICH_MAPPING, Node.smallSettings(random))) {
+      node.postings.close();
+      node.postings.create(ShardSet.of(1));
+      var _ = load(node, ShardSet.of(2));
+      node.runBackground(Integer.MAX_VALUE);
+
+      assertThat(node.postings.snapshot().shards()).isEqualTo(ShardSet.EMPTY);
+    }
+  }
+
+  @Test
   void aShardDroppedWhileItLoadsComesBackEmpty() throws IOException {
     try (var node = new Node(RICH_MAPPING, new PostingsSettings(16, 64, 0, Long.MAX_VALUE, LONG))) {
       node.apply(corpus.add(500));

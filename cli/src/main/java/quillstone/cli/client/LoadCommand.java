@@ -14,6 +14,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quillstone.cli.text.TextLines;
 import quillstone.cli.text.TextLines.BadLineException;
+import quillstone.http.input.Names;
 import quillstone.model.schema.Json;
 
 /** Loads files of documents. */
@@ -59,6 +60,11 @@ public final class LoadCommand implements Callable<Integer> {
         }
         if (!line.isBlank()) {
           String id = idOf(line);
+          if (!Names.isId(id)) {
+            // Encoding would turn half a surrogate pair into "?", which is another id.
+            throw new BadLineException(
+                "an id must be valid Unicode of 1 to " + Names.ID_BYTES + " bytes");
+          }
           var action = JsonNodeFactory.instance.objectNode();
           action.putObject("index").put("_id", id);
           sender.add(id, action + "\n" + line + "\n", lines.place());

@@ -8,8 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import quillstone.client.ClientOptions;
-import quillstone.security.Keyring;
 import quillstone.model.runtime.DurableFiles;
+import quillstone.security.Keyring;
 
 /** The content of a local cluster's {@code cluster.json}. */
 public record ClusterFile(

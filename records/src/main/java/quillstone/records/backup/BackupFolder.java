@@ -22,8 +22,8 @@ import java.util.Locale;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import quillstone.model.document.Action;
-import quillstone.records.backup.Manifest.Part;
 import quillstone.model.runtime.DurableFiles;
+import quillstone.records.backup.Manifest.Part;
 
 /**
  * A backup's files. Each shard has one: a Zstandard stream of its bundles, each after its length.
