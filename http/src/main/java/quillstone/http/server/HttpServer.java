@@ -28,6 +28,12 @@ public final class HttpServer implements AutoCloseable {
   /** Longer than a write's default timeout, so that none that began is left unanswered. */
   private static final Duration DRAIN = Duration.ofSeconds(3);
 
+  /**
+   * How long idle connections outlive the listener. A write sent just as one closes has an unknown
+   * outcome, while one that gets a 503 can safely go elsewhere.
+   */
+  private static final Duration LINGER = Duration.ofSeconds(1);
+
   private final Settings settings;
   private final Router router;
   private final Gate gate;
@@ -105,11 +111,16 @@ public final class HttpServer implements AutoCloseable {
     gate.enter(Gate.Phase.STOPPING);
     listener.close().awaitUninterruptibly(DRAIN.toMillis());
     long start = System.nanoTime();
-    while (resources.running.get() > 0 && System.nanoTime() - start < DRAIN.toNanos()) {
+    while (worthWaiting(System.nanoTime() - start)) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
     }
     connections.close().awaitUninterruptibly(DRAIN.toMillis());
     resources.close();
+  }
+
+  private boolean worthWaiting(long waitedNanos) {
+    return (resources.running.get() > 0 && waitedNanos < DRAIN.toNanos())
+        || (!connections.isEmpty() && waitedNanos < LINGER.toNanos());
   }
 
   private final class Initializer extends ChannelInitializer<Channel> {
