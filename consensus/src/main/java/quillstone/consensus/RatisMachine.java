@@ -2,7 +2,6 @@ package quillstone.consensus;
 
 import java.io.File;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -18,12 +17,12 @@ import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
-import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.log.Consensus;
 import quillstone.control.log.Position;
+import quillstone.model.runtime.DurableFiles;
 
 /** Feeds the controller's machine from Ratis's log, and keeps its snapshots. */
 final class RatisMachine extends BaseStateMachine {
@@ -108,9 +107,8 @@ final class RatisMachine extends BaseStateMachine {
     TermIndex last = getLastAppliedTermIndex();
     File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
     folder.passGate();
-    try (OutputStream out = new AtomicFileOutputStream(file)) {
-      out.write(machine.snapshot());
-    }
+    // Ratis's AtomicFileOutputStream would put a half-written file in place when it is closed.
+    DurableFiles.replace(file.toPath(), machine.snapshot());
     var info = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
     folder.syncAll();
     storage.updateLatestSnapshot(new SingleFileSnapshotInfo(info, last));

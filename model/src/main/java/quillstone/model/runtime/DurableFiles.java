@@ -31,9 +31,14 @@ public final class DurableFiles {
   /** Sets the file's whole content. A reader, or a crash, finds the old content or the new. */
   public static void replace(Path file, byte[] content) throws IOException {
     Path scratch = file.resolveSibling(file.getFileName() + SCRATCH_SUFFIX);
-    Files.write(scratch, content);
-    IOUtils.fsync(scratch, false);
-    Files.move(scratch, file, ATOMIC_MOVE);
+    try {
+      Files.write(scratch, content);
+      IOUtils.fsync(scratch, false);
+      Files.move(scratch, file, ATOMIC_MOVE);
+    } catch (IOException e) {
+      IOUtils.deleteFilesIgnoringExceptions(scratch);
+      throw e;
+    }
     syncFolder(parent(file));
   }
 

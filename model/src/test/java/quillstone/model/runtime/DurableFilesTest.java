@@ -1,0 +1,28 @@
+package quillstone.model.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DurableFilesTest {
+  private static final Path ALWAYS_FULL = Path.of("/dev/full");
+
+  @Test
+  void aFullDiskLeavesTheOldContentAndNothingElse(@TempDir Path folder) throws IOException {
+    assumeTrue(Files.exists(ALWAYS_FULL), "there is no " + ALWAYS_FULL);
+    Path file = folder.resolve("state");
+    DurableFiles.replace(file, new byte[] {1});
+    Files.createSymbolicLink(folder.resolve("state.new"), ALWAYS_FULL);
+
+    assertThatThrownBy(() -> DurableFiles.replace(file, new byte[] {2}))
+        .isInstanceOf(IOException.class);
+    assertThat(file).hasBinaryContent(new byte[] {1});
+    assertThat(folder.toFile().list()).containsExactly("state");
+  }
+}
