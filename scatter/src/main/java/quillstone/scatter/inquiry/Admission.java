@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Admission {
   /** The share of its time that a query may expect to take after a hiccup, which will pass. */
-  private static final double LENIENT_SHARE = 0.7;
+  private static final double LENIENT_SHARE = 0.85;
 
   /** The same in lasting overload, where every query waits that long and some wait twice. */
   private static final double STRICT_SHARE = 0.4;

@@ -16,7 +16,6 @@ import quillstone.scatter.dispatch.Dispatcher;
 
 /** Admits queries, and sends them on their way in batches. Owned by the coordinator's loop. */
 public final class Reception {
-
   /** An idle coordinator may send this many batches before windows begin to hold queries back. */
   private static final int BURST_BATCHES = 2;
 
@@ -29,7 +28,6 @@ public final class Reception {
   private final Loop loop;
   private final Dispatcher dispatcher;
   private final EvidenceSource evidenceSource;
-
   private final Admission admission;
   private final Surveyor surveyor;
   private final Inquiry.Context context;
@@ -39,11 +37,9 @@ public final class Reception {
 
   public Reception(
       Loop loop, Dispatcher dispatcher, EvidenceSource evidenceSource, MeterRegistry meters) {
-
     this.loop = loop;
     this.dispatcher = dispatcher;
     this.evidenceSource = evidenceSource;
-
     this.admission = new Admission(loop.nanos());
     var memory = Allowance.shareOfHeap();
     this.surveyor = new Surveyor(loop, memory, dispatcher, meters);

@@ -19,7 +19,7 @@ class AdmissionTest {
   void aStandingQueueStopsNewQueries() {
     assertThat(admittedOf(100, 0)).isEqualTo(100);
 
-    assertThat(admittedOf(100, 120 * MILLIS)).isZero();
+    assertThat(admittedOf(100, 150 * MILLIS)).isZero();
   }
 
   @Test
@@ -27,14 +27,14 @@ class AdmissionTest {
     assertThat(admittedOf(100, 0)).isEqualTo(100);
     admission.admit(MILLIS, 251 * MILLIS, MILLIS).release(2 * MILLIS);
 
-    assertThat(admittedOf(100, 120 * MILLIS)).isEqualTo(100);
+    assertThat(admittedOf(100, 150 * MILLIS)).isEqualTo(100);
   }
 
   @Test
   void aQueryWithMoreTimeMayJoinALongerQueue() {
     assertThat(admittedOf(100, 0)).isEqualTo(100);
 
-    assertThat(admission.admit(120 * MILLIS, 5_000 * MILLIS, 120 * MILLIS)).isNotNull();
+    assertThat(admission.admit(150 * MILLIS, 5_000 * MILLIS, 150 * MILLIS)).isNotNull();
   }
 
   private long admittedOf(int queries, long nowNanos) {
