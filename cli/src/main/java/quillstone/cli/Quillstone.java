@@ -3,6 +3,7 @@ package quillstone.cli;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
@@ -71,6 +72,8 @@ public final class Quillstone {
           err.println("quillstone: no such file: " + missing.getFile());
       case AccessDeniedException denied ->
           err.println("quillstone: permission denied: " + denied.getFile());
+      case FileAlreadyExistsException taken ->
+          err.println("quillstone: a file is in the way: " + taken.getFile());
       case IOException _, IllegalArgumentException _ ->
           err.println("quillstone: " + failure.getMessage());
       default -> failure.printStackTrace(err);

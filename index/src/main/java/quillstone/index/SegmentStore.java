@@ -175,7 +175,7 @@ final class SegmentStore implements ShardStore, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> erase(ShardSet shards, long spareNanos) {
-    return upkeep.eraser().erase(shards, spareNanos);
+    return upkeep.erasures().erase(shards, spareNanos);
   }
 
   @Override

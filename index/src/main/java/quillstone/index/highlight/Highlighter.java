@@ -95,7 +95,7 @@ public final class Highlighter {
         .withWeightMatches(false)
         .withMaxLength(MAX_CHARS)
         .withMaxNoHighlightPassages(0)
-        .withFormatter(new Marker(highlight, reserve))
+        .withFormatter(new Tagger(highlight, reserve))
         .withBreakIterator(
             () ->
                 highlight.fragments() == 0

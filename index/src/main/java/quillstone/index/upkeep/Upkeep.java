@@ -7,7 +7,8 @@ import quillstone.index.state.Ledger;
 import quillstone.model.schema.Archive;
 
 /** All of an index's background work. */
-public record Upkeep(Folds folds, Merges merges, Commits commits, Scrubber scrubber, Eraser eraser)
+public record Upkeep(
+    Folds folds, Merges merges, Commits commits, Scrubber scrubber, Erasures erasures)
     implements AutoCloseable {
   public static Upkeep start(
       Archive archive,
@@ -22,7 +23,7 @@ public record Upkeep(Folds folds, Merges merges, Commits commits, Scrubber scrub
     var merges = new Merges(ledger, segments, scrubber, pace, mergeThreads, meters);
     var folds = new Folds(ledger, segments, merges, pace, foldThreads, meters);
     return new Upkeep(
-        folds, merges, commits, scrubber, new Eraser(ledger, segments, folds, merges, commits));
+        folds, merges, commits, scrubber, new Erasures(ledger, segments, folds, merges, commits));
   }
 
   public CompletableFuture<Void> checkpoint() {
@@ -31,7 +32,7 @@ public record Upkeep(Folds folds, Merges merges, Commits commits, Scrubber scrub
 
   @Override
   public void close() {
-    eraser.close();
+    erasures.close();
     folds.close();
     merges.close();
     scrubber.close();

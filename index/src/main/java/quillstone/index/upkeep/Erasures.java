@@ -17,7 +17,7 @@ import quillstone.index.state.Snapshot;
 import quillstone.model.cluster.ShardSet;
 
 /** Takes the versions of taken-down ids off the disk. One erasure runs at a time, on one thread. */
-public final class Eraser implements AutoCloseable {
+public final class Erasures implements AutoCloseable {
   /** With time to spare, it takes a twentieth of a core. */
   private static final int REST_PER_WORK = 19;
 
@@ -28,7 +28,7 @@ public final class Eraser implements AutoCloseable {
   private final Commits commits;
   private final Workers thread = new Workers("index-erase", 1);
 
-  Eraser(Ledger ledger, Segments segments, Folds folds, Merges merges, Commits commits) {
+  Erasures(Ledger ledger, Segments segments, Folds folds, Merges merges, Commits commits) {
     this.ledger = ledger;
     this.segments = segments;
     this.folds = folds;

@@ -7,11 +7,11 @@ import org.apache.lucene.search.uhighlight.PassageFormatter;
 import quillstone.model.search.Fetch.Highlight;
 
 /** Turns passages into snippets, with tags around the matches. */
-final class Marker extends PassageFormatter {
+final class Tagger extends PassageFormatter {
   private final Highlight highlight;
   private final LongConsumer reserve;
 
-  Marker(Highlight highlight, LongConsumer reserve) {
+  Tagger(Highlight highlight, LongConsumer reserve) {
     this.reserve = reserve;
     this.highlight = highlight;
   }
