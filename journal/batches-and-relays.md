@@ -27,7 +27,27 @@ A window follows a batch rather than precedes it, so a lone query never waits.
 
 ## Relays
 
-RELAYS
+Simulated: 300 nodes, 24 coordinators, 50 µs a message on one thread of each node
+(`LoadStudy#relays -Dnodes=300 -DshardMicros=20 -DmessageMicros=50 -Dgoodput=10000 -Dseconds=2`).
+
+| queries a second | flat: complete in time | through relays | its median, ms | its messages a query |
+| --- | --- | --- | --- | --- |
+| 1,000 | 0% | 100% | 16 | 386 |
+| 6,000 | 0% | 100% | 51 | 46 |
+| 10,000 | 0% | 100% | 58 | 34 |
+
+Flat fails at every rate, and we did not trace why. The likely cause is that a coordinator's thread
+falls behind its messages, takes all its peers for silent, and pings them, which keeps it behind.
+
+On real machines flat worked at 99 nodes, with a goodput of 7,000. Relays at 300 did far worse than
+simulated. With the flat rule's 7.8 ms between batches, a node sent 2,400 messages a second and no
+rate was met. Three times that gap cut the messages and gave a goodput of 2,000, with most nodes
+about 60% idle. Above it, some seconds had hundreds of nodes declared silent at once, and in each of
+those one copyset went unanswered past the deadline.
+
+**A wrong guess.** Neighbouring machines were replicas of those shards, so we suspected a shared host,
+and drew the racks again to keep neighbours together. It did not help. We have not found the cause,
+nor tried 300 machines without relays.
 
 ## Copysets against spread placement
 

@@ -12,8 +12,9 @@ miss, so refusing after a hiccup costs as much as being late.
 | --- | --- |
 | A fixed 40% | Up to 0.4% refused in simulation with no fault at all, where queries took 60 ms. |
 | 70%, falling as refusals rise | Refusals kept themselves going. With a 30 ms batch window, 41% were refused at a median of 83 ms. |
-| 70%, falling with each query that nears the deadline | 2% in that case. But on 300 real machines, one stall ends hundreds of queries at once: 10,491 refusals for 1,260 partial answers. |
-| The same, falling with time | Kept. |
+| 70%, falling with each query that nears the deadline | 2% in that case. But on 300 real machines, one stall ends hundreds of queries at once, and there were 10,491 refusals for 1,260 partial answers. |
+| The same, falling with time | No better there. At 999 simulated nodes it refused 0.25% with no fault, at a p99 of 119 ms. |
+| The same, from 85% | Kept. The price is that 0.7% of queries are partial in simulated overload, against 0.1% under the second rule. |
 
 **A wrong guess.** A query whose missing shards had been tried on every replica was taken to be
 waiting for a dead shard, and left out of the count. That also describes the last live replica of a
