@@ -27,6 +27,10 @@ import quillstone.postings.NodePostings;
 /** The shards in one folder, and the threads that write and search them. */
 public final class NodeIndex implements Closeable {
   private final Workers janitor = new Workers("index-remove", 1);
+
+  /** Each holds a segment on the heap while it packs it. */
+  private static final int MAX_LOADERS = 4;
+
   private final Workers packers = new Workers("index-pack", NodePostings.MERGE_THREADS);
   private final Workers loaders;
   private final NodePostings postings;
@@ -52,7 +56,8 @@ public final class NodeIndex implements Closeable {
       IndexFolder folder, Archive archive, IndexSettings settings, MeterRegistry meters)
       throws IOException {
     segments = new Segments(folder, janitor);
-    loaders = new Workers("index-load", settings.foldThreads());
+    // A node that is starting gets no queries yet, so the cores of its searches are free.
+    loaders = new Workers("index-load", Math.min(settings.searchThreads(), MAX_LOADERS));
     postings = new NodePostings(archive.mapping(), settings.postings(), packers);
     derived = new Derived(postings, loaders);
     ledger = new Ledger(archive, settings.recentBytes(), derived);

@@ -1,6 +1,8 @@
 package quillstone.node;
 
+import java.io.UncheckedIOException;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,14 +39,8 @@ public final class Node {
     http.serve(StatusApi.routes(config.self().id(), new StatusView(control, config.archive())));
     http.serve(MembershipApi.beforeJoining(control));
     log.info("{} is waiting to join through {}", config.self().id(), config.controllers());
-    var rankingWarmUp = Thread.ofPlatform().name("warm-up").unstarted(RankingWarmUp::run);
-    if (config.self().has(Role.DATA)) {
-      rankingWarmUp.start();
-    }
-    if (config.self().has(Role.COORDINATOR)) {
-      WarmUp.run();
-    }
-    rankingWarmUp.join();
+    var apiWarmUp = warmUp(config.self().has(Role.COORDINATOR), Node::warmUpApi);
+    var rankingWarmUp = warmUp(config.self().has(Role.DATA), RankingWarmUp::run);
     Archive archive = Membership.awaitJoined(control).archive();
 
     if (config.self().has(Role.DATA)) {
@@ -58,9 +54,29 @@ public final class Node {
     if (config.faults()) {
       serveRackPauses(machine, control, http);
     }
+    apiWarmUp.join();
+    rankingWarmUp.join();
     http.ready();
     log.info("{} is ready at {}", config.self().id(), config.self().http());
     new CountDownLatch(1).await();
+  }
+
+  /**
+   * Compiles a hot path beside the rest of the start, which mostly waits for the disk and for
+   * peers.
+   */
+  private static CompletableFuture<Void> warmUp(boolean needed, Runnable exercise) {
+    return needed
+        ? CompletableFuture.runAsync(exercise, Thread.ofPlatform().name("warm-up").daemon()::start)
+        : CompletableFuture.completedFuture(null);
+  }
+
+  private static void warmUpApi() {
+    try {
+      WarmUp.run();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static void serveRackPauses(Machine machine, ControlClient control, HttpServer http) {
