@@ -70,8 +70,6 @@ public final class Quillstone {
     switch (failure) {
       case NoSuchFileException missing ->
           err.println("quillstone: no such file: " + missing.getFile());
-      case FileAlreadyExistsException taken ->
-          err.println("quillstone: a file is in the way: " + taken.getFile());
       case AccessDeniedException denied ->
           err.println("quillstone: permission denied: " + denied.getFile());
       case FileAlreadyExistsException taken ->
