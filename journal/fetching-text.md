@@ -35,3 +35,9 @@ legal sentences are long.
 Offsets in the postings would spare the analysis altogether, but every write and every segment would pay for them. Skimming finds the places where a word starts like
 a wanted term, by plain string search, and runs the real analyzer only there. A seeded test holds it equal to analyzing everything. A pattern that starts with a wildcard
 gains nothing.
+
+## Beside OpenSearch
+
+Highlighting long filings was the worst gap among the search features: a median of 86 ms against
+OpenSearch's 49 at `4288dd0`. With skimming it was 16 ms against 56 at `529e9b9`. Each is one run of
+`FeatureBenchmark` on a busy machine.
