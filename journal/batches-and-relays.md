@@ -8,7 +8,7 @@ a node, so it is the wrong signal.
 | window | result |
 | --- | --- |
 | Three quarters of the latency, up to 25 ms | Simulated goodput fell 18% where searching is the cost, as batches grew lumpy. |
-| 0.65 ms for each coordinator or each peer, whichever is more | Goodput 5,000 on those machines, together with paced checkpoints. Kept. |
+| 0.65 ms for each coordinator or each peer, whichever is more | Goodput 5,000 on those machines, together with checkpoints at random times. Kept. |
 
 Fixed windows, simulated: 30 nodes, 3 coordinators, 50 µs a message, 11,250 queries a second
 (`LoadStudy#windows -Dnodes=30 -DshardMicros=3 -DmessageMicros=50 -Dseconds=4`, commit `d67f43f`).
@@ -42,8 +42,8 @@ falls behind its messages, takes all its peers for silent, and pings them, which
 On real machines flat worked at 99 nodes, with a goodput of 7,000. Relays at 300 did far worse than
 simulated. With the flat rule's 7.8 ms between batches, a node sent 2,400 messages a second and no
 rate was met. Three times that gap cut the messages and gave a goodput of 2,000, with most nodes
-about 60% idle. Above it, some seconds had hundreds of nodes declared silent at once, and in each of
-those one copyset went unanswered past the deadline.
+about 60% idle. Above it, bad seconds had 400 to 800 declarations of silence where good ones had under
+100, and about five shards went unanswered past the deadline.
 
 **A wrong guess.** Neighbouring machines were replicas of those shards, so we suspected a shared host,
 and drew the racks again to keep neighbours together. It did not help. We have not found the cause,

@@ -9,6 +9,11 @@
   <artifactId>quillstone-scatter</artifactId>
   <description>Scatter-gather under a deadline: batches, relays, hedges and shedding.</description>
 
+  <properties>
+    <!-- A study of 1,000 simulated nodes needs about 20g. -->
+    <heap>3g</heap>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>quillstone</groupId>
@@ -29,4 +34,15 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <argLine>-Xmx${heap}</argLine>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>
