@@ -1,6 +1,6 @@
 # Where a whole query's time goes
 
-One 32-core virtual machine, 6 nodes, 1 million documents in 1,000 shards, the unique mix with writes. Unless said, each figure is one run with steps of 6 to 8 s, and such runs differ by about 10%.
+One 32-core virtual machine, 6 nodes, 1 million documents in 1,000 shards, the unique mix with writes. Unless said, each figure is one run with steps of 6 to 8 s.
 
 ## After the derived index
 
@@ -40,6 +40,10 @@ The wrong guess was that the pacer had too much to do. ZGC was growing into a 12
 | G1, mapped in beforehand | 16,500 | 26,500 |
 
 Only the last figure of the first row had the mended driver, and the last row ran second on the same machine. The gain in loading did not repeat: the next run gave 20,800. `cluster up` now maps in heaps of 4 GB or more when together they take at most a quarter of the memory, so that small machines and the demo are left alone. G1 stayed, as ZGC gained nothing.
+
+## The host matters more than the flags
+
+Three runs of `fe222b5` with steps of 20 s gave 11,200, 8,010 and 15,650, while the machine's cores waited for the host's 8.6%, 10.5% and 0.8% of the time. The nodes used only 15 to 17 of the 32 cores in the first two. Every query needs several nodes' single-threaded loops, so a stalled core probably delays many at once. That was not tested. It also means that the single runs above cannot prove the gain from mapping the heaps in.
 
 ## Not done
 
