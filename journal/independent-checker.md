@@ -53,6 +53,21 @@ machine at e752ac1.
   Nearly all misses were refusals, and not partial or late answers. The three controllers had
   been placed as a copyset of their own with 250 shards, so the loss of one fell wholly on two nodes.
 
+## The repeat, after the last fixes
+
+By then the checker also held receipts, erasure and restores. It found no violation at fe222b5. A run
+between the two rounds (07b7854, seed 2, seven nodes, 0.96 million answers) found none either.
+
+Service was no better on machines twice as large at twice the rate, and searches were refused between
+faults too. In one such stretch a node's search threads took 5 of its 8 cores, against 2.4 a minute
+later at the same offered rate, while merges and folds took under half a core. The cause was not
+found. Erasure passes every minute, the lists of takedowns and nodes that had restarted two minutes
+before are all candidates, and none was ruled out.
+
+The simulation found stale replicas in the same period that the checker did not (07b7854 and 2646925,
+each about once in a million seeds). Real processes get through a few dozen faults in a run, so the
+checker shows that the parts fit together, and not that rare interleavings are safe.
+
 ## Is the power loss real?
 
 The same 12 machines ran the `no-fsync` patch, and all lost power at once. All 3,000 replicas came back
