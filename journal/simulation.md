@@ -100,6 +100,13 @@ Each of three runs of a million seeds found one stale replica, at `afebfa6`, `68
 change to the code reshuffled seeds that had passed twice. So one clean million bounds little: bugs
 of this kind show up about once in a million seeds, and more may be left.
 
+At `529e9b9` the first million was clean, and the next two million had no wrong answer but two shards
+that never recovered (seeds 1052496 and 2941321). Both have a flipped bit, a marked replica and a
+handover. The likely cause is the fix for the third bug, `2646925`: a node now drops every cursor of a
+damaged log, so it cannot show that it reached a mark. That is a guess from the final states, and it is
+not fixed. Keeping the cursors that were written before the damage, for shards that the index can show
+were never emptied, is the first thing to try.
+
 ## Where the harness was wrong
 
 - It demanded full service while a follower could take only one id a round trip, or remember one
