@@ -39,5 +39,5 @@ gains nothing.
 ## Beside OpenSearch
 
 Highlighting long filings was the worst gap among the search features: a median of 86 ms against
-OpenSearch's 49 at `4288dd0`. With skimming it was 16 ms against 56 at `529e9b9`. Each is one run of
+OpenSearch's 49 at `4288dd0`. With skimming it was 16 ms against 56 at `fe222b5`. Each is one run of
 `FeatureBenchmark` on a busy machine.

@@ -44,3 +44,5 @@ A query sends about two such messages and costs 1,400 µs in all, so the saving 
 (calculated). Every restart and every command would pay more, for harder code. Reflection stayed. The
 wrong guess was to believe the profile's tenth: timed alone, the codecs are nearer 1.5%. Cache misses on
 the hits themselves may be the rest, and no codec would remove those.
+
+The loop that gave these timings was a scratch program, and is not in the repository.
