@@ -14,6 +14,7 @@ import static quillstone.testkit.world.Delay.SECONDS;
 
 import org.junit.jupiter.api.Test;
 import quillstone.control.shards.ShardCommand;
+import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
@@ -133,6 +134,41 @@ class FoundBySimulationTest {
   }
 
   @Test
+  void damageThatWasMadeUpForDoesNotCountAgainWhenTheOtherHolderDies() {
+    damageTheLogAndRecover(B);
+    Write takedown = script.takedown();
+    script.acknowledgeWithout(C, takedown);
+    script.cluster.destroy(A);
+
+    script.restart(B);
+    fabric.heal();
+    script.world.runFor(script.cluster.shape().control().repairAfterNanos());
+
+    script.healAndRecover();
+    assertThat(script.get().body()).isEqualTo(takedown.body());
+  }
+
+  @Test
+  void damageThatWasMadeUpForDoesNotCountAgainWhenAFormerMemberLosesItsLog() {
+    damageTheLogAndRecover(C);
+    Fabric.Rule seating = fabric.hold(any(ShardCommand.TakeSeat.class));
+    script.beginMove(A, D);
+    script.await(() -> seating.count() > 0);
+    Write takedown = script.takedown();
+    script.acknowledgeWithout(B, takedown);
+    fabric.drop(any(Request.Hello.class));
+    seating.lift();
+    script.await(() -> script.group().seatOf(D) != null);
+
+    script.crash(A);
+    script.drive(A).wipe();
+    script.restart(C);
+
+    script.healAndRecover();
+    assertThat(script.get().body()).isEqualTo(takedown.body());
+  }
+
+  @Test
   void aSyncThatFailsAtStartAndShortensTheLogDoesNotHangTheReplay() {
     for (int round = 0; round < 20; round++) {
       long before = logBytes();
@@ -234,6 +270,14 @@ class FoundBySimulationTest {
     var wide = new Script(Shape.withDefaults(3, 8));
     wide.acknowledgeWithout(C, wide.put());
     return wide;
+  }
+
+  /** The damaged frame stays on the disk, as the log is not trimmed meanwhile. */
+  private void damageTheLogAndRecover(NodeId node) {
+    script.acknowledge(script.put());
+    Disk.FileInfo log = script.drive(node).files().getLast();
+    script.restart(node, () -> script.drive(node).flipBit(log.name(), log.bytes() * Byte.SIZE - 1));
+    script.healAndRecover();
   }
 
   private long logBytes() {

@@ -115,6 +115,8 @@ public final class LogReader {
   }
 
   private Frame adopt(Frame frame) {
+    // The log goes on from before any damage, so an earlier start has made up for that.
+    damaged = false;
     anyFrame = true;
     end = frame.position();
     if (frame.knowledge() != null) {
