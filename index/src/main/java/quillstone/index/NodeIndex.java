@@ -6,6 +6,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import org.apache.lucene.util.IOSupplier;
 import org.apache.lucene.util.IOUtils;
 import quillstone.index.disk.IndexFolder;
 import quillstone.index.disk.Segment;
@@ -17,6 +18,7 @@ import quillstone.index.upkeep.Pace;
 import quillstone.index.upkeep.Recovery;
 import quillstone.index.upkeep.Upkeep;
 import quillstone.index.upkeep.Workers;
+import quillstone.model.runtime.Disk.Space;
 import quillstone.model.runtime.DiskGate;
 import quillstone.model.runtime.DurableFiles;
 import quillstone.model.schema.Archive;
@@ -45,8 +47,20 @@ public final class NodeIndex implements Closeable {
   public static NodeIndex open(
       Path folder, Archive archive, DiskGate gate, IndexSettings settings, MeterRegistry meters)
       throws IOException {
+    return open(folder, IndexFolder.deviceOf(folder), archive, gate, settings, meters);
+  }
+
+  static NodeIndex open(
+      Path folder,
+      IOSupplier<Space> device,
+      Archive archive,
+      DiskGate gate,
+      IndexSettings settings,
+      MeterRegistry meters)
+      throws IOException {
     var index =
-        new NodeIndex(new IndexFolder(folder, Pace.restingAt(gate)), archive, settings, meters);
+        new NodeIndex(
+            new IndexFolder(folder, Pace.restingAt(gate), device), archive, settings, meters);
     // The folder may be new, and its own name must be durable before any commit inside it is.
     DurableFiles.syncFolder(folder.resolve(".."));
     return index;

@@ -16,6 +16,7 @@ import java.util.concurrent.TimeUnit;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Head;
+import quillstone.model.runtime.Disk.Space;
 import quillstone.model.runtime.DiskGate;
 import quillstone.model.schema.Archive;
 import quillstone.model.search.Fetch;
@@ -40,6 +41,9 @@ final class TestIndex implements Closeable {
   private final IndexSettings settings;
   MeterRegistry meters;
   NodeIndex node;
+
+  /** What the index is told of its disk. */
+  volatile Space space = new Space(1L << 40, 1L << 40);
 
   TestIndex(Path folder, Archive archive, long recentBytes) throws IOException {
     this(folder, archive, settings(8, recentBytes), DiskGate.OPEN);
@@ -82,7 +86,7 @@ final class TestIndex implements Closeable {
 
   void open() throws IOException {
     meters = new SimpleMeterRegistry();
-    node = NodeIndex.open(folder, archive, gate, settings, meters);
+    node = NodeIndex.open(folder, () -> space, archive, gate, settings, meters);
   }
 
   void restart() throws IOException {

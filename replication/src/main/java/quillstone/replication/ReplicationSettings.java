@@ -21,7 +21,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param followNanos how often a node follows its peers' logs while writes arrive
  * @param reportNanos how often a node reports the end of its log, if it has moved
  * @param moveBytesPerSecond the rate at which one node takes in replicas that are moving to it
- * @param reserveShare the share of the disk that is kept for deletes and for catching up
  */
 public record ReplicationSettings(
     int batchBytes,
@@ -38,8 +37,7 @@ public record ReplicationSettings(
     long checkpointNanos,
     long followNanos,
     long reportNanos,
-    long moveBytesPerSecond,
-    double reserveShare) {
+    long moveBytesPerSecond) {
   private static final int MIB = 1 << 20;
 
   public static final ReplicationSettings DEFAULT =
@@ -58,8 +56,7 @@ public record ReplicationSettings(
           /* checkpointNanos= */ SECONDS.toNanos(60),
           /* followNanos= */ MILLISECONDS.toNanos(100),
           /* reportNanos= */ SECONDS.toNanos(2),
-          /* moveBytesPerSecond= */ 40L * MIB,
-          /* reserveShare= */ 0.05);
+          /* moveBytesPerSecond= */ 40L * MIB);
 
   /** With no time to wait for the controllers, every proof is by a peer. */
   public ReplicationSettings withEvidenceNanos(long nanos) {
@@ -78,7 +75,6 @@ public record ReplicationSettings(
         checkpointNanos,
         followNanos,
         reportNanos,
-        moveBytesPerSecond,
-        reserveShare);
+        moveBytesPerSecond);
   }
 }

@@ -59,8 +59,7 @@ final class Trio {
           /* checkpointNanos= */ 60 * SECONDS,
           /* followNanos= */ 100 * MILLIS,
           /* reportNanos= */ 2 * SECONDS,
-          /* moveBytesPerSecond= */ 10_000,
-          /* reserveShare= */ 0.05);
+          /* moveBytesPerSecond= */ 10_000);
 
   final World world = new World(1);
   final FakeControllers controllers = new FakeControllers(world, List.of(A, B, C), ALL);

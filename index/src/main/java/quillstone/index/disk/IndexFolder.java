@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 
 import java.io.FilterOutputStream;
 import java.io.IOException;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -12,29 +13,49 @@ import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexOutput;
 import org.apache.lucene.store.MMapDirectory;
 import org.apache.lucene.store.OutputStreamIndexOutput;
+import org.apache.lucene.util.IOSupplier;
+import quillstone.model.runtime.Disk.Space;
 import quillstone.model.runtime.DiskGate;
 import quillstone.model.runtime.DurableFiles;
 
 /**
  * A folder whose every write and fsync passes the gate. Reads are mapped, and hold no open file.
- * Once it is closed, writes in progress fail, which is how a long merge is stopped.
+ * Once it is closed, writes in progress fail, which is how a long merge is stopped. So do writes
+ * that would take the last of the disk, which the log needs for takedowns.
  */
 public final class IndexFolder extends MMapDirectory {
   private static final int WRITE_BUFFER_BYTES = 1 << 16;
 
   private final DiskGate gate;
+  private final IOSupplier<Space> device;
   private final AtomicLong temporaryFiles = new AtomicLong();
 
   public IndexFolder(Path path, DiskGate gate) throws IOException {
+    this(path, gate, deviceOf(path));
+  }
+
+  public IndexFolder(Path path, DiskGate gate, IOSupplier<Space> device) throws IOException {
     super(path);
+    this.device = device;
     this.gate = gate;
     setGroupingFunction(NO_GROUPING);
+  }
+
+  /** Creates the folder if need be. */
+  public static IOSupplier<Space> deviceOf(Path path) throws IOException {
+    DurableFiles.createFolders(path);
+    FileStore device = Files.getFileStore(path);
+    return () -> Space.of(device);
+  }
+
+  public Space space() throws IOException {
+    return device.get();
   }
 
   /** A new folder inside this one. */
   IndexFolder subfolder(String name) throws IOException {
     pass();
-    return new IndexFolder(directory.resolve(name), this::pass);
+    return new IndexFolder(directory.resolve(name), this::pass, device);
   }
 
   @Override
@@ -45,6 +66,10 @@ public final class IndexFolder extends MMapDirectory {
           @Override
           public void write(byte[] bytes, int offset, int length) throws IOException {
             pass();
+            // A commit is small, and lets the log and the sources of merges go.
+            if (!name.equals(Manifest.PENDING)) {
+              checkRoomFor(length);
+            }
             out.write(bytes, offset, length);
           }
         };
@@ -81,6 +106,13 @@ public final class IndexFolder extends MMapDirectory {
   public void deleteFile(String name) throws IOException {
     pass();
     Files.deleteIfExists(directory.resolve(name));
+  }
+
+  private void checkRoomFor(int bytes) throws IOException {
+    Space space = space();
+    if (space.freeBytes() - bytes < space.floorBytes()) {
+      throw new IOException("the disk is full, but for the room that is kept for takedowns");
+    }
   }
 
   private void pass() {

@@ -17,7 +17,7 @@ import quillstone.model.wire.Codec;
 /** The commit point of all of a node's shards. A file that it does not name is garbage. */
 public record Manifest(Archive archive, Map<Integer, List<Entry>> shards) {
   public static final String NAME = "manifest";
-  private static final String PENDING = NAME + ".pending";
+  static final String PENDING = NAME + ".pending";
   private static final Codec<Manifest> CODEC = Codec.of(Manifest.class);
 
   /** One segment of a shard, and the rows in it that its other segments supersede. */

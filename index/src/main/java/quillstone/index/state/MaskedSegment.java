@@ -25,6 +25,11 @@ public record MaskedSegment(Segment segment, Mask settled, Mask frozen, Mask cur
     return segment.rows().size() - settled.count();
   }
 
+  /** About how much a merge would write for them. */
+  public long keptBytes() {
+    return segment.bytes() / segment.rows().size() * keptRows();
+  }
+
   MaskedSegment hiding(int... rows) {
     return new MaskedSegment(segment, settled, frozen, current.with(rows));
   }

@@ -28,12 +28,12 @@ enum MergeRule {
     this.fanIn = fanIn;
   }
 
-  /** The segments to merge next, or none. */
-  List<MaskedSegment> choose(List<MaskedSegment> segments) {
+  /** The segments to merge next, or none. Only a merge that wins room back may borrow any. */
+  List<MaskedSegment> choose(List<MaskedSegment> segments, MergeRoom room) {
     List<MaskedSegment> bySize =
         segments.stream().sorted(Comparator.comparingInt(MaskedSegment::keptRows)).toList();
     List<MaskedSegment> peers = peers(bySize);
-    return peers.isEmpty() ? wasteful(bySize) : peers;
+    return !peers.isEmpty() && room.spares(peers) ? peers : room.lendsTo(wasteful(bySize));
   }
 
   /** The smallest run of enough segments in which none outweighs the others by far. */
@@ -72,7 +72,7 @@ enum MergeRule {
     for (int count = 0; count < segments.size(); count++) {
       MaskedSegment masked = segments.get(count);
       rows += masked.keptRows();
-      bytes += masked.segment().bytes() / masked.segment().rows().size() * masked.keptRows();
+      bytes += masked.keptBytes();
       if (count > 0 && (rows > MAX_ROWS || bytes > MAX_BYTES)) {
         return segments.subList(0, count);
       }

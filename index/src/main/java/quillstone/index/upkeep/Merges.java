@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.lucene.index.CorruptIndexException;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +18,7 @@ import quillstone.index.disk.Segments;
 import quillstone.index.state.Ledger;
 import quillstone.index.state.MaskedSegment;
 import quillstone.index.state.Snapshot;
+import quillstone.model.runtime.Disk.Space;
 
 /** Finds segments that are worth merging, and merges them. Thread-safe. */
 public final class Merges implements AutoCloseable {
@@ -30,6 +30,11 @@ public final class Merges implements AutoCloseable {
   /** At this many, a fold merges first. For 500 shards it makes 12,000 of 65,530 memory maps. */
   private static final int MAX_SEGMENTS_PER_SHARD = 24;
 
+  /** Picks among a shard's segments that no other merge has. */
+  private interface Choice {
+    List<MaskedSegment> among(List<MaskedSegment> free, MergeRoom room) throws IOException;
+  }
+
   private final Ledger ledger;
   private final Segments segments;
   private final Scrubber scrubber;
@@ -37,6 +42,7 @@ public final class Merges implements AutoCloseable {
   private final Workers workers;
   private final Counter rowsWritten;
   private final Set<Segment> claimed = new HashSet<>();
+  private long claimedBytes;
   private long sampledNanos = System.nanoTime();
   private long sampledSequence;
   private MergeRule rule = MergeRule.THRIFTY;
@@ -55,7 +61,7 @@ public final class Merges implements AutoCloseable {
     rowsWritten = meters.counter("quillstone.index.merged.rows");
     workers = new Workers("index-merge", threads);
     for (int i = 0; i < threads; i++) {
-      workers.repeat(PAUSE, () -> mergeEachShard(free -> rule().choose(free)));
+      workers.repeat(PAUSE, () -> mergeEachShard((free, room) -> rule().choose(free, room)));
     }
   }
 
@@ -68,14 +74,18 @@ public final class Merges implements AutoCloseable {
   void relieve(int shard) throws IOException {
     mergeWhileAny(
         shard,
-        free -> free.size() < MAX_SEGMENTS_PER_SHARD ? List.of() : MergeRule.THRIFTY.choose(free));
+        (free, room) ->
+            free.size() < MAX_SEGMENTS_PER_SHARD
+                ? List.of()
+                : MergeRule.THRIFTY.choose(free, room.urgent()));
   }
 
   /** Returns once these segments have left the shard, rewriting them on the caller's thread. */
   void rewrite(int shard, Set<Segment> impure) throws IOException, InterruptedException {
     Predicate<MaskedSegment> wanted = masked -> impure.contains(masked.segment());
     while (segmentsOf(ledger.peek(), shard).anyMatch(wanted)) {
-      mergeWhileAny(shard, free -> MergeRule.firstThatFit(free.stream().filter(wanted).toList()));
+      mergeWhileAny(
+          shard, (free, room) -> firstToRewrite(free.stream().filter(wanted).toList(), room));
       awaitMergesOf(shard);
     }
   }
@@ -83,6 +93,22 @@ public final class Merges implements AutoCloseable {
   @Override
   public void close() {
     workers.close();
+  }
+
+  private static List<MaskedSegment> firstToRewrite(List<MaskedSegment> impure, MergeRoom room)
+      throws IOException {
+    List<MaskedSegment> first = room.lendsTo(MergeRule.firstThatFit(impure));
+    if (!first.isEmpty() || impure.isEmpty()) {
+      return first;
+    }
+    // The estimate is a generous one, so an erasure is given up only if it cannot fit.
+    MaskedSegment alone = impure.getFirst();
+    if (alone.keptBytes() > room.lendableBytes()) {
+      throw new IOException(
+          "rewriting %s takes at least %d bytes more than the disk has free"
+              .formatted(alone.segment().name(), alone.keptBytes() - room.lendableBytes()));
+    }
+    return List.of(alone);
   }
 
   private static Stream<MaskedSegment> segmentsOf(Snapshot snapshot, int shard) {
@@ -99,15 +125,14 @@ public final class Merges implements AutoCloseable {
     }
   }
 
-  private void mergeEachShard(UnaryOperator<List<MaskedSegment>> choice) throws IOException {
+  private void mergeEachShard(Choice choice) throws IOException {
     for (int shard : ledger.peek().held()) {
       mergeWhileAny(shard, choice);
     }
   }
 
-  private void mergeWhileAny(int shard, UnaryOperator<List<MaskedSegment>> choice)
-      throws IOException {
-    for (Merge next; (next = claim(shard, choice)) != null; ) {
+  private void mergeWhileAny(int shard, Choice choice) throws IOException {
+    for (Merge next; (next = claim(shard, choice, segments.folder().space())) != null; ) {
       Merge merge = next;
       try {
         ledger.finishMerge(pace.run(() -> urgency(shard), () -> merge.write(segments)));
@@ -128,22 +153,24 @@ public final class Merges implements AutoCloseable {
     return Math.max(0, 2.0 * segmentsOf(ledger.peek(), shard).count() / MAX_SEGMENTS_PER_SHARD - 1);
   }
 
-  /** Chooses among the segments that no other merge has. */
-  private synchronized @Nullable Merge claim(int shard, UnaryOperator<List<MaskedSegment>> choice) {
+  private synchronized @Nullable Merge claim(int shard, Choice choice, Space space)
+      throws IOException {
     try (Snapshot snapshot = ledger.pin()) {
       List<MaskedSegment> free =
           segmentsOf(snapshot, shard)
               .filter(masked -> !claimed.contains(masked.segment()))
               .toList();
-      var merge = new Merge(shard, choice.apply(free));
+      var merge = new Merge(shard, choice.among(free, MergeRoom.of(space, claimedBytes)));
       merge.files().forEach(Segment::retain);
       claimed.addAll(merge.files());
+      claimedBytes += MergeRoom.neededBytes(merge.sources());
       return merge.sources().isEmpty() ? null : merge;
     }
   }
 
   private synchronized void release(Merge merge) {
     merge.files().forEach(claimed::remove);
+    claimedBytes -= MergeRoom.neededBytes(merge.sources());
     merge.files().forEach(Segment::release);
     notifyAll();
   }

@@ -1,5 +1,7 @@
 package quillstone.model.runtime;
 
+import java.io.IOException;
+import java.nio.file.FileStore;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -7,14 +9,28 @@ import java.util.concurrent.CompletableFuture;
  * One folder of append-only files. Calls never block. Operations that change the folder take effect
  * in the order of the calls, and a read sees every append whose future has completed. A crash may
  * keep any prefix of the bytes appended since a file's last {@link #sync}. Failures are {@link
- * java.io.IOException}s, and after a failed sync the unsynced bytes may be gone.
+ * IOException}s, and after a failed sync the unsynced bytes may be gone.
  */
 public interface Disk {
   /** A file and its length. */
   record FileInfo(String name, long bytes) {}
 
   /** The room on the device. */
-  record Space(long freeBytes, long totalBytes) {}
+  record Space(long freeBytes, long totalBytes) {
+    public static Space of(FileStore device) throws IOException {
+      return new Space(device.getUsableSpace(), device.getTotalSpace());
+    }
+
+    /** What is kept for deletes, takedowns and catching up: 5%, and 5 GiB at most. */
+    public long reserveBytes() {
+      return Math.min(totalBytes / 20, 5L << 30);
+    }
+
+    /** The last of the reserve, which only logs may use. 64 MiB hold some 200,000 takedowns. */
+    public long floorBytes() {
+      return Math.min(reserveBytes() / 2, 64 << 20);
+    }
+  }
 
   /** Lists the files in order of name. */
   CompletableFuture<List<FileInfo>> list();

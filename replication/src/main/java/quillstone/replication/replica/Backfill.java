@@ -75,6 +75,11 @@ final class Backfill {
   }
 
   private void take(List<Change> changes) {
+    if (!local.watermark.admits(changes)) {
+      // A log that leaves no room for its own fold could never be trimmed.
+      talk.pause(local.settings.followNanos(), () -> take(changes));
+      return;
+    }
     long bytes = 0;
     for (Change change : changes) {
       if (missing.removeFirst().version().isAbove(change.version())) {

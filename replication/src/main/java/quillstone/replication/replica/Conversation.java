@@ -78,7 +78,7 @@ final class Conversation {
   /** Goes on after receiving so many bytes, at once unless the rate is limited. */
   void pace(long bytes, Runnable then) {
     if (purpose == Purpose.MOVE) {
-      pause(local.moves.charge(bytes), then);
+      pause(local.moves.charge(bytes), () -> awaitRoom(then));
     } else {
       then.run();
     }
@@ -111,6 +111,15 @@ final class Conversation {
     }
     if (timer != null) {
       timer.cancel();
+    }
+  }
+
+  /** A move can wait, and would take the whole reserve. */
+  private void awaitRoom(Runnable then) {
+    if (local.watermark.isReached()) {
+      pause(local.settings.followNanos(), () -> awaitRoom(then));
+    } else {
+      then.run();
     }
   }
 

@@ -148,7 +148,7 @@ final class Duties {
       waits.add("another process has started under this node's name, so this one serves nothing");
     }
     if (local.watermark.isReached()) {
-      waits.add("the disk is nearly full, so puts are refused");
+      waits.add("the disk is nearly full, so puts are refused and moves to it wait");
     }
     running.forEach(
         (post, duty) -> {

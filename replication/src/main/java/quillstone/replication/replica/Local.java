@@ -69,7 +69,8 @@ final class Local {
     this.exchanges = new Exchanges(loop, network, placement, Protocols.TO_PEER);
     this.intake = new Intake(loop, opened, boot, holdings, history, settings);
     this.trimmer = new Trimmer(loop, intake, opened.writer(), store, settings);
-    this.watermark = new Watermark(loop, outside.disk(), settings.reserveShare());
+    this.watermark =
+        new Watermark(loop, outside.disk(), opened.writer(), holdings, intake, trimmer);
     this.moves = new Pacer(loop, settings.moveBytesPerSecond());
     this.fetched = meters.counter("quillstone.replica.fetched.changes");
     this.compared = meters.counter("quillstone.replica.compared.shards");

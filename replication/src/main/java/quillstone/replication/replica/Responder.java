@@ -120,6 +120,8 @@ final class Responder {
     private void store(List<Change> changes) {
       if (local.intake.heldBytes() > 2 * local.settings.intakeBytes()) {
         decline(Obstacle.BUSY);
+      } else if (!local.watermark.admits(changes)) {
+        decline(Obstacle.DISK_FULL);
       } else {
         local.intake.after(
             local.intake.take(shards, changes), () -> reply(new Reply.Stored(local.intake.end())));

@@ -1,29 +1,80 @@
 package quillstone.replication.storage;
 
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quillstone.model.document.Action;
+import quillstone.model.document.Change;
 import quillstone.model.runtime.Disk;
+import quillstone.model.runtime.Disk.Space;
 import quillstone.model.runtime.Loop;
+import quillstone.replication.log.LogWriter;
 
-/** Whether the disk is down to the reserve that is kept for deletes and for catching up. */
+/**
+ * Keeps puts out of the disk's reserve, which is for deletes, takedowns and catching up. What is in
+ * the log must be written again, as segments, before the log can go. That room counts as taken.
+ */
 public final class Watermark {
   private static final Logger LOG = LoggerFactory.getLogger(Watermark.class);
-  private static final long MAX_RESERVE_BYTES = 5L << 30;
+
+  /** The room that a fold may need for each byte of the log, with its scratch files. */
+  private static final int FOLD_BYTES_PER_LOG_BYTE = 2;
+
+  /** A fold writes a file for each shard, and a file of one document takes about this much. */
+  private static final long FOLD_BYTES_PER_SHARD = 8 << 10;
+
+  /** A log shorter than this part of the reserve is worth neither a measurement nor a trim. */
+  private static final int SMALL_PART = 8;
+
+  /** A fold is slower than the log, which may grow by so many times its size before it is cut. */
+  private static final int GROWTH_IN_A_TRIM = 3;
+
+  private record Measured(Space space, long logBytes) {}
 
   private final Loop loop;
   private final Disk disk;
-  private final double reserveShare;
-  private boolean reached;
+  private final LogWriter log;
+  private final Holdings holdings;
+  private final Intake intake;
+  private final Trimmer trimmer;
+  private @Nullable Measured measured;
   private boolean measuring;
+  private boolean trimming;
 
-  public Watermark(Loop loop, Disk disk, double reserveShare) {
+  public Watermark(
+      Loop loop, Disk disk, LogWriter log, Holdings holdings, Intake intake, Trimmer trimmer) {
     this.loop = loop;
     this.disk = disk;
-    this.reserveShare = reserveShare;
+    this.log = log;
+    this.holdings = holdings;
+    this.intake = intake;
+    this.trimmer = trimmer;
   }
 
+  /** Whether new puts are to be refused. */
   public boolean isReached() {
-    return reached;
+    return measured != null && roomAfter(0, measured) < measured.space.reserveBytes();
+  }
+
+  /**
+   * Whether the changes may be stored. Puts that were let in elsewhere, or earlier, may run into
+   * the reserve, but not into the last of it.
+   */
+  public boolean admits(List<Change> changes) {
+    if (measured == null) {
+      return true;
+    }
+    long bytes = 0;
+    for (Change change : changes) {
+      bytes += change.action() == Action.PUT ? change.body().length : 0;
+    }
+    Space space = measured.space;
+    boolean fits = bytes == 0 || roomAfter(bytes, measured) >= space.floorBytes();
+    if (!fits || Math.abs(log.bytes() - measured.logBytes) > space.reserveBytes() / SMALL_PART) {
+      measure();
+    }
+    return fits;
   }
 
   public void measure() {
@@ -31,16 +82,41 @@ public final class Watermark {
       return;
     }
     measuring = true;
+    long logBytes = log.bytes();
     loop.when(
         disk.space(),
         space -> {
           measuring = false;
-          long reserve = Math.min((long) (space.totalBytes() * reserveShare), MAX_RESERVE_BYTES);
-          reached = space.freeBytes() < reserve;
+          measured = new Measured(space, logBytes);
+          trimIfTight(measured);
         },
         failure -> {
           measuring = false;
           LOG.warn("cannot tell how full the disk is: {}", failure.toString());
         });
+  }
+
+  /** What would be free at the end of a checkpoint, if so many more bytes were taken in first. */
+  private long roomAfter(long bytes, Measured last) {
+    // A log that has shrunk since then gave way to segments, which were not measured.
+    long logBytes = Math.max(log.bytes(), last.logBytes) + intake.heldBytes() + bytes;
+    long foldBytes =
+        FOLD_BYTES_PER_LOG_BYTE * logBytes + FOLD_BYTES_PER_SHARD * holdings.held().size();
+    return last.space.freeBytes() - (logBytes - last.logBytes) - foldBytes;
+  }
+
+  /** Trims while the log has room to go on growing, so that puts are not refused for its sake. */
+  private void trimIfTight(Measured last) {
+    long reserve = last.space.reserveBytes();
+    if (!trimming
+        && log.bytes() > reserve / SMALL_PART
+        && roomAfter(GROWTH_IN_A_TRIM * log.bytes(), last) < reserve) {
+      trimming = true;
+      trimmer.trim(
+          () -> {
+            trimming = false;
+            measure();
+          });
+    }
   }
 }

@@ -64,8 +64,7 @@ public record Shape(
             /* checkpointNanos= */ dice.oneOf(100 * MILLIS, 60 * SECONDS),
             /* followNanos= */ dice.oneOf(20 * MILLIS, 100 * MILLIS, 500 * MILLIS),
             /* reportNanos= */ dice.oneOf(100 * MILLIS, 2 * SECONDS),
-            /* moveBytesPerSecond= */ dice.oneOf(5_000L, 1L << 25),
-            /* reserveShare= */ 0.05),
+            /* moveBytesPerSecond= */ dice.oneOf(5_000L, 1L << 25)),
         new ControlSettings(
             /* heartbeatNanos= */ dice.oneOf(100 * MILLIS, 250 * MILLIS),
             /* retryNanos= */ dice.oneOf(30 * MILLIS, 100 * MILLIS),

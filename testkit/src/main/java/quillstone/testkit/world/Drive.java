@@ -30,9 +30,6 @@ public final class Drive {
 
   private record Pending(Operation operation, Loop caller, CompletableFuture<Void> done) {}
 
-  /** Shards take none of it. */
-  private static final long CAPACITY_BYTES = 1L << 40;
-
   final NavigableMap<String, SimFile> files = new TreeMap<>();
   final NavigableMap<Integer, MemoryShard> shards = new TreeMap<>();
   private final World world;
@@ -45,6 +42,7 @@ public final class Drive {
   private ArrayDeque<Pending> queue = new ArrayDeque<>();
   private Consumer<ShardSet> lossListener = _ -> {};
   private Delay latency = Delay.between(50 * Delay.MICROS, 500 * Delay.MICROS);
+  private long capacityBytes = 1L << 40;
   private long foreignBytes;
   private int syncsToFail;
   private boolean stalled;
@@ -72,6 +70,11 @@ public final class Drive {
         device.release();
       }
     }
+  }
+
+  /** It is 1 TiB at first. Shards take none of it. */
+  public void setCapacity(long bytes) {
+    capacityBytes = bytes;
   }
 
   /** Lets another program take all but this much of the free room. */
@@ -147,7 +150,7 @@ public final class Drive {
     for (SimFile file : files.values()) {
       used += file.length();
     }
-    return new Disk.Space(Math.max(0, CAPACITY_BYTES - used), CAPACITY_BYTES);
+    return new Disk.Space(Math.max(0, capacityBytes - used), capacityBytes);
   }
 
   long drawLatency() {

@@ -139,7 +139,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   @Override
   public CompletableFuture<Space> space() {
-    return submit(reader, () -> new Space(device.getUsableSpace(), device.getTotalSpace()));
+    return submit(reader, () -> Space.of(device));
   }
 
   /**

@@ -1,0 +1,73 @@
+package quillstone.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.replication.Trio.A;
+import static quillstone.replication.Trio.ALL;
+import static quillstone.replication.Trio.B;
+import static quillstone.replication.Trio.C;
+import static quillstone.replication.Trio.D;
+import static quillstone.replication.Trio.puts;
+import static quillstone.replication.Trio.takedown;
+import static quillstone.testkit.world.Delay.SECONDS;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import quillstone.control.shards.ShardCommand.BeginMove;
+import quillstone.model.cluster.NodeId;
+
+/** Disks that fill sooner than they are measured, and sooner than their logs are trimmed. */
+class SmallDiskTest {
+  private static final List<NodeId> MEMBERS = List.of(A, B, C);
+
+  private final Trio trio = new Trio();
+
+  @Test
+  void aBurstOfPutsThatWereAllLetInLeavesRoomForATakedown() {
+    shrinkDisks();
+
+    var _ = trio.write(puts("d", 5_000));
+
+    trio.mustWrite(takedown("d0"));
+  }
+
+  @Test
+  void aSteadyLoadHasItsLogTrimmedInTime() {
+    shrinkDisks();
+
+    for (int round = 0; round < 200; round++) {
+      trio.mustWrite(puts(round + "-", 20));
+    }
+  }
+
+  @Test
+  void aReplicaThatCannotCatchUpForLackOfRoomStillTakesTakedowns() {
+    trio.drive(C).fillUp(20_000);
+    trio.world.runFor(3 * SECONDS);
+    trio.mustWrite(puts("d", 500));
+    trio.world.runFor(3 * SECONDS);
+
+    trio.machine(A).crash();
+
+    trio.mustWrite(takedown("d0"));
+  }
+
+  @Test
+  void aMoveWaitsWhileItsTargetIsDownToItsReserve() {
+    trio.mustWrite(puts("d", 100));
+    trio.drive(D).fillUp(1 << 30);
+    trio.start(D);
+    trio.world.runFor(SECONDS);
+
+    trio.controllers.apply(new BeginMove(ALL, C, D));
+    trio.world.runFor(10 * SECONDS);
+    assertThat(trio.groups().getFirst().members()).isEqualTo(MEMBERS);
+
+    trio.drive(D).makeRoom();
+    trio.awaitServing(D);
+  }
+
+  private void shrinkDisks() {
+    MEMBERS.forEach(node -> trio.drive(node).setCapacity(300_000));
+    trio.world.runFor(3 * SECONDS);
+  }
+}
