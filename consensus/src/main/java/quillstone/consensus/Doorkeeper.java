@@ -9,6 +9,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
 import quillstone.control.log.Position;
 
 /**
@@ -23,7 +24,7 @@ final class Doorkeeper implements Calls.Handler {
   private final RatisMachine machine;
   private final LogFolder folder;
   private final Vetting vetting;
-  private long syncedTerm = -1;
+  private VoteFile.Vote kept = new VoteFile.Vote(-1, "");
   private volatile long consentedEra;
   private volatile boolean superseded;
 
@@ -64,7 +65,7 @@ final class Doorkeeper implements Calls.Handler {
         yield NOTHING;
       }
       case SYNC -> {
-        syncTerm();
+        keepVote();
         yield NOTHING;
       }
     };
@@ -78,8 +79,7 @@ final class Doorkeeper implements Calls.Handler {
     folder.passGate();
     RequestVoteReplyProto reply = server.requestVote(request);
     if (!request.getPreVote()) {
-      folder.syncNames();
-      syncedTerm = reply.getTerm();
+      keepVote();
     }
     return reply;
   }
@@ -90,11 +90,11 @@ final class Doorkeeper implements Calls.Handler {
       return refusal;
     }
     checkEra(request.getLeaderTerm());
-    if (request.getLeaderTerm() > syncedTerm) {
+    if (request.getLeaderTerm() > kept.term()) {
       folder.passGate();
     }
     AppendEntriesReplyProto reply = server.appendEntries(request);
-    syncTerm();
+    keepVote();
     return reply;
   }
 
@@ -107,15 +107,22 @@ final class Doorkeeper implements Calls.Handler {
     folder.passGate();
     InstallSnapshotReplyProto reply = server.installSnapshot(request);
     machine.noteLatestSnapshot();
+    keepVote();
     folder.syncAll();
     return reply;
   }
 
-  private void syncTerm() throws IOException {
+  /** Ratis acts on a vote only once it has stored it, but on a term even if it could not. */
+  private void keepVote() throws IOException {
     long term = division.getInfo().getCurrentTerm();
-    if (term != syncedTerm) {
-      folder.syncNames();
-      syncedTerm = term;
+    RaftStorageMetadata stored = division.getRaftLog().loadMetadata();
+    var vote =
+        stored.getTerm() >= term
+            ? new VoteFile.Vote(stored.getTerm(), stored.getVotedFor().toString())
+            : new VoteFile.Vote(term, "");
+    if (!vote.equals(kept)) {
+      folder.keep(vote);
+      kept = vote;
     }
   }
 

@@ -97,16 +97,22 @@ final class LogFolder {
     DurableFiles.syncFolder(root);
   }
 
-  /** Makes durable the names in the folder of segments and votes. Ratis syncs their content. */
-  void syncNames() throws IOException {
+  void keep(VoteFile.Vote vote) throws IOException {
     passGate();
-    DurableFiles.syncFolder(segmentFolder());
+    new VoteFile(segmentFolder()).write(vote);
   }
 
+  void restoreVote() throws IOException {
+    passGate();
+    new VoteFile(segmentFolder()).restore();
+  }
+
+  /** Makes the names of the segments durable. Ratis syncs their content. */
   void syncIfSegmentsChanged() throws IOException {
     List<String> names = Arrays.asList(FSDirectory.listAll(segmentFolder()));
     if (!names.equals(synced)) {
-      syncNames();
+      passGate();
+      DurableFiles.syncFolder(segmentFolder());
       synced = names;
     }
   }

@@ -1,10 +1,13 @@
 package quillstone.consensus;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.apache.ratis.io.MD5Hash;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -107,9 +110,15 @@ final class RatisMachine extends BaseStateMachine {
     TermIndex last = getLastAppliedTermIndex();
     File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
     folder.passGate();
-    // Ratis's AtomicFileOutputStream would put a half-written file in place when it is closed.
-    DurableFiles.replace(file.toPath(), machine.snapshot());
-    var info = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
+    byte[] state = machine.snapshot();
+    MD5Hash digest = MD5Hash.newInstance(MD5FileUtil.newMD5().digest(state));
+    // Ratis's own writers put a half-written file in place when it is closed. And if it cannot read
+    // one digest, it finds no snapshot at all.
+    DurableFiles.replace(
+        MD5FileUtil.getDigestFileForFile(file).toPath(),
+        (digest + " *" + file.getName() + "\n").getBytes(UTF_8));
+    DurableFiles.replace(file.toPath(), state);
+    var info = new FileInfo(file.toPath(), digest);
     folder.syncAll();
     storage.updateLatestSnapshot(new SingleFileSnapshotInfo(info, last));
     snapshotPosition = new Position(last.getTerm(), last.getIndex());

@@ -5,6 +5,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.AccessDeniedException;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -77,6 +78,7 @@ final class Session {
     var rpc = new NetworkRpc(calls, vetting);
     var machine = new RatisMachine(fed, folder, rpc::announceCommit, onBrokenEntry);
     folder.checkWritable();
+    folder.restoreVote();
     List<RaftPeer> peers =
         controllers.stream().map(node -> RaftPeer.newBuilder().setId(node.name()).build()).toList();
     RaftServer server =
@@ -103,7 +105,8 @@ final class Session {
         }
         if (cause instanceof Error
             || cause instanceof OverlappingFileLockException
-            || cause instanceof AccessDeniedException) {
+            || cause instanceof AccessDeniedException
+            || isLackOfResources(cause)) {
           throw new IOException(cause);
         }
       }
@@ -112,6 +115,13 @@ final class Session {
       folder.setAside(Throwables.getRootCause(failure).toString());
       return null;
     }
+  }
+
+  /** Such a failure may be over before the disk is checked, and says nothing of the files. */
+  private static boolean isLackOfResources(Throwable cause) {
+    String message = String.valueOf(cause.getMessage());
+    return Stream.of("No space left", "quota exceeded", "Too many open files")
+        .anyMatch(message::contains);
   }
 
   /** Null once the log has closed. */

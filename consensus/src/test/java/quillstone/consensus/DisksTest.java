@@ -18,6 +18,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.control.log.Standing;
 import quillstone.model.cluster.NodeId;
 
@@ -140,6 +142,25 @@ class DisksTest {
     cluster.start(second);
 
     assertCarriesTheLog(second, revision);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "term=0\nvotedFor="})
+  void aTermThatNoControllerCouldStoreLosesNothing(String leftBehind) throws IOException {
+    long revision = cluster.change();
+    long term = cluster.node(first).standing().term();
+    for (NodeId id : CONTROLLERS) {
+      eventually(id + " has it", () -> cluster.node(id).standing().bound() >= position());
+    }
+    cluster.stopAll();
+    for (NodeId id : CONTROLLERS) {
+      Files.writeString(cluster.files(id, "raft-meta").getFirst(), leftBehind);
+    }
+
+    cluster.startAll();
+
+    assertThat(cluster.change()).isGreaterThan(revision);
+    assertThat(cluster.node(cluster.leader()).standing().term()).isGreaterThan(term);
   }
 
   @Test

@@ -1,0 +1,81 @@
+package quillstone.consensus;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Properties;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quillstone.control.log.StoredFormat;
+import quillstone.model.runtime.DurableFiles;
+import quillstone.model.wire.Codec;
+import quillstone.model.wire.MalformedException;
+
+/**
+ * The term and vote that this controller has let others know of, kept beside Ratis's own file.
+ *
+ * <p>Ratis puts its file in place even if the write failed, and then goes on in the new term. On
+ * full disks, one election would leave every controller with a log that cannot be opened.
+ */
+final class VoteFile {
+  /** The candidate is empty if there was no vote in the term. */
+  record Vote(long term, String candidate) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(VoteFile.class);
+  private static final StoredFormat<Vote> FORMAT =
+      new StoredFormat<>("the controller's vote file", 1, Codec.of(Vote.class));
+
+  private final Path own;
+  private final Path ofRatis;
+
+  VoteFile(Path folder) {
+    own = folder.resolve("vote");
+    ofRatis = folder.resolve("raft-meta");
+  }
+
+  void write(Vote vote) throws IOException {
+    DurableFiles.replace(own, FORMAT.encode(vote));
+  }
+
+  /** Writes Ratis's file afresh, unless it is of a later term. Call it before Ratis starts. */
+  void restore() throws IOException {
+    Vote vote = read();
+    if (vote != null && termOfRatis() <= vote.term()) {
+      var properties = new Properties();
+      properties.setProperty("term", Long.toString(vote.term()));
+      properties.setProperty("votedFor", vote.candidate());
+      var text = new StringWriter();
+      properties.store(text, null);
+      DurableFiles.replace(ofRatis, text.toString().getBytes(UTF_8));
+    }
+  }
+
+  private @Nullable Vote read() throws IOException {
+    try {
+      return Files.exists(own) ? FORMAT.decode(Files.readAllBytes(own)) : null;
+    } catch (MalformedException damage) {
+      LOG.warn("Going by Ratis's term and vote alone: {}", damage.getMessage());
+      return null;
+    }
+  }
+
+  /** Negative if the file is not whole. */
+  private long termOfRatis() throws IOException {
+    var properties = new Properties();
+    try {
+      if (Files.exists(ofRatis)) {
+        properties.load(new StringReader(new String(Files.readAllBytes(ofRatis), UTF_8)));
+      }
+      return properties.containsKey("votedFor")
+          ? Long.parseLong(properties.getProperty("term"))
+          : -1;
+    } catch (IllegalArgumentException damage) {
+      return -1;
+    }
+  }
+}
