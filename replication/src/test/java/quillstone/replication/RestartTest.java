@@ -129,7 +129,11 @@ class RestartTest {
         trio.mustWrite(puts(i + "-", 5));
       }
       trio.machine(B).crash();
-      FileInfo segment = trio.drive(B).files().getFirst();
+      FileInfo segment =
+          trio.drive(B).files().stream()
+              .filter(file -> file.name().endsWith(".log"))
+              .findFirst()
+              .orElseThrow();
       trio.drive(B).flipBit(segment.name(), 8 * segment.bytes() * tenth / 10);
 
       trio.start(B);

@@ -12,6 +12,7 @@ import static quillstone.testkit.world.Delay.MICROS;
 import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import quillstone.control.shards.ShardCommand;
 import quillstone.model.cluster.NodeId;
@@ -165,6 +166,20 @@ class FoundBySimulationTest {
     script.restart(C);
 
     script.healAndRecover();
+    assertThat(script.get().body()).isEqualTo(takedown.body());
+  }
+
+  @Test
+  void aPowerCutThatLeavesZerosAtTheEndOfBothHoldersLogsCostsThemNoCursors() {
+    Write takedown = script.takedown();
+    script.acknowledgeWithout(C, takedown);
+    for (NodeId holder : List.of(A, B)) {
+      script.crash(holder);
+      script.drive(holder).appendZeros(script.drive(holder).files().getLast().name(), 100);
+    }
+
+    script.healAndRecover();
+
     assertThat(script.get().body()).isEqualTo(takedown.body());
   }
 

@@ -8,8 +8,9 @@ import java.util.concurrent.CompletableFuture;
 /**
  * One folder of append-only files. Calls never block. Operations that change the folder take effect
  * in the order of the calls, and a read sees every append whose future has completed. A crash may
- * keep any prefix of the bytes appended since a file's last {@link #sync}. Failures are {@link
- * IOException}s, and after a failed sync the unsynced bytes may be gone.
+ * keep any prefix of the bytes appended since a file's last {@link #sync}, and after a power loss
+ * parts of that may be zeros. Failures are {@link IOException}s, and after a failed sync the
+ * unsynced bytes may be gone.
  */
 public interface Disk {
   /** A file and its length. */

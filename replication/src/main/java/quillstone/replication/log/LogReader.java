@@ -34,6 +34,7 @@ public final class LogReader {
   /**
    * How the log was found.
    *
+   * @param knowledge none if the log ends before its {@link Fence}
    * @param damaged whether more than a torn tail was dropped, so that the index may hold changes
    *     that the log no longer does
    */
@@ -46,6 +47,7 @@ public final class LogReader {
   private final ArrayDeque<FileInfo> unread = new ArrayDeque<>();
   private final List<FileInfo> kept = new ArrayList<>();
   private LogPosition end = LogPosition.START;
+  private LogPosition fence = LogPosition.START;
   private Knowledge knowledge = Knowledge.NONE;
   private boolean anyFrame;
   private boolean damaged;
@@ -64,6 +66,7 @@ public final class LogReader {
   }
 
   private void start(List<FileInfo> files) {
+    fence = Fence.among(files);
     files.stream().filter(file -> LogFormat.isSegment(file.name())).forEach(unread::add);
     if (unread.isEmpty()) {
       nextSegment();
@@ -78,7 +81,9 @@ public final class LogReader {
   private void nextSegment() {
     if (unread.isEmpty()) {
       var writer = new LogWriter(loop, disk, kept, lastNumber + 1);
-      onOpened.accept(new Opened(writer, end, knowledge, damaged));
+      boolean outdated = end.isBefore(fence);
+      onOpened.accept(
+          new Opened(writer, end, outdated ? Knowledge.NONE : knowledge, damaged || outdated));
     } else {
       read(0, CHUNK_BYTES);
     }
@@ -102,12 +107,12 @@ public final class LogReader {
         case Whole(Frame frame) -> frames.add(adopt(frame));
         case Partial(int neededBytes) when !lastChunk ->
             next = () -> read(at, Math.max(neededBytes, CHUNK_BYTES));
-        case Partial _ -> next = this::segmentEnded;
+        case Partial _ -> next = () -> segmentEnded(at);
         case Damaged _ -> {
           LOG.warn("{} fails its checksum at byte {}", unread.getFirst().name(), at);
           damaged = true;
           // With nothing read before it, no later frame could show what was lost here.
-          next = anyFrame ? this::segmentEnded : this::dropTheRest;
+          next = anyFrame ? () -> segmentEnded(at) : this::dropTheRest;
         }
       }
     }
@@ -125,8 +130,9 @@ public final class LogReader {
     return frame;
   }
 
-  private void segmentEnded() {
-    kept.add(unread.removeFirst());
+  private void segmentEnded(long soundBytes) {
+    // One without a frame is deleted first. At the head of the log it would look like a loss.
+    kept.add(soundBytes == 0 ? 0 : kept.size(), unread.removeFirst());
     nextSegment();
   }
 

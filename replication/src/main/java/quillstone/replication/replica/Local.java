@@ -16,6 +16,7 @@ import quillstone.model.store.ShardStore;
 import quillstone.replication.Placement;
 import quillstone.replication.ReplicationSettings;
 import quillstone.replication.log.Cursors;
+import quillstone.replication.log.Fence;
 import quillstone.replication.log.LogReader.Opened;
 import quillstone.replication.message.Exchanges;
 import quillstone.replication.message.Protocols;
@@ -42,6 +43,7 @@ final class Local {
   final Holdings holdings;
   final History history;
   final Intake intake;
+  final Fence fence;
   final Trimmer trimmer;
   final Watermark watermark;
   final Pacer moves;
@@ -68,6 +70,7 @@ final class Local {
     this.placement = new Placement(loop, controllers);
     this.exchanges = new Exchanges(loop, network, placement, Protocols.TO_PEER);
     this.intake = new Intake(loop, opened, boot, holdings, history, settings);
+    this.fence = new Fence(outside.disk());
     this.trimmer = new Trimmer(loop, intake, opened.writer(), store, settings);
     this.watermark =
         new Watermark(loop, outside.disk(), opened.writer(), holdings, intake, trimmer);

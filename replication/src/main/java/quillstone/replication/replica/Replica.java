@@ -128,13 +128,12 @@ public final class Replica implements Prover {
   private void begin(Opened opened, ShardOutcome.Booted booted) {
     var local = new Local(outside, opened, booted.boot(), holdings, history);
     // An old disk may have been copied file by file, so that its log and its index are of different
-    // moments. A damaged log may have lost the record that a shard was emptied. Either way the data
-    // is of use, but not what the log claims.
-    boolean suspect = booted.diskIsOld() || opened.damaged();
-    if (!suspect) {
+    // moments. Its data is of use, but not what its log claims.
+    if (!booted.diskIsOld()) {
       holdings.learn(opened.knowledge().vouchedAt(local.self, opened.end()));
     }
     // A blank seat's recovery may have been cut short just after it took a peer's files.
+    boolean suspect = booted.diskIsOld() || opened.damaged();
     waitFor("writing to its log");
     local.intake.recordRebuilt(
         suspect ? holdings.held() : local.seating().blank(),

@@ -57,7 +57,7 @@ final class Shelving {
     }
     ShardSet created = missing.minus(local.imports.replacing());
     if (!created.isEmpty()) {
-      change(created, () -> local.store.create(created), () -> hold(created));
+      change(created, () -> create(created), () -> hold(created));
     }
   }
 
@@ -68,6 +68,10 @@ final class Shelving {
   private boolean mayStartEmpty(Group group) {
     Seat seat = group.seatOf(local.self);
     return seat == null || (seat.blank() && group.view() > revisionAtLoss);
+  }
+
+  private CompletableFuture<Void> create(ShardSet shards) {
+    return local.fence.moveTo(local.intake.end()).thenCompose(_ -> local.store.create(shards));
   }
 
   private void hold(ShardSet shards) {

@@ -18,6 +18,7 @@ import quillstone.model.freshness.LogPosition;
 import quillstone.model.runtime.Disk;
 import quillstone.replication.log.LogReader.Opened;
 import quillstone.testkit.world.Boot;
+import quillstone.testkit.world.Delay;
 import quillstone.testkit.world.World;
 
 class LogTest {
@@ -105,6 +106,35 @@ class LogTest {
       assertThat(replayed).containsExactly(1L);
       assertThat(world.await(disk.list())).hasSize(1);
     }
+  }
+
+  @Test
+  void aTrimThatIsCutShortLeavesNoSegmentOfZerosAtTheHead() {
+    append(1, LogFormat.encode(frame(1, 10)));
+    append(2, new byte[100]);
+    LogWriter writer = open().writer();
+    write(writer, frame(2, 10));
+
+    writer.deleteSealed(() -> {});
+    world.runUntil(() -> world.machine("a").drive().files().size() == 2, Delay.SECONDS);
+
+    assertThat(world.machine("a").drive().files().getFirst().name()).endsWith("1.log");
+  }
+
+  @Test
+  void aLogKeepsItsKnowledgeThroughDamageUnlessItEndsBeforeItsFence() {
+    Knowledge known = Knowledge.NONE.withRecovered(ShardSet.of(0));
+    var end = new LogPosition(1, 1);
+    append(
+        1, LogFormat.encode(new Frame(LogPosition.START, end, known, ShardSet.EMPTY, List.of())));
+    append(1, new byte[100]);
+
+    world.await(new Fence(disk).moveTo(end));
+    assertThat(open().knowledge()).isEqualTo(known);
+
+    world.await(new Fence(disk).moveTo(new LogPosition(1, 2)));
+    assertThat(open().knowledge()).isEqualTo(Knowledge.NONE);
+    assertThat(world.await(disk.list())).as("the segment and one fence").hasSize(2);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package quillstone.testkit.world;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -108,6 +110,13 @@ public final class Drive {
     }
     note("flips a bit in byte " + bit / Byte.SIZE + " of " + file.length() + " in " + path);
     file.flipBit(bit);
+  }
+
+  /** What a power loss leaves of an append whose length reached the disk, and not its blocks. */
+  public void appendZeros(String path, int count) {
+    SimFile file = requireNonNull(files.get(path), path);
+    file.append(new byte[count], count);
+    file.sync();
   }
 
   /** The shard fails its checksums: it is no longer held, and a running store reports the loss. */

@@ -56,6 +56,12 @@ final class SimFile {
   boolean survivesPowerLoss(RandomGenerator random) {
     boolean exists = synced != NEVER_SYNCED || random.nextBoolean();
     dropUnsynced(random);
+    int safe = Math.max(0, synced);
+    if (length > safe && random.nextBoolean()) {
+      // The length reached the disk, and not all the blocks.
+      int from = random.nextBoolean() ? safe : random.nextInt(safe, length);
+      Arrays.fill(bytes, from, random.nextInt(from, length) + 1, (byte) 0);
+    }
     sync();
     return exists;
   }
