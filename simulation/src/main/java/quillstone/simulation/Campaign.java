@@ -58,7 +58,7 @@ public final class Campaign {
       var simulation = new Simulation(seed);
       try {
         simulation.run();
-      } catch (RuntimeException | AssertionError | StackOverflowError failure) {
+      } catch (RuntimeException | Error failure) {
         failures.put(seed, new Failure(seed, failure));
       }
       seeds.increment();

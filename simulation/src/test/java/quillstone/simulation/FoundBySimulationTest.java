@@ -220,6 +220,26 @@ class FoundBySimulationTest {
   }
 
   @Test
+  void filesThatArriveForAShardFoundCorruptMeanwhileAreDroppedWithItsSeat() {
+    script.fillMoreThanAPage();
+    Fabric.Rule copy = fabric.hold(any(Request.ReadFile.class));
+    script.restartEmpty(A);
+    script.await(() -> copy.count() > 0);
+    script.drive(A).setStalled(true);
+    copy.lift();
+    script.world.runFor(SECONDS);
+
+    script.drive(A).corruptShard(0);
+    script.beginMove(A, D);
+    script.await(() -> !script.group().concerns(A));
+    script.world.runFor(SECONDS);
+    script.drive(A).setStalled(false);
+
+    script.healAndRecover();
+    assertThat(script.world.machine(A).boot().store().shards()).isEmpty();
+  }
+
+  @Test
   void aMoveWaitsWhileAMemberThatStaysIsEmpty() {
     fabric.drop(any(ShardCommand.Recovered.class).and(sentBy(A)));
     script.restartEmpty(A);

@@ -35,7 +35,9 @@ final class Shelving {
     if (busy || seating.superseded()) {
       return;
     }
-    ShardSet surplus = held.minus(seating.wanted()).minus(local.imports.replacing());
+    // An import puts its files in place even if the shard was found corrupt meanwhile.
+    ShardSet surplus =
+        held.union(local.store.shards()).minus(seating.wanted()).minus(local.imports.replacing());
     if (!surplus.isEmpty()) {
       local.holdings.release(surplus);
       lastHeld = local.holdings.held();
