@@ -1,5 +1,6 @@
 package quillstone.index;
 
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.Closeable;
@@ -9,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.lucene.util.IOSupplier;
 import org.apache.lucene.util.IOUtils;
 import quillstone.index.disk.IndexFolder;
+import quillstone.index.disk.RowsFiles;
 import quillstone.index.disk.Segment;
 import quillstone.index.disk.Segments;
 import quillstone.index.search.Searcher;
@@ -16,6 +18,7 @@ import quillstone.index.state.Derived;
 import quillstone.index.state.Ledger;
 import quillstone.index.upkeep.Pace;
 import quillstone.index.upkeep.Recovery;
+import quillstone.index.upkeep.Saver;
 import quillstone.index.upkeep.Upkeep;
 import quillstone.index.upkeep.Workers;
 import quillstone.model.runtime.Disk.Space;
@@ -38,6 +41,7 @@ public final class NodeIndex implements Closeable {
   private final NodePostings postings;
   private final Derived derived;
   private final Segments segments;
+  private final RowsFiles rowsFiles;
   private final Ledger ledger;
   private final Upkeep upkeep;
   private final SegmentStore store;
@@ -73,7 +77,8 @@ public final class NodeIndex implements Closeable {
     // A node that is starting gets no queries yet, so the cores of its searches are free.
     loaders = new Workers("index-load", Math.min(settings.searchThreads(), MAX_LOADERS));
     postings = new NodePostings(archive.mapping(), settings.postings(), packers);
-    derived = new Derived(postings, loaders);
+    rowsFiles = new RowsFiles(archive, folder);
+    derived = new Derived(postings, loaders, rowsFiles);
     ledger = new Ledger(archive, settings.recentBytes(), derived);
     try {
       ledger.add(new Recovery(archive, segments).openAll(settings.searchThreads()));
@@ -87,6 +92,7 @@ public final class NodeIndex implements Closeable {
             archive,
             ledger,
             segments,
+            new Saver(ledger, derived, rowsFiles, folder::space, pace),
             pace,
             settings.foldThreads(),
             settings.mergeThreads(),
@@ -105,6 +111,8 @@ public final class NodeIndex implements Closeable {
     Gauge.builder("quillstone.index.segments", () -> segments.all().size()).register(meters);
     Gauge.builder("quillstone.index.disk.bytes", this::diskBytes).register(meters);
     Gauge.builder("quillstone.postings.bytes", postings::bytesUsed).register(meters);
+    FunctionCounter.builder("quillstone.postings.restored", rowsFiles, RowsFiles::restored)
+        .register(meters);
     Gauge.builder("quillstone.postings.segments", postings::segmentCount).register(meters);
   }
 
@@ -121,9 +129,9 @@ public final class NodeIndex implements Closeable {
     return derived.loaded();
   }
 
-  /** Merges now what the node would merge once writes had slowed. */
+  /** Merges now what the node would merge once writes had slowed and searches had begun. */
   public CompletableFuture<Void> tidy() {
-    return upkeep.merges().tidy();
+    return upkeep.merges().tidy().thenCompose(_ -> loaders.run(postings::awaitMerges));
   }
 
   /** Stops as a crash would: what was applied since the last checkpoint is left to the log. */
@@ -142,6 +150,6 @@ public final class NodeIndex implements Closeable {
   }
 
   private long diskBytes() {
-    return segments.all().stream().mapToLong(Segment::bytes).sum();
+    return segments.all().stream().mapToLong(Segment::bytes).sum() + rowsFiles.bytes();
   }
 }

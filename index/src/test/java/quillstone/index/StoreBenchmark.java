@@ -4,6 +4,7 @@ import static quillstone.index.TestIndex.await;
 
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import quillstone.bench.workload.QueryMix;
 import quillstone.bench.workload.Share;
 import quillstone.bench.workload.StandardCorpus;
 import quillstone.bench.workload.WriteMix;
+import quillstone.index.disk.RowsFile;
 import quillstone.model.document.Change;
 import quillstone.model.document.Key;
 import quillstone.model.document.Stamp;
@@ -100,9 +102,23 @@ final class StoreBenchmark {
           () -> searchWhile(CompletableFuture.runAsync(() -> write(writes))));
     }
     searches(2);
-    index.checkpoint();
+    measure("erase and save", documents, () -> await(index.store().erase(index.all, 0)));
+    restart();
+    try (var saved = Files.newDirectoryStream(index.folder, "*" + RowsFile.SUFFIX)) {
+      for (Path file : saved) {
+        Files.delete(file);
+      }
+    }
+    System.out.println("with no saved rows:");
+    restart();
+  }
+
+  private void restart() throws IOException {
     measure("restart", documents, index::restart);
     measure("warm", documents, () -> await(index.node.warm()));
+    System.out.printf(
+        "%.0f bytes of memory a document%n",
+        index.meters.get("quillstone.postings.bytes").gauge().value() / documents);
   }
 
   private void load() {

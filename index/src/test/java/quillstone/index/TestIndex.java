@@ -36,7 +36,7 @@ final class TestIndex implements Closeable {
 
   final Archive archive;
   final ShardSet all;
-  private final Path folder;
+  final Path folder;
   private final DiskGate gate;
   private final IndexSettings settings;
   MeterRegistry meters;

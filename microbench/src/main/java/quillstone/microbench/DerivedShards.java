@@ -25,14 +25,16 @@ import quillstone.postings.load.StoredDocuments;
 import quillstone.postings.rank.Match;
 import quillstone.postings.segment.Label;
 
-/** The derived index, loaded from the plain shards and then given the standard writes. */
+/**
+ * The derived index, loaded with the documents of the plain shards and then given the standard
+ * writes.
+ */
 final class DerivedShards implements AutoCloseable {
   private static final int DELETED = -1;
 
   /** About the size of the version and title that a node keeps with each document. */
   private static final byte[] PAYLOAD = new byte[100];
 
-  final CpuClock loading = new CpuClock();
   final CpuClock analyzing = new CpuClock();
   final CpuClock applying = new CpuClock();
   final CpuClock merging = new CpuClock();
@@ -55,9 +57,11 @@ final class DerivedShards implements AutoCloseable {
         new NodePostings(
             Mapping.DEFAULT, PostingsSettings.standard(Long.MAX_VALUE), merging.timing(mergers));
     List<StoredDocuments> stored =
-        IntStream.range(0, shards.size()).mapToObj(i -> stored(i, shards.get(i))).toList();
+        IntStream.range(0, shards.size())
+            .<StoredDocuments>mapToObj(i -> new Generated(layout, i, shards.get(i).maxDoc()))
+            .toList();
     try (var loaders = Executors.newFixedThreadPool(threads)) {
-      postings.load(ShardSet.range(0, shards.size()), stored, loading.timing(loaders)).join();
+      postings.load(ShardSet.range(0, shards.size()), List.of(), stored, loaders).join();
     }
     snapshot = postings.snapshot();
   }
@@ -106,10 +110,24 @@ final class DerivedShards implements AutoCloseable {
     snapshot = postings.snapshot();
   }
 
-  private StoredDocuments stored(int shard, LeafReader reader) {
-    return new StoredDocuments(
-        reader,
-        _ -> true,
-        document -> Label.of(layout.key((long) document * layout.shards() + shard), PAYLOAD));
+  private record Generated(Layout layout, int shard, int size) implements StoredDocuments {
+    @Override
+    public boolean isWanted(int document) {
+      return true;
+    }
+
+    @Override
+    public Label label(int document) {
+      return Label.of(layout.key(number(document)), PAYLOAD);
+    }
+
+    @Override
+    public byte[] source(int document) {
+      return layout.corpus().source(number(document), 0);
+    }
+
+    private long number(int document) {
+      return (long) document * layout.shards() + shard;
+    }
   }
 }

@@ -95,14 +95,8 @@ public final class RankingBenchmark implements Callable<Integer> {
     try (var pool = Executors.newFixedThreadPool(threads)) {
       List<LeafReader> readers = open(layout, pool);
       long loaded = readers.stream().mapToLong(LeafReader::maxDoc).sum();
-      long start = System.nanoTime();
       try (var derived = new DerivedShards(layout, readers, threads, seed)) {
-        out.printf(
-            "Loaded %d documents in %.1f s: %.1f us of CPU each, %s%n",
-            loaded,
-            (System.nanoTime() - start) / 1e9,
-            derived.loading.takeMicros() / loaded,
-            size(derived.postings(), loaded));
+        out.printf("Loaded %d documents: %s%n", loaded, size(derived.postings(), loaded));
         var comparison = new Comparison(new PlainShards(readers), derived, mix, threads, pool);
         comparison.checkAgreement(luceneQueries, layout.held());
         out.printf("The top scores of %d queries equal Lucene's%n", luceneQueries);

@@ -36,19 +36,20 @@ final class DataRole {
         Replica.start(
             loop, network, log, index.store(), controllers, ReplicationSettings.DEFAULT, metrics);
     controllers.explainWaitsWith(() -> replica.status().waits());
-
-    // A cold node is a hundred times slower. Until it listens, queries are routed around it.
-    index.warm().join();
-    SearchLeaf.start(loop, network, replica, machine.withFaults(index.searcher()), metrics);
     PageReader.start(loop, network, replica, index.store(), () -> controllers.state().groups());
-    var copies =
-        new Eraser.Copies(index.store(), () -> replica.status().serving(), replica::trimLog);
-    Eraser.start(loop, network, copies, eraseWithin, metrics);
     SearchRelay.start(
         machine.newLoop("relay"),
         network,
         () -> controllers.state().shardMap(),
         Tuning.DEFAULT,
         metrics);
+
+    // A cold node is a hundred times slower. Until it listens, queries are routed around it.
+    index.warm().join();
+    SearchLeaf.start(loop, network, replica, machine.withFaults(index.searcher()), metrics);
+    // A pass could not have ended before the saved rows were read, and would only have slowed that.
+    var copies =
+        new Eraser.Copies(index.store(), () -> replica.status().serving(), replica::trimLog);
+    Eraser.start(loop, network, copies, eraseWithin, metrics);
   }
 }

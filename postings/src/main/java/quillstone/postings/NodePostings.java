@@ -4,10 +4,12 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,12 +17,14 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Key;
 import quillstone.model.schema.Mapping;
 import quillstone.postings.analysis.AnalyzedDocument;
-import quillstone.postings.load.LuceneRows;
+import quillstone.postings.analysis.DocumentAnalyzer;
+import quillstone.postings.load.Drafter;
 import quillstone.postings.load.Portion;
+import quillstone.postings.load.SavedRows;
 import quillstone.postings.load.StoredDocuments;
 import quillstone.postings.row.FieldNumbers;
+import quillstone.postings.segment.Draft;
 import quillstone.postings.segment.PackedSegment;
-import quillstone.postings.segment.Packing;
 import quillstone.postings.segment.Totals;
 
 /**
@@ -64,22 +68,32 @@ public final class NodePostings implements AutoCloseable {
    * Starts to hold these shards, and returns at once. Their changes from now on must be passed in
    * as usual, and they can be searched once the future has completed.
    *
-   * @param stored all their documents, which must stay open and unchanged until then
+   * @param saved rows of some of their documents
+   * @param stored all their documents in order of shard, which must stay open and unchanged until
+   *     then. Which of them are wanted is asked once the saved rows have been read.
    * @param threads four of them take up to half of the heap
    */
   public synchronized CompletableFuture<Void> load(
-      ShardSet shards, List<StoredDocuments> stored, Executor threads) {
+      ShardSet shards, List<SavedRows> saved, List<StoredDocuments> stored, Executor threads) {
     if (closed) {
       return CompletableFuture.completedFuture(null);
     }
     Holdings.Load load = holdings.beginLoad(shards);
-    return CompletableFuture.supplyAsync(() -> groups(stored), threads)
+    int capacity = settings.capacity(stored.stream().mapToLong(StoredDocuments::size).sum());
+    var drafter =
+        new Drafter(
+            new DocumentAnalyzer(fields.mapping()),
+            PostingsSettings.tokensFor(capacity),
+            settings.segmentTerms());
+    return forEach(load, saved, rows -> restore(load, rows), threads)
+        .thenApplyAsync(_ -> Portion.groups(stored, capacity), threads)
         .thenCompose(
             groups ->
-                CompletableFuture.allOf(
-                    groups.stream()
-                        .map(group -> CompletableFuture.runAsync(() -> load(load, group), threads))
-                        .toArray(CompletableFuture<?>[]::new)))
+                forEach(
+                    load,
+                    groups,
+                    group -> drafter.draft(group, draft -> add(load, draft)),
+                    threads))
         .whenComplete((_, failure) -> endLoad(load, failure == null));
   }
 
@@ -128,6 +142,17 @@ public final class NodePostings implements AutoCloseable {
 
   public synchronized PostingsSnapshot snapshot() {
     return holdings.snapshot();
+  }
+
+  /** The packed segments that have live documents. Those of tails are not among them. */
+  public synchronized List<LiveRows> packed() {
+    var packed = new ArrayList<LiveRows>();
+    for (HeldSegment held : holdings.segments()) {
+      if (held.segment() instanceof PackedSegment segment && held.live() > 0) {
+        packed.add(new LiveRows(segment, held.dead().share()));
+      }
+    }
+    return packed;
   }
 
   public synchronized int segmentCount() {
@@ -226,39 +251,47 @@ public final class NodePostings implements AutoCloseable {
     }
   }
 
-  private List<List<Portion>> groups(List<StoredDocuments> stored) {
+  /** Works on the parts side by side, for as long as any of the load's shards is wanted. */
+  private <T> CompletableFuture<Void> forEach(
+      Holdings.Load load, List<T> parts, IOConsumer<T> work, Executor threads) {
+    return CompletableFuture.allOf(
+        parts.stream()
+            .map(part -> CompletableFuture.runAsync(() -> ifWanted(load, part, work), threads))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private <T> void ifWanted(Holdings.Load load, T part, IOConsumer<T> work) {
+    synchronized (this) {
+      if (!holdings.isWanted(load)) {
+        return;
+      }
+    }
     try {
-      int capacity =
-          settings.capacity(stored.stream().mapToLong(each -> each.reader().maxDoc()).sum());
-      return Portion.groups(
-          stored, capacity, PostingsSettings.tokensFor(capacity), settings.segmentTerms());
+      work.accept(part);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private void load(Holdings.Load load, List<Portion> group) {
+  private void restore(Holdings.Load load, SavedRows rows) throws IOException {
+    Draft draft = rows.read(settings.segmentDocuments());
+    if (draft != null) {
+      rows.packedAs(add(load, draft));
+    }
+  }
+
+  private PackedSegment add(Holdings.Load load, Draft draft) {
     Totals others;
     synchronized (this) {
-      if (!holdings.isWanted(load)) {
-        return;
-      }
       others = holdings.totalsWithout(List.of());
     }
-    var packing = new Packing(fields);
-    try {
-      for (Portion portion : group) {
-        packing.add(new LuceneRows(fields, portion), _ -> true);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    PackedSegment packed = packing.pack(others);
+    PackedSegment packed = draft.pack(fields, others);
     synchronized (this) {
       holdings.addLoaded(load, packed);
       keepToBudget();
       startMerges();
     }
+    return packed;
   }
 
   private synchronized void endLoad(Holdings.Load load, boolean succeeded) {

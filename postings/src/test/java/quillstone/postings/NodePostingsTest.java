@@ -24,7 +24,6 @@ import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
 import quillstone.model.search.Query;
 import quillstone.model.search.Task;
-import quillstone.postings.load.StoredDocuments;
 import quillstone.postings.rank.Match;
 import quillstone.testkit.search.RandomCorpus;
 import quillstone.testkit.search.RandomQueries;
@@ -43,7 +42,7 @@ class NodePostingsTest {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
-  void shardsLoadedFromLuceneHonourTheWritesMadeMeanwhile(long seed) throws IOException {
+  void loadedShardsHonourTheWritesMadeMeanwhile(long seed) {
     random.setSeed(seed * 0x9E3779B97F4A7C15L);
     var corpus = new RandomCorpus(random, RICH_MAPPING, Node.SHARDS);
     var queries = new RandomQueries(random, corpus);
@@ -66,7 +65,7 @@ class NodePostingsTest {
   }
 
   @Test
-  void documentsThatShareNoTermsAreNotAllPackedTogether() throws IOException {
+  void documentsThatShareNoTermsAreNotAllPackedTogether() {
     var settings = new PostingsSettings(4, 128, 0, Long.MAX_VALUE, LONG);
     int documents = 64;
     int termsEach = 200;
@@ -88,7 +87,7 @@ class NodePostingsTest {
   }
 
   @Test
-  void onceClosedItTakesNoShardThatItCouldNeverPack() throws IOException {
+  void onceClosedItTakesNoShardThatItCouldNeverPack() {
     try (var node = new Node(RICH_MAPPING, Node.smallSettings(random))) {
       node.postings.close();
       node.postings.create(ShardSet.of(1));
@@ -100,7 +99,7 @@ class NodePostingsTest {
   }
 
   @Test
-  void aShardDroppedWhileItLoadsComesBackEmpty() throws IOException {
+  void aShardDroppedWhileItLoadsComesBackEmpty() {
     try (var node = new Node(RICH_MAPPING, new PostingsSettings(16, 64, 0, Long.MAX_VALUE, LONG))) {
       node.apply(corpus.add(500));
       node.runBackground(Integer.MAX_VALUE);
@@ -117,18 +116,18 @@ class NodePostingsTest {
   }
 
   @Test
-  void shardsWhoseLoadFailsAreLeftToLucene() throws IOException {
+  void shardsWhoseLoadFailsAreLeftToLucene() {
     try (var node = new Node(RICH_MAPPING, Node.smallSettings(random))) {
       node.apply(corpus.add(200));
       ShardSet damaged = ShardSet.of(1);
-      StoredDocuments intact =
-          LuceneShards.of(RICH_MAPPING, node.documents(damaged), random).getFirst();
-      StoredDocuments.Labels failing =
-          _ -> {
-            throw new IOException("a bad disk");
+      var stored =
+          new StoredChanges(node.documents(damaged), _ -> true) {
+            @Override
+            public byte[] source(int document) throws IOException {
+              throw new IOException("a bad disk");
+            }
           };
-      var stored = new StoredDocuments(intact.reader(), intact.live(), failing);
-      var loaded = node.postings.load(damaged, List.of(stored), Runnable::run);
+      var loaded = node.postings.load(damaged, List.of(), List.of(stored), Runnable::run);
 
       assertThat(loaded).isCompletedExceptionally();
       assertThat(node.check(node.task(COURT, 20), ALL)).isNull();
@@ -241,10 +240,8 @@ class NodePostingsTest {
     assertThat(RankingWarmUp.run()).isPositive();
   }
 
-  private CompletableFuture<Void> load(Node node, ShardSet shards) throws IOException {
+  private CompletableFuture<Void> load(Node node, ShardSet shards) {
     return node.postings.load(
-        shards,
-        LuceneShards.of(RICH_MAPPING, node.documents(shards), random),
-        node.background::add);
+        shards, List.of(), StoredChanges.of(node.documents(shards), random), node.background::add);
   }
 }

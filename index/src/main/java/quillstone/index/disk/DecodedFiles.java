@@ -21,14 +21,15 @@ import org.apache.lucene.store.ByteBuffersDataInput;
 import org.apache.lucene.store.ByteBuffersIndexInput;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.util.BytesRef;
+import quillstone.postings.row.TermDictionary;
 
 /** Shows what can be read out of an index's folder, to prove that an erased text is gone. */
 public final class DecodedFiles {
   private DecodedFiles() {}
 
   /**
-   * Every file's raw bytes, and every body, term and keyword of every segment, masked or not. It
-   * may run beside the node, and needs heap for all of that text.
+   * Every file's raw bytes, and every body, term and keyword of every segment, masked or not, and
+   * every saved term. It may run beside the node, and needs heap for all of that text.
    */
   public static String text(Path folder) throws IOException {
     var text = new StringJoiner("\n");
@@ -48,6 +49,12 @@ public final class DecodedFiles {
     text.add(new String(bytes, UTF_8));
     var file =
         new ByteBuffersIndexInput(new ByteBuffersDataInput(List.of(ByteBuffer.wrap(bytes))), name);
+    if (name.endsWith(RowsFile.SUFFIX) && isComplete(file)) {
+      TermDictionary terms = RowsFile.read(file, Integer.MAX_VALUE).terms();
+      for (int term = 0; term < terms.size(); term++) {
+        text.add(terms.textOf(term, new BytesRef()).utf8ToString());
+      }
+    }
     if (!Segments.isSegment(name) || !isComplete(file)) {
       return;
     }
@@ -73,7 +80,7 @@ public final class DecodedFiles {
     }
   }
 
-  /** A segment that is still being written has no table of contents yet. */
+  /** A file that is still being written cannot be decoded yet. */
   private static boolean isComplete(IndexInput file) throws IOException {
     try {
       CodecUtil.checksumEntireFile(file);

@@ -1,5 +1,7 @@
 package quillstone.index.disk;
 
+import static com.carrotsearch.hppc.BitMixer.mix64;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.apache.lucene.store.DataInput;
@@ -16,7 +18,7 @@ import quillstone.model.document.Version;
  */
 public record Row(Version version, boolean live, int[] lengths, byte[] summary) {
   /** Where the summary starts in a {@link #caption}. */
-  public static final int CAPTION_SUMMARY = Long.BYTES;
+  public static final int CAPTION_SUMMARY = 2 * Long.BYTES;
 
   private static final int LIVE = 1;
   private static final int TAKEN_DOWN = 2;
@@ -25,16 +27,32 @@ public record Row(Version version, boolean live, int[] lengths, byte[] summary) 
     return new Row(version, false, new int[0], new byte[0]);
   }
 
-  /** All that most hits need of a document: the number of its version, and its summary. */
+  /**
+   * Tells this version from every other, of any id or cluster, as surely as the 64 random bits of
+   * its stamp do.
+   */
+  public long fingerprint() {
+    Stamp stamp = version.stamp();
+    return mix64(mix64(mix64(version.external()) + stamp.view()) + stamp.clock()) + stamp.unique();
+  }
+
+  /**
+   * All that most hits need of a document: its version's number and fingerprint, and its summary.
+   */
   public byte[] caption() {
     return ByteBuffer.allocate(CAPTION_SUMMARY + summary.length)
         .putLong(version.number())
+        .putLong(fingerprint())
         .put(summary)
         .array();
   }
 
   public static long versionNumberIn(byte[] caption) {
     return ByteBuffer.wrap(caption).getLong();
+  }
+
+  static long fingerprintIn(byte[] caption) {
+    return ByteBuffer.wrap(caption).getLong(Long.BYTES);
   }
 
   void write(DataOutput out) throws IOException {

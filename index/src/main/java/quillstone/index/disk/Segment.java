@@ -99,9 +99,13 @@ public final class Segment implements Closeable {
         throw new CorruptIndexException("another file has taken its place", name);
       }
     } catch (InternalError e) {
-      // How the JVM reports a mapped page that the disk cannot deliver.
-      throw new CorruptIndexException("it is cut short or unreadable", name, e);
+      throw unreadable(name, e);
     }
+  }
+
+  /** An internal error is how the JVM reports a mapped page that the disk cannot deliver. */
+  static CorruptIndexException unreadable(String name, InternalError cause) {
+    return new CorruptIndexException("it is cut short or unreadable", name, cause);
   }
 
   /** Takes another reference. The caller must already be keeping the segment alive. */

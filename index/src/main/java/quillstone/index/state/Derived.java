@@ -1,20 +1,18 @@
 package quillstone.index.state;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.apache.lucene.index.LeafReader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quillstone.index.disk.Held;
+import quillstone.index.disk.RowsFiles;
 import quillstone.index.disk.Segment;
 import quillstone.model.cluster.ShardSet;
+import quillstone.postings.LiveRows;
 import quillstone.postings.NodePostings;
 import quillstone.postings.PostingsSnapshot;
-import quillstone.postings.load.StoredDocuments;
-import quillstone.postings.segment.Label;
+import quillstone.postings.load.SavedRows;
 
 /**
  * Tells the postings that the node derives across its shards of each change in the ledger. The
@@ -25,11 +23,21 @@ public final class Derived {
 
   private final NodePostings postings;
   private final Executor loaders;
+  private final RowsFiles rowsFiles;
+  private List<String> unread;
   private volatile CompletableFuture<Void> loaded = CompletableFuture.completedFuture(null);
 
-  public Derived(NodePostings postings, Executor loaders) {
+  /** The files that are there now serve for the first shards held, which are the last process's. */
+  public Derived(NodePostings postings, Executor loaders, RowsFiles rowsFiles) throws IOException {
     this.postings = postings;
     this.loaders = loaders;
+    this.rowsFiles = rowsFiles;
+    unread = rowsFiles.names();
+  }
+
+  /** Any thread may call it. */
+  public List<LiveRows> packed() {
+    return postings.packed();
   }
 
   /** Completes once the shards held so far have been read, whether or not that worked. */
@@ -45,6 +53,10 @@ public final class Derived {
   void hold(List<Shard> shards, Runnable onLoaded) {
     var numbers = ShardSet.of(shards.stream().mapToInt(Shard::number).toArray());
     List<Segment> files = shards.stream().flatMap(shard -> shard.files().stream()).toList();
+    var claims = new Claims(shards);
+    List<SavedRows> saved =
+        unread.stream().<SavedRows>map(name -> new Restoration(rowsFiles, name, claims)).toList();
+    unread = List.of();
     if (files.isEmpty()) {
       postings.create(numbers);
       return;
@@ -52,7 +64,7 @@ public final class Derived {
     files.forEach(Segment::retain);
     CompletableFuture<Void> loading =
         postings
-            .load(numbers, documents(shards), loaders)
+            .load(numbers, saved, claims.unclaimed(), loaders)
             .handleAsync(
                 (_, failure) -> {
                   files.forEach(Segment::release);
@@ -90,26 +102,5 @@ public final class Derived {
 
   PostingsSnapshot snapshot() {
     return postings.snapshot();
-  }
-
-  private static Label label(Shard shard, Held held) throws IOException {
-    return Label.of(shard.number(), held.id(), held.row().caption());
-  }
-
-  private static List<StoredDocuments> documents(List<Shard> shards) {
-    var documents = new ArrayList<StoredDocuments>();
-    for (Shard shard : shards) {
-      for (MaskedSegment masked : shard.segments()) {
-        LeafReader reader = masked.segment().reader();
-        if (reader != null) {
-          documents.add(
-              new StoredDocuments(
-                  reader,
-                  document -> !masked.current().hides(document),
-                  document -> label(shard, masked.segment().rows().get(document))));
-        }
-      }
-    }
-    return documents;
   }
 }

@@ -26,9 +26,12 @@ public final class Erasures implements AutoCloseable {
   private final Folds folds;
   private final Merges merges;
   private final Commits commits;
+  private final Saver saver;
   private final Workers thread = new Workers("index-erase", 1);
 
-  Erasures(Ledger ledger, Segments segments, Folds folds, Merges merges, Commits commits) {
+  Erasures(
+      Ledger ledger, Segments segments, Folds folds, Merges merges, Commits commits, Saver saver) {
+    this.saver = saver;
     this.ledger = ledger;
     this.segments = segments;
     this.folds = folds;
@@ -43,6 +46,7 @@ public final class Erasures implements AutoCloseable {
         .flush()
         .thenCompose(_ -> thread.run(() -> rewrite(shards, spareNanos)))
         .thenCompose(_ -> commitAndAwaitRemoval(shards))
+        .thenCompose(_ -> saver.purge())
         .thenCompose(_ -> thread.run(segments.folder()::syncMetaData));
   }
 

@@ -8,12 +8,13 @@ import quillstone.model.schema.Archive;
 
 /** All of an index's background work. */
 public record Upkeep(
-    Folds folds, Merges merges, Commits commits, Scrubber scrubber, Erasures erasures)
+    Folds folds, Merges merges, Commits commits, Scrubber scrubber, Saver saver, Erasures erasures)
     implements AutoCloseable {
   public static Upkeep start(
       Archive archive,
       Ledger ledger,
       Segments segments,
+      Saver saver,
       Pace pace,
       int foldThreads,
       int mergeThreads,
@@ -23,7 +24,12 @@ public record Upkeep(
     var merges = new Merges(ledger, segments, scrubber, pace, mergeThreads, meters);
     var folds = new Folds(ledger, segments, merges, pace, foldThreads, meters);
     return new Upkeep(
-        folds, merges, commits, scrubber, new Erasures(ledger, segments, folds, merges, commits));
+        folds,
+        merges,
+        commits,
+        scrubber,
+        saver,
+        new Erasures(ledger, segments, folds, merges, commits, saver));
   }
 
   public CompletableFuture<Void> checkpoint() {
@@ -33,6 +39,7 @@ public record Upkeep(
   @Override
   public void close() {
     erasures.close();
+    saver.close();
     folds.close();
     merges.close();
     scrubber.close();

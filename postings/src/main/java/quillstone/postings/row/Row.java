@@ -102,6 +102,18 @@ public final class Row {
     return next;
   }
 
+  /** Adds one to a term's count for each time that a row which has just been opened holds it. */
+  public void countTerms(int[] counts) {
+    while (nextField()) {
+      while (!isNumeric() && hasToken()) {
+        int token = nextToken();
+        if (token >= 0) {
+          counts[token]++;
+        }
+      }
+    }
+  }
+
   public boolean hasToken() {
     return at < end;
   }

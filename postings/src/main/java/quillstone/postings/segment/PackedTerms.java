@@ -112,6 +112,9 @@ final class PackedTerms {
       long record = 4L * (int) slot;
       if ((int) (slot >>> 32) == word.hash() && spells(record, word)) {
         int header = memory.get(JAVA_INT, record + COUNT_AND_IMPACT);
+        if (header == 0) {
+          return null;
+        }
         int term = memory.get(JAVA_INT, record + NUMBER);
         return isDense(header >>> 8, size)
             ? new DensePostings(memory, afterText(record), header >>> 8, header & 0xFF, term)

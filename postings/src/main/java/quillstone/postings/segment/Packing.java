@@ -49,26 +49,21 @@ public final class Packing {
    * @param others the totals of the node's other documents
    */
   public PackedSegment pack(Totals others) {
-    if (chosen.size() > Segment.MAX_DOCUMENTS) {
-      throw new IllegalStateException("a segment cannot hold " + chosen.size() + " documents");
-    }
     Arrays.sort(chosen.buffer, 0, chosen.size());
     int largest = sources.stream().mapToInt(Rows::termCount).max().orElse(0);
     var terms = new TermDictionary(Math.min(largest, MAX_EXPECTED_TERMS));
     renumberings.forEach(renumbering -> renumbering.copyCommonTerms(terms));
     renumberings.forEach(renumbering -> renumbering.copyOtherTerms(terms));
-    var labels = new Label[chosen.size()];
-    short[][] rows = new short[chosen.size()][];
 
+    var draft = new Draft(terms);
     var writer = new RowWriter();
-    for (int document = 0; document < rows.length; document++) {
+    for (int document = 0; document < chosen.size(); document++) {
       Rows source = sources.get(sourceOf(document));
-      labels[document] = source.label(oldNumberOf(document));
       writer.renumber(
           source.read(oldNumberOf(document), row), renumberings.get(sourceOf(document)));
-      rows[document] = writer.finish();
+      draft.add(source.label(oldNumberOf(document)), writer.finish());
     }
-    return new PackedSegment(fields, labels, terms, rows, others);
+    return draft.pack(fields, others);
   }
 
   /** Which source, in the order of {@link #add}, a document of the packed segment came from. */

@@ -31,15 +31,7 @@ final class Renumbering implements IntUnaryOperator {
 
   /** Notes that a document will be kept. */
   void keep(int document, Row row) {
-    source.read(document, row);
-    while (row.nextField()) {
-      while (!row.isNumeric() && row.hasToken()) {
-        int token = row.nextToken();
-        if (token >= 0) {
-          uses[token]++;
-        }
-      }
-    }
+    source.read(document, row).countTerms(uses);
   }
 
   void copyCommonTerms(TermDictionary into) {

@@ -1,0 +1,118 @@
+package quillstone.index.upkeep;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.apache.lucene.store.AlreadyClosedException;
+import org.apache.lucene.util.IOSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quillstone.index.disk.RowsFiles;
+import quillstone.index.disk.Segment;
+import quillstone.index.state.Derived;
+import quillstone.index.state.Ledger;
+import quillstone.model.runtime.Disk;
+import quillstone.postings.LiveRows;
+
+/**
+ * Keeps a file of rows for each packed segment of the derived index, so that the next start need
+ * not analyze its documents. One thread does it all, holds no lock, and is waited for only by
+ * erasures.
+ */
+public final class Saver implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Saver.class);
+  private static final Duration PAUSE = Duration.ofSeconds(10);
+
+  /** Twice the reserve at which a node refuses puts, so that these files never cause that. */
+  private static final int FREE_SHARE = 10;
+
+  private static final long ENOUGH_FREE_BYTES = 10L << 30;
+
+  private final Ledger ledger;
+  private final Derived derived;
+  private final RowsFiles files;
+  private final IOSupplier<Disk.Space> space;
+  private final Pace pace;
+  private final Workers thread = new Workers("index-save", 1);
+
+  /** Until then, a file may be on its way to a segment. */
+  private final CompletableFuture<Void> read;
+
+  public Saver(
+      Ledger ledger, Derived derived, RowsFiles files, IOSupplier<Disk.Space> space, Pace pace) {
+    this.ledger = ledger;
+    this.derived = derived;
+    this.files = files;
+    this.space = space;
+    this.pace = pace;
+    read = derived.loaded();
+    thread.repeat(
+        PAUSE,
+        () -> {
+          if (read.isDone()) {
+            keep(files::has);
+          }
+        });
+  }
+
+  /** Completes once no file has anything of a document that was dead at the call. */
+  public CompletableFuture<Void> purge() {
+    return read.thenCompose(_ -> thread.run(() -> keep(files::hasOnly)));
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+  }
+
+  /** Leaves each segment with a file that is good enough, or with none. */
+  private void keep(Predicate<LiveRows> isSaved) throws IOException {
+    List<LiveRows> segments = derived.packed();
+    for (LiveRows rows : segments) {
+      // A file is about a quarter of this. The rest keeps it from being removed again at once.
+      if (!isSaved.test(rows) && spareBytes() > rows.segment().bytesUsed()) {
+        tryToWrite(rows);
+      }
+    }
+    files.keepOnly(segments.stream().filter(isSaved).toList());
+    long spareBytes = spareBytes();
+    if (spareBytes < 0 && files.bytes() > 0) {
+      LOG.warn("The disk is nearly full. Saved rows make way, and the next start will be slow.");
+      files.keepOnly(List.of());
+    }
+  }
+
+  private void tryToWrite(LiveRows rows) {
+    try {
+      var _ =
+          pace.run(
+              () -> 0,
+              () -> {
+                files.write(rows);
+                return rows;
+              });
+    } catch (AlreadyClosedException e) {
+      throw e;
+    } catch (IOException | IllegalStateException e) {
+      // A segment that has been merged away is closed, and its successor will be saved instead.
+      if (rows.segment().isOpen()) {
+        LOG.warn("Could not save rows, which will slow the next start: {}", e.toString());
+      }
+    }
+  }
+
+  /** What is free beyond the reserve, and beyond the copy of a shard that a merge may need. */
+  private long spareBytes() throws IOException {
+    long largestShard =
+        ledger.peek().shards().stream()
+            .mapToLong(shard -> shard.files().stream().mapToLong(Segment::bytes).sum())
+            .max()
+            .orElse(0);
+    Disk.Space now = space.get();
+    return now.freeBytes()
+        - Math.min(now.totalBytes() / FREE_SHARE, ENOUGH_FREE_BYTES)
+        - largestShard;
+  }
+}
