@@ -10,6 +10,7 @@ import quillstone.postings.PostingsSettings;
  * @param foldThreads all but one are used only when writes come faster than one can fold
  * @param upkeepShare how much of its time a folding or merging thread works while searches come
  * @param recentBytes the heap for recent changes. As much again holds those being folded.
+ * @param largeNode from this many documents on, postings are saved beside the rows
  */
 public record IndexSettings(
     int searchThreads,
@@ -19,8 +20,14 @@ public record IndexSettings(
     int mergeThreads,
     double upkeepShare,
     long recentBytes,
+    long largeNode,
     PostingsSettings postings) {
   private static final int MAX_SEARCH_THREADS = 12;
+
+  /**
+   * Postings double what is saved. Working them out for this many takes a core about ten seconds.
+   */
+  private static final int LARGE_NODE = 750_000;
 
   public IndexSettings {
     if (searchThreads < 1 || applyThreads < 1 || foldThreads < 1 || mergeThreads < 1) {
@@ -41,6 +48,7 @@ public record IndexSettings(
         Math.clamp(cores / 8, 1, 2),
         Math.clamp(cores / 10.0, 0.2, 1),
         heapBytes / 12,
+        LARGE_NODE,
         PostingsSettings.standard());
   }
 }

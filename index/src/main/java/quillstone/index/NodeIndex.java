@@ -92,7 +92,7 @@ public final class NodeIndex implements Closeable {
             archive,
             ledger,
             segments,
-            new Saver(ledger, derived, rowsFiles, folder::space, pace),
+            new Saver(ledger, derived, rowsFiles, folder::space, pace, settings.largeNode()),
             pace,
             settings.foldThreads(),
             settings.mergeThreads(),

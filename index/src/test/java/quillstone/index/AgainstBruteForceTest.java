@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -18,6 +19,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.schema.Archive;
+import quillstone.model.search.Fetch;
 import quillstone.model.search.Finding;
 import quillstone.model.search.HitOrder;
 import quillstone.model.search.Search;
@@ -72,6 +74,41 @@ class AgainstBruteForceTest {
         }
       }
     }
+  }
+
+  /** The node grows past {@link TestIndex#LARGE_NODE}, so files come with and without postings. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void everyAnswerIsRightAfterAStartWithSavedRowsOfAnyAge(int seed) throws IOException {
+    var random = new SplittableRandom(seed);
+    var archive = new Archive("a", 1 + random.nextInt(6), RandomCorpus.RICH_MAPPING);
+    var corpus = new RandomCorpus(random, archive.mapping(), archive.shardCount());
+    var queries = new RandomQueries(random, corpus);
+    var everSaved = new HashMap<String, byte[]>();
+    double restored = 0;
+    try (var index = new TestIndex(folder, archive, TestIndex.ROOMY)) {
+      for (int round = 0; round < 4; round++) {
+        index.apply(corpus.add(200));
+        await(index.node.tidy());
+        index.apply(corpus.churn(random.nextInt(100)));
+        index.save();
+        everSaved.putAll(TestIndex.rowsIn(folder));
+        List<Change> log = corpus.churn(random.nextInt(100));
+        index.apply(log);
+        if (random.nextBoolean()) {
+          index.checkpoint();
+        }
+        index.restartWith(seed % 2 == 0 ? everSaved : TestIndex.rowsIn(folder));
+        index.apply(log);
+        restored += index.restored();
+        for (int i = 0; i < 25; i++) {
+          ShardSet some = index.all.filter(shard -> shard == 0 || random.nextInt(4) > 0);
+          Search search = Search.top(queries.plain(), 20, Fetch.only("title"));
+          checkSearch(index, corpus.documents(), some, search, random);
+        }
+      }
+    }
+    assertThat(restored).isPositive();
   }
 
   private static void checkStore(TestIndex index, Collection<Change> truth, int page) {

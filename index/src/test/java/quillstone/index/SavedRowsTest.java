@@ -3,9 +3,9 @@ package quillstone.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.index.TestIndex.ROOMY;
 import static quillstone.index.TestIndex.await;
+import static quillstone.index.TestIndex.rowsIn;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -15,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.index.disk.DecodedFiles;
-import quillstone.index.disk.RowsFile;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Stamp;
@@ -42,9 +41,9 @@ class SavedRowsTest {
       index.apply(changes.puts(10, "new"));
       index.apply(List.of(changes.delete("d10"), changes.takedown("d11")));
       index.checkpoint();
-      restartWith(index, rowsIn(folder));
+      index.restartWith(rowsIn(folder));
 
-      assertThat(restored(index)).isEqualTo(DOCUMENTS - 12);
+      assertThat(index.restored()).isEqualTo(DOCUMENTS - 12);
       assertThat(find(index, "old")).hasSize(DOCUMENTS - 12).doesNotContain("d0", "d10", "d11");
       assertThat(find(index, "new")).hasSize(10);
     }
@@ -56,7 +55,7 @@ class SavedRowsTest {
     List<Change> old = changes.puts(DOCUMENTS, "old");
     saved(ahead, changes.puts(2 * DOCUMENTS, "new")).close();
     try (var index = saved(folder.resolve("behind"), old)) {
-      restartWith(index, rowsIn(ahead));
+      index.restartWith(rowsIn(ahead));
 
       assertThat(find(index, "old")).hasSize(DOCUMENTS);
       assertThat(find(index, "new")).isEmpty();
@@ -72,7 +71,7 @@ class SavedRowsTest {
         new Changes(3).puts(DOCUMENTS, "foreign").stream().map(SavedRowsTest::redrawn).toList();
     saved(other, foreign).close();
     try (var index = saved(folder.resolve("own"), changes.puts(DOCUMENTS, "own"))) {
-      restartWith(index, rowsIn(other));
+      index.restartWith(rowsIn(other));
 
       assertThat(find(index, "own")).hasSize(DOCUMENTS);
       assertThat(find(index, "foreign")).isEmpty();
@@ -84,10 +83,10 @@ class SavedRowsTest {
     try (var index = saved(folder, changes.puts(DOCUMENTS, "word"))) {
       Map<String, byte[]> files = rowsIn(folder);
       rowsIn(folder).forEach((name, bytes) -> files.put("copy-" + name, bytes));
-      restartWith(index, files);
+      index.restartWith(files);
       index.apply(List.of(changes.takedown("d7")));
 
-      assertThat(restored(index)).isEqualTo(DOCUMENTS);
+      assertThat(index.restored()).isEqualTo(DOCUMENTS);
       assertThat(find(index, "word")).hasSize(DOCUMENTS - 1).doesNotContain("d7");
     }
   }
@@ -105,14 +104,14 @@ class SavedRowsTest {
                   damaged.get("flipped-" + at + name)[at] ^= 1;
                 }
               });
-      restartWith(index, damaged);
-      assertThat(restored(index)).isZero();
+      index.restartWith(damaged);
+      assertThat(index.restored()).isZero();
       assertThat(find(index, "word")).hasSize(DOCUMENTS);
 
-      save(index);
+      index.save();
       assertThat(rowsIn(folder).keySet()).doesNotContainAnyElementsOf(damaged.keySet());
-      restartWith(index, rowsIn(folder));
-      assertThat(restored(index)).isEqualTo(DOCUMENTS);
+      index.restartWith(rowsIn(folder));
+      assertThat(index.restored()).isEqualTo(DOCUMENTS);
     }
   }
 
@@ -121,20 +120,20 @@ class SavedRowsTest {
     try (var index = new TestIndex(folder, changes.archive, ROOMY)) {
       index.apply(List.of(changes.put("first", "secretone"), changes.put("second", "secrettwo")));
       index.apply(changes.puts(DOCUMENTS - 2, "public"));
-      save(index);
+      index.save();
       Map<String, byte[]> withBoth = rowsIn(folder);
 
       index.apply(List.of(changes.takedown("first")));
-      save(index);
+      index.save();
       assertThat(DecodedFiles.text(folder)).contains("secrettwo").doesNotContain("secretone");
 
-      restartWith(index, withBoth);
+      index.restartWith(withBoth);
       assertThat(DecodedFiles.text(folder)).contains("secretone");
       assertThat(find(index, "secretone")).isEmpty();
-      save(index);
+      index.save();
       assertThat(DecodedFiles.text(folder)).contains("secrettwo").doesNotContain("secretone");
-      restartWith(index, rowsIn(folder));
-      assertThat(restored(index)).isEqualTo(DOCUMENTS - 1);
+      index.restartWith(rowsIn(folder));
+      assertThat(index.restored()).isEqualTo(DOCUMENTS - 1);
     }
   }
 
@@ -143,7 +142,7 @@ class SavedRowsTest {
     Change secret = changes.put("sealed", "secret");
     try (var index = saved(folder, List.of(secret))) {
       index.apply(changes.puts(DOCUMENTS, "public"));
-      save(index);
+      index.save();
       ShardSet moved = ShardSet.of(secret.key().shard());
 
       await(index.store().drop(moved));
@@ -184,36 +183,8 @@ class SavedRowsTest {
   private TestIndex saved(Path path, List<Change> documents) throws IOException {
     var index = new TestIndex(path, changes.archive, ROOMY);
     index.apply(documents);
-    save(index);
+    index.save();
     return index;
-  }
-
-  /** An erasure brings the files up to date at once. */
-  private static void save(TestIndex index) {
-    await(index.node.tidy());
-    await(index.store().erase(index.all, 0));
-  }
-
-  private static void restartWith(TestIndex index, Map<String, byte[]> rows) throws IOException {
-    index.close();
-    for (String name : rowsIn(index.folder).keySet()) {
-      Files.delete(index.folder.resolve(name));
-    }
-    for (var file : rows.entrySet()) {
-      Files.write(index.folder.resolve(file.getKey()), file.getValue());
-    }
-    index.open();
-    await(index.node.warm());
-  }
-
-  private static Map<String, byte[]> rowsIn(Path path) throws IOException {
-    var rows = new HashMap<String, byte[]>();
-    try (var files = Files.newDirectoryStream(path, "*" + RowsFile.SUFFIX)) {
-      for (Path file : files) {
-        rows.put(file.getFileName().toString(), Files.readAllBytes(file));
-      }
-    }
-    return rows;
   }
 
   private static List<String> find(TestIndex index, String word) {
@@ -223,10 +194,6 @@ class SavedRowsTest {
     var ranked = (Finding.Ranked) index.run(task, index.all);
     assertThat(index.meters.get("quillstone.index.searches.lucene").counter().count()).isZero();
     return ranked.hits().stream().map(Hit::id).toList();
-  }
-
-  private static double restored(TestIndex index) {
-    return index.meters.get("quillstone.postings.restored").functionCounter().count();
   }
 
   private static Change redrawn(Change change) {

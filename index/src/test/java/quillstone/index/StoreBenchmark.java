@@ -4,7 +4,6 @@ import static quillstone.index.TestIndex.await;
 
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,7 +22,6 @@ import quillstone.bench.workload.QueryMix;
 import quillstone.bench.workload.Share;
 import quillstone.bench.workload.StandardCorpus;
 import quillstone.bench.workload.WriteMix;
-import quillstone.index.disk.RowsFile;
 import quillstone.model.document.Change;
 import quillstone.model.document.Key;
 import quillstone.model.document.Stamp;
@@ -79,6 +77,7 @@ final class StoreBenchmark {
               settings.mergeThreads(),
               Double.parseDouble(System.getProperty("share")),
               settings.recentBytes(),
+              settings.largeNode(),
               settings.postings());
     }
     long start = System.nanoTime();
@@ -104,13 +103,7 @@ final class StoreBenchmark {
     searches(2);
     measure("erase and save", documents, () -> await(index.store().erase(index.all, 0)));
     restart();
-    try (var saved = Files.newDirectoryStream(index.folder, "*" + RowsFile.SUFFIX)) {
-      for (Path file : saved) {
-        Files.delete(file);
-      }
-    }
-    System.out.println("with no saved rows:");
-    restart();
+    measure("no rows saved", documents, () -> index.restartWith(Map.of()));
   }
 
   private void restart() throws IOException {

@@ -10,9 +10,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import quillstone.index.disk.RowsFile;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Head;
@@ -33,6 +36,7 @@ import quillstone.testkit.search.BruteForce;
 /** An index in a folder, with calls that wait for their results. */
 final class TestIndex implements Closeable {
   static final long ROOMY = 64 << 20;
+  static final int LARGE_NODE = 300;
 
   final Archive archive;
   final ShardSet all;
@@ -65,7 +69,7 @@ final class TestIndex implements Closeable {
   static IndexSettings settings(int searchThreads, long recentBytes) {
     var postings = new PostingsSettings(64, 1 << 14, 1 << 20, 1 << 30, Duration.ofSeconds(2));
     return new IndexSettings(
-        searchThreads, searchThreads / 4.0, 2, 2, 1, 0.8, recentBytes, postings);
+        searchThreads, searchThreads / 4.0, 2, 2, 1, 0.8, recentBytes, LARGE_NODE, postings);
   }
 
   static <T> T await(CompletableFuture<T> future) {
@@ -92,6 +96,40 @@ final class TestIndex implements Closeable {
   void restart() throws IOException {
     close();
     open();
+  }
+
+  /** An erasure brings the saved rows up to date at once. */
+  void save() {
+    await(node.tidy());
+    await(store().erase(all, 0));
+  }
+
+  static Map<String, byte[]> rowsIn(Path path) throws IOException {
+    var rows = new HashMap<String, byte[]>();
+    try (var files = Files.newDirectoryStream(path, "*" + RowsFile.SUFFIX)) {
+      for (Path file : files) {
+        rows.put(file.getFileName().toString(), Files.readAllBytes(file));
+      }
+    }
+    return rows;
+  }
+
+  /** Starts again with these files of saved rows and no others, and waits until they are read. */
+  void restartWith(Map<String, byte[]> rows) throws IOException {
+    close();
+    for (String name : rowsIn(folder).keySet()) {
+      Files.delete(folder.resolve(name));
+    }
+    for (var file : rows.entrySet()) {
+      Files.write(folder.resolve(file.getKey()), file.getValue());
+    }
+    open();
+    await(node.warm());
+  }
+
+  /** How many documents the last start took from saved rows. */
+  double restored() {
+    return meters.get("quillstone.postings.restored").functionCounter().count();
   }
 
   TestJob start(Task task, ShardSet shards) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
@@ -125,8 +126,9 @@ final class Holdings {
     return !load.shards.isEmpty();
   }
 
-  void addLoaded(Load load, PackedSegment segment) {
+  void addLoaded(Load load, PackedSegment segment, IntStream vacancies) {
     var held = new HeldSegment(segment, new DeadDocuments(segment.size()));
+    vacancies.forEach(held.dead()::kill);
     load.superseded.forEach(key -> held.kill(Label.of(key, NO_PAYLOAD)));
     held.kill(ShardSet.range(0, ShardSet.MAX_SHARDS).minus(load.shards));
     segments.add(held);

@@ -8,10 +8,6 @@ import quillstone.postings.segment.PackedSegment;
  * PostingsSnapshot} of that moment can.
  */
 public record LiveRows(PackedSegment segment, FixedBitSet dead) {
-  public boolean isLive(int document) {
-    return !dead.get(document);
-  }
-
   public int count() {
     return segment.size() - dead.cardinality();
   }

@@ -287,7 +287,7 @@ public final class NodePostings implements AutoCloseable {
     }
     PackedSegment packed = draft.pack(fields, others);
     synchronized (this) {
-      holdings.addLoaded(load, packed);
+      holdings.addLoaded(load, packed, draft.vacancies());
       keepToBudget();
       startMerges();
     }

@@ -21,7 +21,7 @@ import org.apache.lucene.store.ByteBuffersDataInput;
 import org.apache.lucene.store.ByteBuffersIndexInput;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.util.BytesRef;
-import quillstone.postings.row.TermDictionary;
+import quillstone.postings.row.TermList;
 
 /** Shows what can be read out of an index's folder, to prove that an erased text is gone. */
 public final class DecodedFiles {
@@ -50,7 +50,7 @@ public final class DecodedFiles {
     var file =
         new ByteBuffersIndexInput(new ByteBuffersDataInput(List.of(ByteBuffer.wrap(bytes))), name);
     if (name.endsWith(RowsFile.SUFFIX) && isComplete(file)) {
-      TermDictionary terms = RowsFile.read(file, Integer.MAX_VALUE).terms();
+      TermList terms = RowsFile.read(file, Integer.MAX_VALUE).terms();
       for (int term = 0; term < terms.size(); term++) {
         text.add(terms.textOf(term, new BytesRef()).utf8ToString());
       }

@@ -29,12 +29,13 @@ public final class RowsFiles {
   private static final Logger LOG = LoggerFactory.getLogger(RowsFiles.class);
 
   /** A file that has every live document of its segment, among so many. */
-  private record Saved(String name, int documents, long bytes) {}
+  public record Saved(String name, int documents, boolean hasPostings) {}
 
   private final Archive archive;
   private final IndexFolder folder;
   private final Map<PackedSegment, Saved> saved = new ConcurrentHashMap<>();
   private final LongAdder restored = new LongAdder();
+  private volatile long bytes;
 
   public RowsFiles(Archive archive, IndexFolder folder) {
     this.archive = archive;
@@ -60,9 +61,9 @@ public final class RowsFiles {
   }
 
   /** Notes that the segment was made of some of the file's documents, and of no others. */
-  public void adopt(String name, int documents, PackedSegment segment) {
-    restored.add(segment.size());
-    note(name, documents, segment);
+  public void adopt(PackedSegment segment, Saved file, int documents) {
+    saved.put(segment, file);
+    restored.add(documents);
   }
 
   /** How many documents did not have to be analyzed at the start. */
@@ -70,26 +71,19 @@ public final class RowsFiles {
     return restored.sum();
   }
 
-  public boolean has(LiveRows rows) {
-    return saved.containsKey(rows.segment());
-  }
-
-  /** Documents never come back to life, so it is enough to count them. */
-  public boolean hasOnly(LiveRows rows) {
-    Saved file = saved.get(rows.segment());
-    return file != null && file.documents() == rows.count();
+  public @Nullable Saved of(PackedSegment segment) {
+    return saved.get(segment);
   }
 
   /**
    * Gives the segment a new file. If that fails, what was written stays until {@link #keepOnly}.
    */
-  public void write(LiveRows rows) throws IOException {
+  public void write(LiveRows rows, boolean withPostings) throws IOException {
     String name = UUID.randomUUID() + RowsFile.SUFFIX;
     try (IndexOutput out = folder.createOutput(name, IOContext.DEFAULT)) {
-      RowsWriter.write(archive, rows, out);
+      new RowsWriter(rows, out).write(archive, withPostings);
     }
-    Saved old = saved.get(rows.segment());
-    note(name, rows.count(), rows.segment());
+    Saved old = saved.put(rows.segment(), new Saved(name, rows.count(), withPostings));
     if (old != null) {
       folder.deleteFile(old.name());
     }
@@ -104,14 +98,14 @@ public final class RowsFiles {
         folder.deleteFile(name);
       }
     }
+    bytes =
+        names.stream()
+            .mapToLong(name -> folder.getDirectory().resolve(name).toFile().length())
+            .sum();
   }
 
+  /** As of the last {@link #keepOnly}. Any thread may call it, and it never waits for the disk. */
   public long bytes() {
-    return saved.values().stream().mapToLong(Saved::bytes).sum();
-  }
-
-  private void note(String name, int documents, PackedSegment segment) {
-    long bytes = folder.getDirectory().resolve(name).toFile().length();
-    saved.put(segment, new Saved(name, documents, bytes));
+    return bytes;
   }
 }

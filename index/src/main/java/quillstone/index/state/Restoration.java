@@ -15,6 +15,8 @@ final class Restoration implements SavedRows {
   private final String name;
   private final Claims claims;
   private int documents;
+  private int restored;
+  private boolean hasPostings;
 
   Restoration(RowsFiles files, String name, Claims claims) {
     this.files = files;
@@ -28,19 +30,23 @@ final class Restoration implements SavedRows {
     if (file == null) {
       return null;
     }
-    documents = file.documents().size();
-    var draft = new Draft(file.terms());
+    hasPostings = file.postings() != null;
+    var draft = new Draft(file.terms(), file.postings());
     for (RowsFile.Document document : file.documents()) {
-      Label label = claims.claim(document);
-      if (label != null) {
+      Label label = document == null ? null : claims.claim(document);
+      documents += document == null ? 0 : 1;
+      if (document != null && label != null) {
         draft.add(label, document.row());
+      } else {
+        draft.skip();
       }
     }
-    return draft.isEmpty() ? null : draft;
+    restored = draft.documents();
+    return restored == 0 ? null : draft;
   }
 
   @Override
   public void packedAs(PackedSegment segment) {
-    files.adopt(name, documents, segment);
+    files.adopt(segment, new RowsFiles.Saved(name, documents, hasPostings), restored);
   }
 }

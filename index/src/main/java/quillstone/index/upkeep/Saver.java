@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import org.apache.lucene.store.AlreadyClosedException;
 import org.apache.lucene.util.IOSupplier;
 import org.slf4j.Logger;
@@ -35,13 +34,20 @@ public final class Saver implements AutoCloseable {
   private final RowsFiles files;
   private final IOSupplier<Disk.Space> space;
   private final Pace pace;
+  private final long largeNode;
   private final Workers thread = new Workers("index-save", 1);
 
   /** Until then, a file may be on its way to a segment. */
   private final CompletableFuture<Void> read;
 
   public Saver(
-      Ledger ledger, Derived derived, RowsFiles files, IOSupplier<Disk.Space> space, Pace pace) {
+      Ledger ledger,
+      Derived derived,
+      RowsFiles files,
+      IOSupplier<Disk.Space> space,
+      Pace pace,
+      long largeNode) {
+    this.largeNode = largeNode;
     this.ledger = ledger;
     this.derived = derived;
     this.files = files;
@@ -52,14 +58,14 @@ public final class Saver implements AutoCloseable {
         PAUSE,
         () -> {
           if (read.isDone()) {
-            keep(files::has);
+            keep(false);
           }
         });
   }
 
   /** Completes once no file has anything of a document that was dead at the call. */
   public CompletableFuture<Void> purge() {
-    return read.thenCompose(_ -> thread.run(() -> keep(files::hasOnly)));
+    return read.thenCompose(_ -> thread.run(() -> keep(true)));
   }
 
   @Override
@@ -68,15 +74,16 @@ public final class Saver implements AutoCloseable {
   }
 
   /** Leaves each segment with a file that is good enough, or with none. */
-  private void keep(Predicate<LiveRows> isSaved) throws IOException {
+  private void keep(boolean onlyLive) throws IOException {
     List<LiveRows> segments = derived.packed();
+    boolean withPostings = segments.stream().mapToLong(LiveRows::count).sum() >= largeNode;
     for (LiveRows rows : segments) {
-      // A file is about a quarter of this. The rest keeps it from being removed again at once.
-      if (!isSaved.test(rows) && spareBytes() > rows.segment().bytesUsed()) {
-        tryToWrite(rows);
+      // A file is smaller than its segment. The rest keeps it from being removed again at once.
+      if (!isSaved(rows, onlyLive, withPostings) && spareBytes() > rows.segment().bytesUsed()) {
+        tryToWrite(rows, withPostings);
       }
     }
-    files.keepOnly(segments.stream().filter(isSaved).toList());
+    files.keepOnly(segments.stream().filter(rows -> isSaved(rows, onlyLive, false)).toList());
     long spareBytes = spareBytes();
     if (spareBytes < 0 && files.bytes() > 0) {
       LOG.warn("The disk is nearly full. Saved rows make way, and the next start will be slow.");
@@ -84,13 +91,21 @@ public final class Saver implements AutoCloseable {
     }
   }
 
-  private void tryToWrite(LiveRows rows) {
+  private boolean isSaved(LiveRows rows, boolean onlyLive, boolean withPostings) {
+    RowsFiles.Saved file = files.of(rows.segment());
+    // Documents never come back to life, so it is enough to count them.
+    return file != null
+        && (!onlyLive || file.documents() == rows.count())
+        && (!withPostings || file.hasPostings());
+  }
+
+  private void tryToWrite(LiveRows rows, boolean withPostings) {
     try {
       var _ =
           pace.run(
               () -> 0,
               () -> {
-                files.write(rows);
+                files.write(rows, withPostings);
                 return rows;
               });
     } catch (AlreadyClosedException e) {

@@ -17,7 +17,8 @@ public record Drafter(DocumentAnalyzer analyzer, long maxTokens, long maxTerms) 
   public void draft(List<Portion> group, Consumer<Draft> onDraft) throws IOException {
     var cursor = new Row();
     var writer = new RowWriter();
-    var draft = new Draft(new TermDictionary(EXPECTED_TERMS));
+    var terms = new TermDictionary(EXPECTED_TERMS);
+    var draft = new Draft(terms.list(), null);
     long tokens = 0;
     for (Portion portion : group) {
       StoredDocuments stored = portion.stored();
@@ -26,18 +27,19 @@ public record Drafter(DocumentAnalyzer analyzer, long maxTokens, long maxTerms) 
           continue;
         }
         AnalyzedDocument analyzed = analyzer.analyze(stored.source(document));
-        int[] numbers = draft.terms().addAll(analyzed.terms());
+        int[] numbers = terms.addAll(analyzed.terms());
         writer.renumber(cursor.wrap(analyzed.row()), term -> numbers[term]);
         draft.add(stored.label(document), writer.finish());
         tokens += analyzed.row().length;
-        if (tokens >= maxTokens || draft.terms().size() >= maxTerms) {
+        if (tokens >= maxTokens || terms.size() >= maxTerms) {
           onDraft.accept(draft);
-          draft = new Draft(new TermDictionary(EXPECTED_TERMS));
+          terms = new TermDictionary(EXPECTED_TERMS);
+          draft = new Draft(terms.list(), null);
           tokens = 0;
         }
       }
     }
-    if (!draft.isEmpty()) {
+    if (draft.documents() > 0) {
       onDraft.accept(draft);
     }
   }

@@ -43,6 +43,15 @@ public final class Row {
     return limit;
   }
 
+  /** One byte of each unit of the whole row: the one that lies so many bits up. */
+  public byte[] bytes(int shift) {
+    byte[] bytes = new byte[limit];
+    for (int i = 0; i < bytes.length; i++) {
+      bytes[i] = (byte) (units[i] >> shift);
+    }
+    return bytes;
+  }
+
   /** Moves to the next part, if there is one. */
   public boolean nextField() {
     if (end == limit) {
@@ -100,18 +109,6 @@ public final class Row {
       tokens[next++] = nextToken();
     }
     return next;
-  }
-
-  /** Adds one to a term's count for each time that a row which has just been opened holds it. */
-  public void countTerms(int[] counts) {
-    while (nextField()) {
-      while (!isNumeric() && hasToken()) {
-        int token = nextToken();
-        if (token >= 0) {
-          counts[token]++;
-        }
-      }
-    }
   }
 
   public boolean hasToken() {

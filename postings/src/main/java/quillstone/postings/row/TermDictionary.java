@@ -1,6 +1,5 @@
 package quillstone.postings.row;
 
-import java.util.Arrays;
 import org.apache.lucene.util.BytesRef;
 
 /**
@@ -11,9 +10,6 @@ import org.apache.lucene.util.BytesRef;
 public final class TermDictionary {
   public static final int ABSENT = -1;
 
-  /** For each term: its hash, its field, and where its bytes start. The next term's end them. */
-  private static final int STRIDE = 3;
-
   private static final long NUMBER_MASK = (1L << TermKeys.FREE_BITS) - 1;
 
   /**
@@ -22,26 +18,18 @@ public final class TermDictionary {
    */
   private long[] slots;
 
-  private int[] entries;
-  private byte[] bytes;
-  private int size;
+  private final TermList list;
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
   private int touched;
 
   public TermDictionary(int expectedTerms) {
-    this(
-        new long[Integer.highestOneBit(expectedTerms + 1) * 8],
-        new int[(expectedTerms + 2) * STRIDE],
-        new byte[(expectedTerms + 1) * 8],
-        0);
+    this(new long[Integer.highestOneBit(expectedTerms + 1) * 8], new TermList(expectedTerms));
   }
 
-  private TermDictionary(long[] slots, int[] entries, byte[] bytes, int size) {
+  private TermDictionary(long[] slots, TermList list) {
     this.slots = slots;
-    this.entries = entries;
-    this.bytes = bytes;
-    this.size = size;
+    this.list = list;
   }
 
   /** It differs in each process. */
@@ -53,27 +41,25 @@ public final class TermDictionary {
 
   /** The terms so far, for reading only. It shares the arrays, whose old entries never change. */
   public TermDictionary snapshot() {
-    return new TermDictionary(slots, entries, bytes, size);
+    return new TermDictionary(slots, list.snapshot());
+  }
+
+  /** The terms by number, for reading only. */
+  public TermList list() {
+    return list;
   }
 
   public int size() {
-    return size;
-  }
-
-  public int hashOf(int term) {
-    return entries[term * STRIDE];
+    return list.size();
   }
 
   public int fieldOf(int term) {
-    return entries[term * STRIDE + 1];
+    return list.fieldOf(term);
   }
 
   /** Points {@code view} at the term's bytes, and returns it. */
   public BytesRef textOf(int term, BytesRef view) {
-    view.bytes = bytes;
-    view.offset = start(term);
-    view.length = start(term + 1) - view.offset;
-    return view;
+    return list.textOf(term, view);
   }
 
   /** The term's number, or {@link #ABSENT}. */
@@ -92,13 +78,17 @@ public final class TermDictionary {
       return found;
     }
     slots[-1 - found] = head;
-    slots[-found] = tail | (size + 1);
-    return append(field, text, hash);
+    slots[-found] = tail | (size() + 1);
+    int term = list.append(field, text, hash);
+    if (size() * 4 > slots.length) {
+      slots = doubled(slots);
+    }
+    return term;
   }
 
   /** Adds a term of another dictionary, with {@code view} as scratch. */
   public int add(TermDictionary other, int term, BytesRef view) {
-    return add(other.fieldOf(term), other.textOf(term, view), other.hashOf(term));
+    return add(other.fieldOf(term), other.textOf(term, view), other.list.hashOf(term));
   }
 
   /**
@@ -106,10 +96,10 @@ public final class TermDictionary {
    * loaded in a loop so short that the processor overlaps the cache misses.
    */
   public int[] addAll(TermDictionary other) {
-    int[] numbers = new int[other.size];
+    int[] numbers = new int[other.size()];
     int loaded = 0;
     for (int term = 0; term < numbers.length; term++) {
-      loaded += guess(other.hashOf(term));
+      loaded += guess(other.list.hashOf(term));
     }
     touched = loaded;
     var view = new BytesRef();
@@ -125,7 +115,7 @@ public final class TermDictionary {
   }
 
   public long bytesUsed() {
-    return 8L * slots.length + 4L * entries.length + bytes.length;
+    return 8L * slots.length + list.bytesUsed();
   }
 
   /** The term's number, or minus one minus the index of the free slot where it would go. */
@@ -137,30 +127,11 @@ public final class TermDictionary {
       }
       int term = (int) (second & NUMBER_MASK) - 1;
       if (((slots[at] ^ head) | ((second & ~NUMBER_MASK) ^ tail)) == 0
-          && term < size
+          && term < size()
           && (TermKeys.isSpelled(field, text.length) || holds(term, field, text))) {
         return term;
       }
     }
-  }
-
-  private int append(int field, BytesRef text, int hash) {
-    int start = start(size);
-    int end = Math.addExact(start, text.length);
-    if (end > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.addExact(end, end / 2));
-    }
-    System.arraycopy(text.bytes, text.offset, bytes, start, text.length);
-    if ((size + 2) * STRIDE > entries.length) {
-      entries = Arrays.copyOf(entries, (size + size / 2 + 2) * STRIDE);
-    }
-    entries[size * STRIDE] = hash;
-    entries[size * STRIDE + 1] = field;
-    entries[(size + 1) * STRIDE + 2] = end;
-    if (++size * 4 > slots.length) {
-      slots = doubled(slots);
-    }
-    return size - 1;
   }
 
   /** A slot's place rises with its hash, so this reads and writes from front to back. */
@@ -181,10 +152,6 @@ public final class TermDictionary {
 
   private static int home(int hash, long[] slots) {
     return (int) ((Integer.toUnsignedLong(hash) * slots.length) >>> Integer.SIZE) & ~1;
-  }
-
-  private int start(int term) {
-    return entries[term * STRIDE + 2];
   }
 
   private boolean holds(int term, int field, BytesRef text) {

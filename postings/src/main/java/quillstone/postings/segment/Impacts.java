@@ -17,7 +17,7 @@ public final class Impacts {
   private final float fixed;
   private final float perTerm;
 
-  private Impacts(Mapping mapping, float referenceLength) {
+  Impacts(Mapping mapping, float referenceLength) {
     this.referenceLength = referenceLength;
     fixed = mapping.k1() * (1 - mapping.b());
     perTerm = mapping.k1() * mapping.b() / referenceLength;

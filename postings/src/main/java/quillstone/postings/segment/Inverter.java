@@ -8,13 +8,13 @@ import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.SmallFloat;
 import quillstone.postings.row.FieldNumbers;
 import quillstone.postings.row.Row;
-import quillstone.postings.row.TermDictionary;
+import quillstone.postings.row.TermList;
 
 /**
  * Makes postings from rows by a counting sort. It reads the rows three times: to count terms, to
  * count pairs now that it knows which terms are dense, and to write the entries.
  */
-final class Inverter {
+final class Inverter implements Inversion {
   // What is known of one key lies together, since each token visits its key at random.
   private static final int STRIDE = 4;
   private static final int FREQUENCY = 0;
@@ -25,9 +25,16 @@ final class Inverter {
   private static final int DENSE = 1;
   private static final int SIGNS = 2;
 
+  /** A byte for each document is then at most four times the size of a list. */
+  private static final int DENSE_SHARE = 16;
+
+  private static final int MIN_DENSE_COUNT = 8;
+
   private final FieldNumbers fields;
-  private final TermDictionary dictionary;
+  private final TermList dictionary;
   private final short[][] rows;
+  private final Totals totals;
+  private final Impacts[] impacts;
   private final Pairs pairs;
   private final int[] counts;
   private final int[] lastHolders;
@@ -42,11 +49,13 @@ final class Inverter {
   private int[] seen = new int[0];
   private int seenCount;
 
-  Inverter(FieldNumbers fields, TermDictionary dictionary, short[][] rows, Pairs pairs) {
+  Inverter(FieldNumbers fields, TermList dictionary, short[][] rows, Totals others) {
     this.fields = fields;
     this.dictionary = dictionary;
     this.rows = rows;
-    this.pairs = pairs;
+    totals = Totals.of(rows, fields.size());
+    impacts = Impacts.forFields(fields.mapping(), totals, others);
+    pairs = new Pairs(totals);
     counts = new int[dictionary.size() + pairs.buckets()];
     lastHolders = new int[counts.length];
     Arrays.fill(lastHolders, -1);
@@ -54,14 +63,25 @@ final class Inverter {
     traits = new byte[dictionary.size()];
   }
 
-  PackedTerms invert(Impacts[] impacts, Arena arena) {
+  @Override
+  public Totals totals() {
+    return totals;
+  }
+
+  @Override
+  public Impacts[] impacts() {
+    return impacts;
+  }
+
+  @Override
+  public PackedTerms pack(Arena arena) {
     forEachField(this::countTerms);
     for (int term = 0; term < traits.length; term++) {
-      int dense = PackedTerms.isDense(counts[term], rows.length) ? DENSE : 0;
+      int dense = counts[term] >= Math.max(MIN_DENSE_COUNT, rows.length / DENSE_SHARE) ? DENSE : 0;
       traits[term] = (byte) (dense | (Entries.signs(counts[term], rows.length) ? SIGNS : 0));
     }
     forEachField(this::countPairs);
-    var packed = new PackedTerms(dictionary, counts, rows.length, arena);
+    var packed = new PackedTerms(dictionary, counts, this::isDense, rows.length, arena);
     for (int key = 0; key < counts.length; key++) {
       state[key * STRIDE + NEXT_PLACE] = packed.postingsOf(key);
     }
@@ -74,6 +94,10 @@ final class Inverter {
       packed.setMaxImpact(key, state[key * STRIDE + MAX_IMPACT]);
     }
     return packed;
+  }
+
+  private boolean isDense(int key) {
+    return key < traits.length && (traits[key] & DENSE) != 0;
   }
 
   /** Takes a field whose tokens are from index 1 up to the end. */
@@ -164,7 +188,7 @@ final class Inverter {
       int key = seen[i];
       int at = key * STRIDE;
       int impact = text ? impacts.of(state[at + FREQUENCY], length) : Impacts.MAX;
-      if (key < traits.length && (traits[key] & DENSE) != 0) {
+      if (isDense(key)) {
         packed.postDense(state[at + NEXT_PLACE], document, impact);
       } else {
         packed.post(state[at + NEXT_PLACE]++, document, impact, state[at + SIGNATURE]);

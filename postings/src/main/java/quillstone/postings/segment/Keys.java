@@ -33,6 +33,11 @@ public final class Keys {
     shards[size++] = (char) label.shard();
   }
 
+  /** Leaves the next document without a name. */
+  void skip(int shard) {
+    shards[size++] = (char) shard;
+  }
+
   /** A document whose key may have this hash and that passes the test, or {@link #ABSENT}. */
   public int find(int hash, IntPredicate test) {
     for (int at = hash & (slots.length - 1); slots[at] != 0; at = (at + 1) & (slots.length - 1)) {

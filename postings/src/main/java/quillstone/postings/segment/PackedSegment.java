@@ -1,13 +1,11 @@
 package quillstone.postings.segment;
 
 import java.lang.foreign.Arena;
-import java.util.Arrays;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
 import quillstone.postings.row.FieldNumbers;
 import quillstone.postings.row.Row;
-import quillstone.postings.row.TermDictionary;
 
 /**
  * An immutable segment off the heap, with its documents in order of shard. Reading it after {@link
@@ -27,14 +25,9 @@ public final class PackedSegment implements Segment, AutoCloseable {
   private final PackedTerms terms;
 
   PackedSegment(
-      FieldNumbers fields,
-      Label[] labels,
-      TermDictionary dictionary,
-      short[][] rows,
-      Totals others) {
+      FieldNumbers fields, Keys keys, Label[] labels, short[][] rows, Inversion inversion) {
     size = rows.length;
-    keys = new Keys(size);
-    Arrays.asList(labels).forEach(keys::add);
+    this.keys = keys;
     firstShard = rows.length == 0 ? 0 : keys.shard(0);
     shardStarts = new int[rows.length == 0 ? 1 : keys.shard(rows.length - 1) - firstShard + 2];
     for (int document = 0; document < rows.length; document++) {
@@ -43,8 +36,8 @@ public final class PackedSegment implements Segment, AutoCloseable {
     for (int i = 1; i < shardStarts.length; i++) {
       shardStarts[i] += shardStarts[i - 1];
     }
-    totals = Totals.of(rows, fields.size());
-    impacts = Impacts.forFields(fields.mapping(), totals, others);
+    totals = inversion.totals();
+    impacts = inversion.impacts();
     pairs = new Pairs(totals);
     columns = new NumberColumn[fields.size()];
     for (int field = 0; field < columns.length; field++) {
@@ -52,7 +45,7 @@ public final class PackedSegment implements Segment, AutoCloseable {
     }
     try {
       this.rows = new PackedRows(rows, labels, arena);
-      terms = new Inverter(fields, dictionary, rows, pairs).invert(impacts, arena);
+      terms = inversion.pack(arena);
     } catch (RuntimeException | OutOfMemoryError e) {
       arena.close();
       throw e;
@@ -154,6 +147,10 @@ public final class PackedSegment implements Segment, AutoCloseable {
   @Override
   public void close() {
     arena.close();
+  }
+
+  PackedTerms terms() {
+    return terms;
   }
 
   private int signer(Postings.OfTerm[] words, int index) {

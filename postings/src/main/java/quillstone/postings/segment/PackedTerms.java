@@ -7,10 +7,12 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.function.IntPredicate;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.postings.row.TermDictionary;
+import quillstone.postings.row.TermList;
 
 /**
  * A segment's dictionary and postings in one block off the heap. A <em>key</em> is a term's number,
@@ -28,25 +30,25 @@ final class PackedTerms {
   private static final int TEXT_LENGTH = 10;
   private static final int TEXT = 12;
 
-  /** A byte for each document is then at most four times the size of a list. */
-  private static final int DENSE_SHARE = 16;
-
-  private static final int MIN_DENSE_COUNT = 8;
+  /** The top bit of a header, above the count. */
+  private static final int DENSE = Integer.MIN_VALUE;
 
   private static final int PLACED_AT_ONCE = 64;
 
   private final MemorySegment memory;
   private final int slots;
   private final int terms;
+  private final int keys;
   private final int size;
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
   private int touched;
 
-  /** Lays out records for keys with these numbers of documents. {@link #post} then fills them. */
-  PackedTerms(TermDictionary dictionary, int[] counts, int size, Arena arena) {
+  /** Lays out records for keys with these numbers of documents. They are filled afterwards. */
+  PackedTerms(TermList dictionary, int[] counts, IntPredicate dense, int size, Arena arena) {
     this.size = size;
     terms = dictionary.size();
+    keys = counts.length;
     slots = terms + terms / 2 + 1;
     var text = new BytesRef();
     long[] records = new long[counts.length + 1];
@@ -56,12 +58,15 @@ final class PackedTerms {
       records[key + 1] =
           records[key]
               + (term ? TEXT + align(dictionary.textOf(key, text).length) : PAIR_HEADER_BYTES)
-              + (term && isDense(counts[key], size) ? align(size) : 4L * counts[key]);
+              + (dense.test(key) ? align(size) : 4L * counts[key]);
     }
     memory = NativeMemory.allocate(records[counts.length], arena);
     for (int key = 0; key < counts.length; key++) {
       memory.set(JAVA_INT, 8L * slots + 4L * key, Math.toIntExact(records[key] / 4));
-      memory.set(JAVA_INT, records[key] + COUNT_AND_IMPACT, counts[key] << 8);
+      memory.set(
+          JAVA_INT,
+          records[key] + COUNT_AND_IMPACT,
+          counts[key] << 8 | (dense.test(key) ? DENSE : 0));
       if (key < terms) {
         describe(records[key], key, dictionary.fieldOf(key), dictionary.textOf(key, text));
       }
@@ -74,12 +79,10 @@ final class PackedTerms {
         }
         touched += touchSlots(hashes);
       }
-      place(records[term], hashes[term % PLACED_AT_ONCE]);
+      if (counts[term] > 0) {
+        place(records[term], hashes[term % PLACED_AT_ONCE]);
+      }
     }
-  }
-
-  static boolean isDense(int count, int segmentSize) {
-    return count >= MIN_DENSE_COUNT && count >= segmentSize / DENSE_SHARE;
   }
 
   /** Where the key's postings go, for {@link #post} or {@link #postDense}. */
@@ -97,6 +100,14 @@ final class PackedTerms {
     memory.set(JAVA_BYTE, 4L * place + document, (byte) impact);
   }
 
+  void setDense(int key, byte[] impacts) {
+    MemorySegment.copy(impacts, 0, memory, JAVA_BYTE, 4L * postingsOf(key), size);
+  }
+
+  void setList(int key, int[] entries, int from, int count) {
+    MemorySegment.copy(entries, from, memory, JAVA_INT, 4L * postingsOf(key), count);
+  }
+
   void setMaxImpact(int key, int impact) {
     long at = recordOf(key) + COUNT_AND_IMPACT;
     memory.set(JAVA_INT, at, memory.get(JAVA_INT, at) | impact);
@@ -106,19 +117,36 @@ final class PackedTerms {
     return terms;
   }
 
+  int keyCount() {
+    return keys;
+  }
+
+  boolean isDense(int key) {
+    return (memory.get(JAVA_INT, recordOf(key) + COUNT_AND_IMPACT) & DENSE) != 0;
+  }
+
+  /** They may be empty. */
+  Postings.OfTerm postings(int key) {
+    return postings(4L * postingsOf(key), recordOf(key), key);
+  }
+
+  byte[] dense(int key) {
+    return memory.asSlice(4L * postingsOf(key), size).toArray(JAVA_BYTE);
+  }
+
+  /** Copies a list's entries to an index on, and returns the index after the last. */
+  int copyList(int key, int[] entries, int from) {
+    int count = postings(key).cost();
+    MemorySegment.copy(memory, JAVA_INT, 4L * postingsOf(key), entries, from, count);
+    return from + count;
+  }
+
   Postings.@Nullable OfTerm find(Word word) {
     long slot;
     for (int at = home(word.hash()); (slot = slotAt(at)) != 0; at = after(at)) {
       long record = 4L * (int) slot;
       if ((int) (slot >>> 32) == word.hash() && spells(record, word)) {
-        int header = memory.get(JAVA_INT, record + COUNT_AND_IMPACT);
-        if (header == 0) {
-          return null;
-        }
-        int term = memory.get(JAVA_INT, record + NUMBER);
-        return isDense(header >>> 8, size)
-            ? new DensePostings(memory, afterText(record), header >>> 8, header & 0xFF, term)
-            : list(afterText(record), header, term);
+        return postings(afterText(record), record, memory.get(JAVA_INT, record + NUMBER));
       }
     }
     return null;
@@ -173,6 +201,13 @@ final class PackedTerms {
 
   long bytesUsed() {
     return memory.byteSize();
+  }
+
+  private Postings.OfTerm postings(long start, long record, int term) {
+    int header = memory.get(JAVA_INT, record + COUNT_AND_IMPACT);
+    return (header & DENSE) != 0
+        ? new DensePostings(memory, start, (header & ~DENSE) >>> 8, header & 0xFF, term)
+        : list(start, header, term);
   }
 
   private ListPostings list(long start, int header, int term) {

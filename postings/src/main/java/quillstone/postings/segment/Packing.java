@@ -55,7 +55,7 @@ public final class Packing {
     renumberings.forEach(renumbering -> renumbering.copyCommonTerms(terms));
     renumberings.forEach(renumbering -> renumbering.copyOtherTerms(terms));
 
-    var draft = new Draft(terms);
+    var draft = new Draft(terms.list(), null);
     var writer = new RowWriter();
     for (int document = 0; document < chosen.size(); document++) {
       Rows source = sources.get(sourceOf(document));

@@ -31,7 +31,15 @@ final class Renumbering implements IntUnaryOperator {
 
   /** Notes that a document will be kept. */
   void keep(int document, Row row) {
-    source.read(document, row).countTerms(uses);
+    source.read(document, row);
+    while (row.nextField()) {
+      while (!row.isNumeric() && row.hasToken()) {
+        int token = row.nextToken();
+        if (token >= 0) {
+          uses[token]++;
+        }
+      }
+    }
   }
 
   void copyCommonTerms(TermDictionary into) {
