@@ -29,6 +29,9 @@ public final class Saver implements AutoCloseable {
 
   private static final long ENOUGH_FREE_BYTES = 10L << 30;
 
+  /** A node that gains this many in one pause is being loaded, and its segments will not last. */
+  private static final int BULK_DOCUMENTS = 50_000;
+
   private final Ledger ledger;
   private final Derived derived;
   private final RowsFiles files;
@@ -39,6 +42,8 @@ public final class Saver implements AutoCloseable {
 
   /** Until then, a file may be on its way to a segment. */
   private final CompletableFuture<Void> read;
+
+  private long documents;
 
   public Saver(
       Ledger ledger,
@@ -54,18 +59,12 @@ public final class Saver implements AutoCloseable {
     this.space = space;
     this.pace = pace;
     read = derived.loaded();
-    thread.repeat(
-        PAUSE,
-        () -> {
-          if (read.isDone()) {
-            keep(false);
-          }
-        });
+    thread.repeat(PAUSE, this::round);
   }
 
   /** Completes once no file has anything of a document that was dead at the call. */
   public CompletableFuture<Void> purge() {
-    return read.thenCompose(_ -> thread.run(() -> keep(true)));
+    return read.thenCompose(_ -> thread.run(() -> save(derived.packed(), true)));
   }
 
   @Override
@@ -73,10 +72,25 @@ public final class Saver implements AutoCloseable {
     thread.close();
   }
 
-  /** Leaves each segment with a file that is good enough, or with none. */
-  private void keep(boolean onlyLive) throws IOException {
+  private void round() throws IOException {
+    if (!read.isDone()) {
+      return;
+    }
     List<LiveRows> segments = derived.packed();
-    boolean withPostings = segments.stream().mapToLong(LiveRows::count).sum() >= largeNode;
+    long before = documents;
+    documents = documentsIn(segments);
+    if (documents - before < BULK_DOCUMENTS) {
+      save(segments, false);
+    }
+    if (files.bytes() > 0 && spareBytes() < 0) {
+      LOG.warn("The disk is nearly full. Saved rows make way, and the next start will be slow.");
+      files.keepOnly(List.of());
+    }
+  }
+
+  /** Leaves each segment with a file that is good enough, or with none. */
+  private void save(List<LiveRows> segments, boolean onlyLive) throws IOException {
+    boolean withPostings = documentsIn(segments) >= largeNode;
     for (LiveRows rows : segments) {
       // A file is smaller than its segment. The rest keeps it from being removed again at once.
       if (!isSaved(rows, onlyLive, withPostings) && spareBytes() > rows.segment().bytesUsed()) {
@@ -84,11 +98,10 @@ public final class Saver implements AutoCloseable {
       }
     }
     files.keepOnly(segments.stream().filter(rows -> isSaved(rows, onlyLive, false)).toList());
-    long spareBytes = spareBytes();
-    if (spareBytes < 0 && files.bytes() > 0) {
-      LOG.warn("The disk is nearly full. Saved rows make way, and the next start will be slow.");
-      files.keepOnly(List.of());
-    }
+  }
+
+  private static long documentsIn(List<LiveRows> segments) {
+    return segments.stream().mapToLong(LiveRows::count).sum();
   }
 
   private boolean isSaved(LiveRows rows, boolean onlyLive, boolean withPostings) {
