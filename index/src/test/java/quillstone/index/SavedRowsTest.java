@@ -19,6 +19,7 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
+import quillstone.model.runtime.Disk.Space;
 import quillstone.model.runtime.DiskGate;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Finding;
@@ -177,6 +178,24 @@ class SavedRowsTest {
         gate.resume();
       }
       await(erased);
+    }
+  }
+
+  @Test
+  void savedRowsLeaveADiskThatIsFillingUpAndComeBackOnceThereIsRoom() throws IOException {
+    try (var index = saved(folder, changes.puts(DOCUMENTS, "word"))) {
+      Space roomy = index.space;
+      assertThat(rowsIn(folder)).isNotEmpty();
+
+      index.space = new Space(2 * roomy.reserveBytes(), roomy.totalBytes());
+      index.save();
+      assertThat(rowsIn(folder)).isEmpty();
+      assertThat(find(index, "word")).hasSize(DOCUMENTS);
+
+      index.space = roomy;
+      index.save();
+      index.restartWith(rowsIn(folder));
+      assertThat(index.restored()).isEqualTo(DOCUMENTS);
     }
   }
 

@@ -9,7 +9,6 @@ import org.apache.lucene.util.IOSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.index.disk.RowsFiles;
-import quillstone.index.disk.Segment;
 import quillstone.index.state.Derived;
 import quillstone.index.state.Ledger;
 import quillstone.model.runtime.Disk;
@@ -23,11 +22,6 @@ import quillstone.postings.LiveRows;
 public final class Saver implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Saver.class);
   private static final Duration PAUSE = Duration.ofSeconds(10);
-
-  /** Twice the reserve at which a node refuses puts, so that these files never cause that. */
-  private static final int FREE_SHARE = 10;
-
-  private static final long ENOUGH_FREE_BYTES = 10L << 30;
 
   /** A node that gains this many in one pause is being loaded, and its segments will not last. */
   private static final int BULK_DOCUMENTS = 50_000;
@@ -81,8 +75,13 @@ public final class Saver implements AutoCloseable {
     documents = documentsIn(segments);
     if (documents - before < BULK_DOCUMENTS) {
       save(segments, false);
+    } else {
+      makeWay();
     }
-    if (files.bytes() > 0 && spareBytes() < 0) {
+  }
+
+  private void makeWay() throws IOException {
+    if (spareBytes() < 0 && !files.names().isEmpty()) {
       LOG.warn("The disk is nearly full. Saved rows make way, and the next start will be slow.");
       files.keepOnly(List.of());
     }
@@ -90,6 +89,7 @@ public final class Saver implements AutoCloseable {
 
   /** Leaves each segment with a file that is good enough, or with none. */
   private void save(List<LiveRows> segments, boolean onlyLive) throws IOException {
+    makeWay();
     boolean withPostings = documentsIn(segments) >= largeNode;
     for (LiveRows rows : segments) {
       // A file is smaller than its segment. The rest keeps it from being removed again at once.
@@ -131,16 +131,17 @@ public final class Saver implements AutoCloseable {
     }
   }
 
-  /** What is free beyond the reserve, and beyond the copy of a shard that a merge may need. */
+  /**
+   * What is free beyond twice the reserve and a merge of the largest shard. So these files are gone
+   * before the node would refuse a put or put off a merge.
+   */
   private long spareBytes() throws IOException {
-    long largestShard =
+    long merging =
         ledger.peek().shards().stream()
-            .mapToLong(shard -> shard.files().stream().mapToLong(Segment::bytes).sum())
+            .mapToLong(shard -> MergeRoom.neededBytes(shard.segments()))
             .max()
             .orElse(0);
     Disk.Space now = space.get();
-    return now.freeBytes()
-        - Math.min(now.totalBytes() / FREE_SHARE, ENOUGH_FREE_BYTES)
-        - largestShard;
+    return now.freeBytes() - 2 * now.reserveBytes() - merging;
   }
 }
