@@ -7,6 +7,7 @@ import quillstone.http.document.GetApi;
 import quillstone.http.document.WriteApi;
 import quillstone.http.mapping.IndexApi;
 import quillstone.http.search.SearchApi;
+import quillstone.http.server.Door;
 import quillstone.http.server.Route;
 import quillstone.model.document.Documents;
 import quillstone.model.schema.Archive;
@@ -18,9 +19,10 @@ public final class CollectionApi {
 
   /** The routes. Deadlines given to {@code searches} are on System.nanoTime. */
   public static List<Route> routes(Archive archive, Documents documents, Searches searches) {
+    var door = new Door();
     return Stream.of(
-            new SearchApi(archive, searches).routes(),
-            new WriteApi(archive, documents).routes(),
+            new SearchApi(archive, searches, door).routes(),
+            new WriteApi(archive, documents, door).routes(),
             new BulkApi(archive, documents).routes(),
             new GetApi(archive, documents).routes(),
             new IndexApi(archive).routes())

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import quillstone.http.server.HttpServer;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
@@ -40,6 +41,11 @@ public final class WarmUp {
   private static final int ROUNDS = 500;
   private static final Duration LONGEST = Duration.ofMillis(1500);
   private static final Archive ARCHIVE = new Archive("warm", 1, Mapping.DEFAULT);
+
+  /** Any error but a 429, which is rehearsed too. */
+  private static final Pattern FAILURE =
+      Pattern.compile("\"error\":\\{(?!.{0,30}rejected_execution)");
+
   private static final String SOURCE = "{\"title\":\"A filing\",\"published\":\"2020-03-01\"}";
 
   private static final List<String> SEARCHES =
@@ -73,7 +79,7 @@ public final class WarmUp {
         try (var socket = new Socket(host, server.port())) {
           socket.getOutputStream().write(requests);
           String answers = new String(socket.getInputStream().readAllBytes(), UTF_8);
-          if (answers.contains("\"error\"")) {
+          if (FAILURE.matcher(answers).find()) {
             throw new IllegalStateException("a warm-up request failed: " + answers);
           }
         }
@@ -100,6 +106,11 @@ public final class WarmUp {
   private static final class Nothing implements Documents, Searches {
     private static final Key KEY = new Key(0, "1");
 
+    /** Compiled code that has never refused is thrown away just as an overload begins. */
+    private static final int SEARCHES_PER_REFUSAL = 7;
+
+    private int searches;
+
     @Override
     public CompletableFuture<List<Outcome>> write(List<Write> writes, long timeoutNanos) {
       return completedFuture(
@@ -115,6 +126,9 @@ public final class WarmUp {
 
     @Override
     public CompletableFuture<Answer> search(Search search, boolean fresh, long deadlineNanos) {
+      if (++searches % SEARCHES_PER_REFUSAL == 0) {
+        return completedFuture(new Answer.Overloaded("a rehearsal"));
+      }
       Value value = new Value.Numeric(0);
       List<Value> sortValues = Collections.nCopies(search.sort().size(), value);
       var hit = new Hit(0, KEY.id(), 1, 1.7f, sortValues, SOURCE.getBytes(UTF_8), Map.of());

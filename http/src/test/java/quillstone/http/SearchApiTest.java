@@ -1,5 +1,6 @@
 package quillstone.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +12,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,6 +21,7 @@ import quillstone.http.RawClient.Reply;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Fetch;
+import quillstone.model.search.Finding;
 
 class SearchApiTest {
   static final String DOCUMENTS =
@@ -99,6 +103,27 @@ class SearchApiTest {
   void overloadIsA429() throws IOException {
     served.archive.forcedAnswer = completedFuture(new Answer.Overloaded("busy"));
     assertThat(client.call("GET /_search").status()).isEqualTo(429);
+  }
+
+  @Test
+  void aFloodOfCostlySearchesIsA429() throws IOException {
+    served.archive.forcedAnswer =
+        completedFuture(new Answer.Rejected(Finding.Rejected.BUSY.reason()));
+    assertThat(client.call("GET /_search").status()).isEqualTo(429);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void theTimeInASocketsBufferCountsAgainstTheTimeout() throws Exception {
+    try (RawClient patient = served.connect()) {
+      assertThat(patient.call("GET /_count?timeout=1m").status()).isEqualTo(200);
+      served.stallLoop(Duration.ofSeconds(1));
+      client.send("POST /_search", "{}".getBytes(UTF_8));
+      patient.send("POST /_search", "{\"timeout\":\"1m\"}".getBytes(UTF_8));
+
+      assertThat(client.read().status()).isEqualTo(429);
+      assertThat(patient.read().at("/took").asLong()).isGreaterThan(200);
+    }
   }
 
   @Test

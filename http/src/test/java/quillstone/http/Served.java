@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
 import java.util.function.UnaryOperator;
 import quillstone.http.mapping.MappingJson;
 import quillstone.http.server.HttpServer;
@@ -57,6 +59,21 @@ final class Served implements AutoCloseable {
         .submit(() -> Thread.currentThread().threadId())
         .syncUninterruptibly()
         .getNow();
+  }
+
+  /** Keeps the event loop from reading for this long, from the moment that it returns. */
+  void stallLoop(Duration length) throws InterruptedException {
+    var began = new CountDownLatch(1);
+    var _ =
+        threads
+            .group()
+            .submit(
+                () -> {
+                  began.countDown();
+                  Thread.sleep(length);
+                  return null;
+                });
+    began.await();
   }
 
   RawClient connect() throws IOException {

@@ -5,6 +5,8 @@ import java.util.concurrent.CompletableFuture;
 import quillstone.http.input.Names;
 import quillstone.http.input.Options;
 import quillstone.http.server.Access;
+import quillstone.http.server.ApiException;
+import quillstone.http.server.Door;
 import quillstone.http.server.Parameters;
 import quillstone.http.server.Request;
 import quillstone.http.server.Response;
@@ -21,11 +23,16 @@ public final class WriteApi {
 
   private static final String VERSIONED = PARAMETERS + " version version_type";
 
+  private static final Response OVERLOADED =
+      ApiException.overloaded("the cluster is past its capacity: try again shortly").toResponse();
+
   private final Archive archive;
   private final Documents documents;
   private final Writes writes;
+  private final Door door;
 
-  public WriteApi(Archive archive, Documents documents) {
+  public WriteApi(Archive archive, Documents documents, Door door) {
+    this.door = door;
     this.archive = archive;
     this.documents = documents;
     this.writes = new Writes(archive.mapping());
@@ -46,7 +53,20 @@ public final class WriteApi {
         .withBodyUpTo(Writes.DOCUMENT_BYTES);
   }
 
+  /** Only puts are shed. A delete or a takedown is cheap, and may be urgent. */
   private CompletableFuture<Response> put(Request request) {
+    if (!door.beginPut(System.nanoTime())) {
+      return CompletableFuture.completedFuture(OVERLOADED);
+    }
+    try {
+      return parseAndPut(request).whenComplete((_, _) -> door.putEnded());
+    } catch (RuntimeException | StackOverflowError e) {
+      door.putEnded();
+      throw e;
+    }
+  }
+
+  private CompletableFuture<Response> parseAndPut(Request request) {
     Parameters url = checked(request);
     var _ = url.choice("op_type", "index");
     return submit(request, writes.put(url.text("id"), url, request.body()));

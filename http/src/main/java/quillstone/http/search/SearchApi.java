@@ -15,6 +15,7 @@ import quillstone.http.input.Options;
 import quillstone.http.query.QueryParser;
 import quillstone.http.server.Access;
 import quillstone.http.server.ApiException;
+import quillstone.http.server.Door;
 import quillstone.http.server.Parameters;
 import quillstone.http.server.Request;
 import quillstone.http.server.Response;
@@ -30,6 +31,10 @@ import quillstone.model.search.Searches;
 public final class SearchApi {
   private static final int MAX_SEARCHES = 256;
 
+  private static final Response OVERLOADED =
+      ApiException.overloaded("more searches are waiting than this node can finish in time")
+          .toResponse();
+
   private final Archive archive;
   private final SearchParser parser;
   private final SearchRunner runner;
@@ -37,10 +42,10 @@ public final class SearchApi {
   /** For findings that wait for the rest of their {@code _msearch}. */
   private final Allowance waiting = Allowance.shareOfHeap();
 
-  public SearchApi(Archive archive, Searches searches) {
+  public SearchApi(Archive archive, Searches searches, Door door) {
     this.archive = archive;
     this.parser = new SearchParser(archive.mapping());
-    this.runner = new SearchRunner(searches, archive.shardCount());
+    this.runner = new SearchRunner(searches, door, archive.shardCount());
   }
 
   public List<Route> routes() {
@@ -58,13 +63,20 @@ public final class SearchApi {
   }
 
   private CompletableFuture<Response> search(Request request) {
+    SearchRequest.Policy policy = policy(request);
+    if (runner.turnsAway(request, policy)) {
+      return CompletableFuture.completedFuture(OVERLOADED);
+    }
     Options body = Options.parse("search", request.body());
-    return run(request, parser.search(request.parameters(), body, policy(request)), _ -> {})
+    return run(request, parser.search(request.parameters(), body, policy), _ -> {})
         .thenApply(Result::toResponse);
   }
 
   private CompletableFuture<Response> count(Request request) {
     SearchRequest.Policy policy = policy(request);
+    if (runner.turnsAway(request, policy)) {
+      return CompletableFuture.completedFuture(OVERLOADED);
+    }
     Search search = parser.count(request.parameters(), Options.parse("count", request.body()));
     return runner.run(request, search, policy, SearchApi::countOf).thenApply(Result::toResponse);
   }

@@ -1,11 +1,14 @@
 package quillstone.http.search;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import quillstone.http.server.ApiException;
+import quillstone.http.server.Door;
 import quillstone.http.server.Request;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.search.Answer;
@@ -17,15 +20,24 @@ import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
 
 /** Runs a search so that its response can leave within the timeout. */
-record SearchRunner(Searches searches, int shardCount) {
+record SearchRunner(Searches searches, Door door, int shardCount) {
   /**
    * The shards get all but a tenth of the timeout. Writing a response takes microseconds: the 25 ms
    * are for a busy machine's delays in waking the threads that read the request and send it.
    */
   private static final int MARGIN_DIVISOR = 10;
 
+  /** A node that has lately stalled for longer keeps up to this many times as much. */
+  private static final int MOST_MARGINS = 3;
+
   /** Going through thousands of buckets is too slow for an event loop. */
   private static final Executor FOR_FACETS = Thread::startVirtualThread;
+
+  /** Whether to refuse the request unread. A body that may ask for more time is always read. */
+  boolean turnsAway(Request request, SearchRequest.Policy policy) {
+    return !door.admitsSearch(request.arrivalNanos(), policy.timeout().toNanos(), System.nanoTime())
+        && !new String(request.body(), ISO_8859_1).contains("\"timeout\"");
+  }
 
   /** Runs the search, and turns what was found into a result on a thread that has time for it. */
   CompletableFuture<Result> run(
@@ -34,10 +46,24 @@ record SearchRunner(Searches searches, int shardCount) {
       SearchRequest.Policy policy,
       Function<Answer.Found, Result> present) {
     long timeoutNanos = policy.timeout().toNanos();
-    long marginNanos = timeoutNanos / MARGIN_DIVISOR;
+    long graceNanos = timeoutNanos / MARGIN_DIVISOR / 2;
+    long marginNanos =
+        Math.clamp(
+            door.stallNanos(System.nanoTime()) + graceNanos,
+            timeoutNanos / MARGIN_DIVISOR,
+            MOST_MARGINS * (timeoutNanos / MARGIN_DIVISOR));
     long cutoffNanos = request.arrivalNanos() + timeoutNanos - marginNanos;
-    CompletableFuture<Answer> answer =
-        searches.search(search, policy.freshStatistics(), cutoffNanos).copy();
+    var answer = new CompletableFuture<Answer>();
+    door.searchBegan();
+    var _ =
+        searches
+            .search(search, policy.freshStatistics(), cutoffNanos)
+            .thenAccept(
+                given -> {
+                  door.searchEnded(
+                      given instanceof Answer.Overloaded, timeoutNanos, System.nanoTime());
+                  answer.complete(given);
+                });
     // The coordinator's loop answers at the cutoff, unless it is itself behind. The deadline holds
     // even then, with an answer that covers nothing.
     Future<?> backstop =
@@ -45,7 +71,7 @@ record SearchRunner(Searches searches, int shardCount) {
             .loop()
             .schedule(
                 () -> answer.complete(nothing(search)),
-                cutoffNanos + marginNanos / 2 - System.nanoTime(),
+                cutoffNanos + graceNanos - System.nanoTime(),
                 TimeUnit.NANOSECONDS);
     return answer.thenApplyAsync(
         done -> {
@@ -65,6 +91,8 @@ record SearchRunner(Searches searches, int shardCount) {
     try {
       return switch (answer) {
         case Answer.Overloaded(String detail) -> Result.failed(ApiException.overloaded(detail));
+        case Answer.Rejected(String reason) when reason.equals(Finding.Rejected.BUSY.reason()) ->
+            Result.failed(ApiException.overloaded(reason));
         case Answer.Rejected(String reason) -> Result.failed(ApiException.badRequest(reason));
         case Answer.Found found when found.coverage().partial() && !policy.allowPartial() ->
             refusedAsPartial(found.coverage());

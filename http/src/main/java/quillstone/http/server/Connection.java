@@ -42,6 +42,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private final Channel channel;
   private final Gate gate;
   private final Resources resources;
+  private final Arrival arrival;
   private final Queue<Exchange> unanswered = new ArrayDeque<>();
 
   /** The exchange whose body is still arriving. If it was refused, the body is thrown away. */
@@ -54,6 +55,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     this.channel = channel;
     this.gate = gate;
     this.resources = resources;
+    this.arrival = new Arrival(channel);
   }
 
   @Override
@@ -123,7 +125,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       try {
         upload.add(content.content());
         if (last) {
-          exchange.stage = new Waiting(pass, upload, System.nanoTime());
+          exchange.stage = new Waiting(pass, upload, arrival.nanos());
         }
       } catch (ApiException refusal) {
         upload.release();

@@ -7,7 +7,7 @@ import java.util.concurrent.ScheduledExecutorService;
  *
  * @param parameters those of the query string and the variables of the path
  * @param body decompressed, and empty if there is none
- * @param arrivalNanos {@link System#nanoTime} when its last byte was read
+ * @param arrivalNanos {@link System#nanoTime} when its last byte reached this machine
  * @param loop the connection's event loop, which must not be blocked
  */
 public record Request(

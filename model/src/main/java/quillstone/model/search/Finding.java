@@ -80,6 +80,12 @@ public sealed interface Finding {
    * The task is past a limit of work, such as too many facet buckets. No replica would do better.
    */
   record Rejected(String reason) implements Finding {
+    /** The one limit that passes with time. */
+    public static final Rejected BUSY =
+        new Rejected(
+            "more costly searches like this one are running than can finish in time:"
+                + " send fewer at once, or give a longer timeout");
+
     public static final Rejected TOO_MUCH_TEXT =
         new Rejected(
             "the hits carry more than %d MiB of text: lower size, or ask for less of _source"

@@ -1,0 +1,33 @@
+package quillstone.http.server;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
+
+/**
+ * Tells when a connection's latest bytes reached this machine. They may have lain in the socket's
+ * buffer through a collection, a pause or a busy loop, and the client's time ran all the while.
+ * Owned by the channel's event loop.
+ */
+final class Arrival {
+  /** The kernel counts in ticks, so it may overstate a wait by one. */
+  private static final long TICK_MILLIS = 4;
+
+  private final Channel channel;
+  private final EpollTcpInfo info = new EpollTcpInfo();
+
+  Arrival(Channel channel) {
+    this.channel = channel;
+  }
+
+  /** On {@link System#nanoTime}. Only Linux knows, and elsewhere it is now. */
+  long nanos() {
+    long waitedMillis =
+        channel instanceof EpollSocketChannel socket && socket.isActive()
+            ? socket.tcpInfo(info).lastDataRecv()
+            : 0;
+    return System.nanoTime() - MILLISECONDS.toNanos(Math.max(0, waitedMillis - TICK_MILLIS));
+  }
+}

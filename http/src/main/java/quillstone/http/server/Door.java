@@ -1,0 +1,150 @@
+package quillstone.http.server;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * Turns requests away in overload before they are parsed, which is most of what a refusal would
+ * cost. It only repeats what the coordinator has just said, or finds that the event loops cannot
+ * keep up. Thread-safe.
+ */
+public final class Door {
+  /** For this long, a search is refused wherever the coordinator last refused one. */
+  private static final long ECHO_NANOS = MILLISECONDS.toNanos(25);
+
+  /** A search that has used this much of its time before it is read has no chance left. */
+  private static final int EXPIRED_PERCENT = 80;
+
+  /** A search that has used this much before it is read was in a queue. */
+  private static final int QUEUED_PERCENT = 10;
+
+  /** A wait of this length says nothing of overload, however short the timeout. */
+  private static final long HARMLESS_NANOS = MILLISECONDS.toNanos(20);
+
+  /** The queue that one stall leaves is gone sooner than this, and sheds nothing. */
+  private static final long STANDING_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Refusals that are never further apart than this are one spell of overload. */
+  private static final long GAP_NANOS = MILLISECONDS.toNanos(250);
+
+  /** A spell that has lasted this long, with this many refusals, is no hiccup. */
+  private static final long LASTING_NANOS = MILLISECONDS.toNanos(150);
+
+  private static final int LASTING_REFUSALS = 100;
+
+  /** In lasting overload: enough for 640 puts a second that each take 100 ms. */
+  private static final int MAX_PUTS = 64;
+
+  /** A longer stall was a pause of the whole process, which says nothing of the next. */
+  private static final long LONGEST_STALL_NANOS = MILLISECONDS.toNanos(100);
+
+  /** A stall is forgotten at 2 ms a second. */
+  private static final int STALL_FADES_BY = 500;
+
+  private final Spell queued = new Spell(STANDING_NANOS);
+  private final Spell shedding = new Spell(GAP_NANOS);
+  private int searches;
+  private int puts;
+  private long stallNanos;
+  private long stalledNanos;
+
+  // The coordinator's last refusal: how many searches were in flight, its timeout, and when.
+  private int ceiling;
+  private long refusedTimeoutNanos = -1;
+  private long refusedNanos;
+
+  /** Events that have followed each other closely. */
+  private static final class Spell {
+    final long gapNanos;
+    long count;
+    long firstNanos;
+    long lastNanos;
+
+    Spell(long gapNanos) {
+      this.gapNanos = gapNanos;
+    }
+
+    void extend(long nowNanos) {
+      if (!isOn(nowNanos)) {
+        count = 0;
+        firstNanos = nowNanos;
+      }
+      count++;
+      lastNanos = nowNanos;
+    }
+
+    boolean isOn(long nowNanos) {
+      return count > 0 && nowNanos - lastNanos < gapNanos;
+    }
+
+    long lengthNanos() {
+      return lastNanos - firstNanos;
+    }
+  }
+
+  /** Whether a search with this timeout is worth parsing. */
+  public synchronized boolean admitsSearch(long arrivalNanos, long timeoutNanos, long nowNanos) {
+    long waitedNanos = nowNanos - arrivalNanos;
+    if (waitedNanos < LONGEST_STALL_NANOS && waitedNanos > stallNanos(nowNanos)) {
+      stallNanos = waitedNanos;
+      stalledNanos = nowNanos;
+    }
+    if (waitedNanos > Math.max(QUEUED_PERCENT * timeoutNanos / 100, HARMLESS_NANOS)) {
+      queued.extend(nowNanos);
+    } else {
+      queued.count = 0;
+    }
+    boolean standing = queued.count > 0 && queued.lengthNanos() > STANDING_NANOS;
+    boolean full =
+        searches >= ceiling
+            && timeoutNanos <= refusedTimeoutNanos
+            && nowNanos - refusedNanos < ECHO_NANOS;
+    if (standing || full) {
+      shedding.extend(nowNanos);
+      return false;
+    }
+    return waitedNanos <= Math.max(EXPIRED_PERCENT * timeoutNanos / 100, HARMLESS_NANOS);
+  }
+
+  /** The longest that searches have lately waited to be read. An answer may wait as long. */
+  public synchronized long stallNanos(long nowNanos) {
+    return stallNanos == 0
+        ? 0
+        : Math.max(0, stallNanos - (nowNanos - stalledNanos) / STALL_FADES_BY);
+  }
+
+  /** A search goes to the coordinator. */
+  public synchronized void searchBegan() {
+    searches++;
+  }
+
+  /** The coordinator has answered a search, or has shed it. */
+  public synchronized void searchEnded(boolean shed, long timeoutNanos, long nowNanos) {
+    searches--;
+    if (shed) {
+      ceiling = Math.max(1, searches);
+      refusedTimeoutNanos = timeoutNanos;
+      refusedNanos = nowNanos;
+      shedding.extend(nowNanos);
+    }
+  }
+
+  /**
+   * Whether a put may begin, after which {@link #putEnded} must follow. Puts that pile up while
+   * searches are shed would take the very processors that the shedding frees. At other times they
+   * may wait, as they must while the controllers change their leader.
+   */
+  public synchronized boolean beginPut(long nowNanos) {
+    if (puts >= MAX_PUTS
+        && shedding.isOn(nowNanos)
+        && shedding.lengthNanos() > LASTING_NANOS
+        && shedding.count > LASTING_REFUSALS) {
+      return false;
+    }
+    puts++;
+    return true;
+  }
+
+  public synchronized void putEnded() {
+    puts--;
+  }
+}
