@@ -18,6 +18,7 @@ import quillstone.model.cluster.Role;
 import quillstone.model.schema.Archive;
 import quillstone.postings.RankingWarmUp;
 import quillstone.transport.fault.Pause;
+import quillstone.transport.thread.SocketThreads;
 
 /** Starts a node's roles, in the order in which they need each other. */
 public final class Node {
@@ -30,7 +31,9 @@ public final class Node {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> Machine.crash(failure));
     var protection = Protection.of(config);
     var machine = new Machine(config, protection.links());
-    var http = new HttpServer(protection.http(), machine.sockets(), machine.metrics());
+    // Clients have threads of their own, so that a flood of them delays no message between nodes.
+    var clients = new SocketThreads("clients", Math.clamp(machine.cores() / 4, 1, 4));
+    var http = new HttpServer(protection.http(), clients, machine.metrics());
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(http, machine), "shutdown"));
     http.serve(StatusApi.metrics(machine.metrics()::scrape));
     http.serve(FaultsApi.routes(config.faults() ? machine.faults() : null));
@@ -56,6 +59,7 @@ public final class Node {
     }
     apiWarmUp.join();
     rankingWarmUp.join();
+    Priorities.keep();
     http.ready();
     log.info("{} is ready at {}", config.self().id(), config.self().http());
     new CountDownLatch(1).await();
