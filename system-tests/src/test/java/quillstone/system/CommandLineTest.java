@@ -148,4 +148,20 @@ class CommandLineTest {
         .contains("controllers=a=a:9401,c=c:9401,d=d:9401", "listen=d:9403", "data=/srv/data/d_2");
     assertThat(scratch.resolve("coordinators.txt")).hasContent("https://d:9402");
   }
+
+  @Test
+  void planKeepsToRolesThatTheListGives() throws IOException {
+    Path hosts =
+        Files.writeString(
+            scratch.resolve("hosts"), "a r1\nb r2\nc r3\nd r4\ne r5\nfront r1 coordinator\n");
+
+    quillstone("cluster", "plan", "--hosts", hosts, "--out", scratch, "--data", "/srv/data")
+        .expectSuccess();
+
+    assertThat(scratch.resolve("e.properties"))
+        .content()
+        .contains("roles=data,controller\n", "founding-nodes=5");
+    assertThat(scratch.resolve("front.properties")).content().contains("roles=coordinator\n");
+    assertThat(scratch.resolve("coordinators.txt")).hasContent("https://front:9400");
+  }
 }

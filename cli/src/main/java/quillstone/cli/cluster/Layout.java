@@ -4,12 +4,17 @@ import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import quillstone.control.shards.Group;
+import quillstone.model.cluster.Role;
 import quillstone.security.Keyring;
 
 /** Gives roles to the machines of a new cluster, and says what each node must be told. */
@@ -17,46 +22,67 @@ final class Layout {
   /** Enough to share the load, and few enough that batches stay large. */
   static final int DEFAULT_COORDINATORS = 24;
 
-  private static final int CONTROLLERS = 3;
+  private static final int MIN_CONTROLLERS = 3;
+
+  /** With three, a stopped rack and one pause leave no majority. */
+  private static final int MAX_CONTROLLERS = 5;
 
   /** Where one node runs. */
   record Place(String name, String rack, String host, int httpPort, int nodePort) {}
 
-  private final List<Place> controllers;
-  private final List<Place> coordinators;
-  private final int size;
+  private final Map<Role, List<Place>> holders = new EnumMap<>(Role.class);
 
-  Layout(List<Place> places, int coordinatorCount) {
-    if (places.size() < CONTROLLERS) {
-      throw new IllegalArgumentException("a cluster needs at least 3 nodes, one for each replica");
-    }
+  /**
+   * @param given the places whose roles the operator chose. The others hold data, and take any role
+   *     that none of these has.
+   */
+  Layout(List<Place> places, Map<Place, Set<Role>> given, int coordinatorCount) {
     if (coordinatorCount < 1) {
       throw new IllegalArgumentException("a cluster needs at least 1 coordinator");
     }
-    size = places.size();
-    List<Place> spread = acrossRacks(places);
-    controllers = spread.subList(0, CONTROLLERS);
-    // From the far end, so that a large cluster's controllers have no clients to serve.
-    coordinators = spread.subList(Math.max(0, size - coordinatorCount), size);
+    List<Place> free = acrossRacks(places.stream().filter(p -> !given.containsKey(p)).toList());
+    for (Role role : Role.values()) {
+      List<Place> chosen =
+          places.stream().filter(p -> given.getOrDefault(p, Set.of()).contains(role)).toList();
+      holders.put(
+          role,
+          switch (role) {
+            case DATA -> Stream.concat(chosen.stream(), free.stream()).toList();
+            case CONTROLLER -> chosen.isEmpty() ? controllersAmong(free) : chosen;
+            // From the far end, so that a large cluster's controllers have no clients to serve.
+            case COORDINATOR ->
+                chosen.isEmpty()
+                    ? free.subList(Math.max(0, free.size() - coordinatorCount), free.size())
+                    : chosen;
+          });
+    }
+    if (with(Role.DATA).size() < Group.REPLICAS) {
+      throw new IllegalArgumentException(
+          "a cluster needs at least 3 nodes that hold data, one for each replica");
+    }
+    if (!Set.of(MIN_CONTROLLERS, MAX_CONTROLLERS).contains(with(Role.CONTROLLER).size())) {
+      throw new IllegalArgumentException("a cluster needs 3 or 5 controllers");
+    }
+    if (with(Role.COORDINATOR).isEmpty()) {
+      throw new IllegalArgumentException("a cluster needs at least 1 coordinator");
+    }
   }
 
   /** The node's settings, but for its data folder. */
   Map<String, String> settings(Place place, ArchiveOptions archive) {
-    var roles = new ArrayList<>(List.of("data"));
-    if (coordinators.contains(place)) {
-      roles.add("coordinator");
-    }
-    if (controllers.contains(place)) {
-      roles.add("controller");
-    }
+    List<String> roles =
+        Stream.of(Role.values())
+            .filter(role -> with(role).contains(place))
+            .map(role -> role.name().toLowerCase(Locale.ROOT))
+            .toList();
     var settings = new LinkedHashMap<String, String>();
     settings.putAll(identity(place, roles));
     settings.put(
         "controllers",
-        controllers.stream()
+        with(Role.CONTROLLER).stream()
             .map(c -> c.name + "=" + c.host + ":" + c.nodePort)
             .collect(joining(",")));
-    settings.put("founding-nodes", Integer.toString(size));
+    settings.put("founding-nodes", Integer.toString(with(Role.DATA).size()));
     settings.put("copysets", Integer.toString(archive.copysets));
     settings.put("collection", archive.collection);
     settings.put("shards", Integer.toString(archive.shards));
@@ -86,6 +112,17 @@ final class Layout {
 
   static String url(Map<String, String> settings) {
     return (settings.containsKey("credentials") ? "https://" : "http://") + settings.get("http");
+  }
+
+  private List<Place> with(Role role) {
+    return holders.getOrDefault(role, List.of());
+  }
+
+  private static List<Place> controllersAmong(List<Place> spread) {
+    long racks = spread.stream().map(Place::rack).distinct().count();
+    return spread.stream()
+        .limit(racks >= MAX_CONTROLLERS ? MAX_CONTROLLERS : MIN_CONTROLLERS)
+        .toList();
   }
 
   /** The first node of each rack, then the second of each, and so on. */

@@ -1,5 +1,7 @@
 package quillstone.cli.cluster;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -7,12 +9,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import quillstone.cli.text.TextLines;
+import quillstone.model.cluster.Role;
 
 /** Writes the configuration files of a cluster on any list of hosts. */
 @Command(
@@ -27,7 +33,7 @@ final class PlanCommand implements Callable<Integer> {
       required = true,
       paramLabel = "FILE",
       description =
-          "A host and its rack on each line. A host that is listed again runs another node.")
+          "A host and its rack on each line, and then its roles if it is to have no others, such as coordinator,controller. A host that is listed again runs another node.")
   Path hosts;
 
   @Option(
@@ -72,8 +78,9 @@ final class PlanCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     var _ = archive.archive(); // Refuses a bad definition before anything is written.
-    List<Layout.Place> places = readPlaces();
-    var layout = new Layout(places, coordinators);
+    var given = new HashMap<Layout.Place, Set<Role>>();
+    List<Layout.Place> places = readPlaces(given);
+    var layout = new Layout(places, given, coordinators);
     Files.createDirectories(out);
     if (archive.mapping != null) {
       Files.write(out.resolve("mapping.json"), Files.readAllBytes(archive.mapping));
@@ -102,7 +109,7 @@ final class PlanCommand implements Callable<Integer> {
     return 0;
   }
 
-  private List<Layout.Place> readPlaces() throws IOException {
+  private List<Layout.Place> readPlaces(Map<Layout.Place, Set<Role>> given) throws IOException {
     var places = new ArrayList<Layout.Place>();
     var nodesOnHost = new HashMap<String, Integer>();
     List<String> lines = TextLines.readAll(hosts);
@@ -111,17 +118,31 @@ final class PlanCommand implements Callable<Integer> {
       if (line.isEmpty() || line.startsWith("#")) {
         continue;
       }
+      String where = hosts + ", line " + (i + 1) + ": ";
       String[] words = line.split("\\s+", -1);
-      if (words.length != 2 || !words[0].matches(NodeOptions.NAME_PATTERN)) {
+      if (words.length < 2 || words.length > 3 || !words[0].matches(NodeOptions.NAME_PATTERN)) {
         throw new IOException(
-            hosts + ", line " + (i + 1) + ": expected a host and a rack, with a space between");
+            where + "expected a host and a rack, with a space between, and perhaps roles");
       }
       int nth = nodesOnHost.merge(words[0], 1, Integer::sum);
       int first = port + 2 * (nth - 1);
       places.add(
           new Layout.Place(
               nth == 1 ? words[0] : words[0] + "_" + nth, words[1], words[0], first, first + 1));
+      if (words.length == 3) {
+        given.put(places.getLast(), roles(words[2], where));
+      }
     }
     return places;
+  }
+
+  private static Set<Role> roles(String list, String where) throws IOException {
+    try {
+      return Stream.of(list.toUpperCase(Locale.ROOT).split(",", -1))
+          .map(Role::valueOf)
+          .collect(toSet());
+    } catch (IllegalArgumentException e) {
+      throw new IOException(where + "roles are data, coordinator and controller, not " + list, e);
+    }
   }
 }

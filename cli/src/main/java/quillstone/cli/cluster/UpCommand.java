@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -117,7 +118,7 @@ final class UpCommand implements Callable<Integer> {
           new Layout.Place(
               "n" + (i + 1), "r" + (i % racks + 1), LOOPBACK, port + i, port + nodes + i));
     }
-    var layout = new Layout(places, coordinators);
+    var layout = new Layout(places, Map.of(), coordinators);
     Ports.requireFree(port, 2 * nodes);
     Files.createDirectories(dir.path);
     for (var place : places) {
