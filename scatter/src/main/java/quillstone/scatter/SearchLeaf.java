@@ -18,12 +18,13 @@ import quillstone.scatter.message.Level;
 import quillstone.scatter.message.Part;
 import quillstone.scatter.serve.Order;
 import quillstone.scatter.serve.Responder;
+import quillstone.scatter.serve.SearchCost;
 
 /**
  * The bottom of the query path: it searches the replicas that prove themselves fresh, and declines
  * the others. Owned by the replica's loop.
  */
-public final class SearchLeaf {
+public final class SearchLeaf implements Responder.Worker {
   /**
    * Enough to ask a busy peer and take a few changes from it. When proofs are slow because all
    * nodes are busy, a decline would only start the same wait again elsewhere.
@@ -33,6 +34,7 @@ public final class SearchLeaf {
   private final Loop loop;
   private final Prover prover;
   private final ShardSearcher searcher;
+  private final SearchCost cost = new SearchCost();
   private final Counter ranked;
   private final Counter measured;
   private final Counter unproven;
@@ -54,10 +56,16 @@ public final class SearchLeaf {
       ShardSearcher searcher,
       MeterRegistry meters) {
     var leaf = new SearchLeaf(replicaLoop, prover, searcher, meters);
-    Responder.start(Level.LEAF, replicaLoop, network, leaf::proveAndSearch);
+    Responder.start(Level.LEAF, replicaLoop, network, leaf);
   }
 
-  private void proveAndSearch(Evidence evidence, List<Order> orders) {
+  @Override
+  public long shardNanos() {
+    return cost.shardNanos();
+  }
+
+  @Override
+  public void work(Evidence evidence, List<Order> orders) {
     prover.prove(
         ShardSet.unionOf(orders, Order::shards),
         evidence,
@@ -75,7 +83,7 @@ public final class SearchLeaf {
             for (Order order : orders) {
               ShardSet declined = order.shards().intersect(shards);
               unproven.increment(declined.size());
-              order.decline(declined);
+              order.postDecline(declined);
             }
           }
         });
@@ -87,33 +95,57 @@ public final class SearchLeaf {
       ShardSet shards = order.shards().intersect(fresh);
       if (!shards.isEmpty()) {
         (order.task() instanceof Task.Rank ? ranked : measured).increment(shards.size());
-        jobs.add(new Job(loop, order, shards));
+        jobs.add(new Job(order, shards));
       }
     }
     return jobs;
   }
 
-  /** Brings what the searcher's threads report back to the loop. */
-  private record Job(Loop loop, Order order, ShardSet shards) implements ShardSearcher.Job {
+  /** An order's proven shards, as the searcher's threads see them. */
+  private final class Job implements ShardSearcher.Job {
+    private final Order order;
+    private final ShardSet shards;
+
+    Job(Order order, ShardSet shards) {
+      this.order = order;
+      this.shards = shards;
+    }
+
     @Override
     public Task task() {
       return order.task();
     }
 
     @Override
+    public ShardSet shards() {
+      return shards;
+    }
+
+    @Override
     public boolean abandoned() {
-      return order.isCancelled() || loop.nanos() - order.cutoffNanos() > 0;
+      return order.isCancelled() || remainingNanos() < 0;
+    }
+
+    @Override
+    public long remainingNanos() {
+      return order.cutoffNanos() - loop.nanos();
+    }
+
+    @Override
+    public void spent(ShardSet searched, long nanos) {
+      if (order.task() instanceof Task.Rank) {
+        cost.add(searched.size(), nanos);
+      }
     }
 
     @Override
     public void answer(ShardSet covered, Finding finding) {
-      var part = new Part(covered, finding, false).shortenedTo(order.shortList());
-      loop.execute(() -> order.answer(part));
+      order.postAnswer(new Part(covered, finding, false).shortenedTo(order.shortList()));
     }
 
     @Override
     public void decline(ShardSet declined) {
-      loop.execute(() -> order.decline(declined));
+      order.postDecline(declined);
     }
   }
 }

@@ -55,6 +55,11 @@ public final class SearchRelay {
     }
 
     @Override
+    public float floor() {
+      return order.floor();
+    }
+
+    @Override
     public void stalled() {}
 
     @Override

@@ -47,6 +47,7 @@ final class Execution implements Scheduler.Work {
   private Steps steps = Steps.NONE;
   private Stage stage = Stage.SHORTCUT;
   private long shortcutNanos;
+  private long spentNanos;
 
   /** Closes the snapshot when it is over. */
   Execution(Context context, Job job, ShardSet shards, Snapshot snapshot) {
@@ -61,6 +62,7 @@ final class Execution implements Scheduler.Work {
   @Override
   public boolean runFor(long nanos) {
     Finding finding = null;
+    spentNanos -= System.nanoTime();
     try {
       var budget = new Budget(Math.max(nanos, shortcutNanos));
       while (finding == null && !job.abandoned()) {
@@ -82,6 +84,8 @@ final class Execution implements Scheduler.Work {
     } catch (IOException | RuntimeException | Error e) {
       LOG.warn("A search of shards {} failed", shards, e);
       context.onFailure().accept(shards);
+    } finally {
+      spentNanos += System.nanoTime();
     }
     finish(finding);
     return true;
@@ -154,6 +158,7 @@ final class Execution implements Scheduler.Work {
       if (finding == null) {
         job.decline(shards);
       } else {
+        job.spent(shards, spentNanos);
         job.answer(shards, finding);
       }
     } catch (RuntimeException e) {

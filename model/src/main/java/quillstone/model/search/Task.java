@@ -11,7 +11,7 @@ public sealed interface Task {
    *     changes no count and no facet.
    */
   record Rank(Search search, Statistics statistics, float floor) implements Task {
-    public Rank withLimit(int limit) {
+    public Rank narrowedTo(int limit, float higherFloor) {
       var shorter =
           new Search(
               search.query(),
@@ -21,7 +21,7 @@ public sealed interface Task {
               search.countUpTo(),
               search.facets(),
               search.fetch());
-      return new Rank(shorter, statistics, floor);
+      return new Rank(shorter, statistics, Math.max(floor, higherFloor));
     }
   }
 

@@ -18,6 +18,14 @@ public interface ShardSearcher {
      */
     boolean abandoned();
 
+    /** How long the answer is still wanted. */
+    default long remainingNanos() {
+      return Long.MAX_VALUE;
+    }
+
+    /** Hears how long a thread worked on these shards, before they are answered. */
+    default void spent(ShardSet searched, long nanos) {}
+
     /** Gives the finding for exactly these shards, each searched in full. */
     void answer(ShardSet covered, Finding finding);
 

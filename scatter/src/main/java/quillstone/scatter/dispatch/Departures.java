@@ -30,6 +30,11 @@ public final class Departures {
     batchDueNanos = dueNanos;
   }
 
+  boolean expectsBatchWithin(long nanos) {
+    long waitNanos = batchDueNanos - loop.nanos();
+    return waitNanos > 0 && waitNanos <= nanos;
+  }
+
   public void add(Gather gather) {
     waiting.add(gather);
     long nowNanos = loop.nanos();

@@ -34,6 +34,9 @@ public final class Dispatcher {
   /** The time after such a pause in which to read what has arrived, before judging anyone. */
   private static final long GRACE_NANOS = MILLISECONDS.toNanos(6);
 
+  /** Reviews may be this far apart if they then go with a batch, where hedges cost no message. */
+  private static final long COMPANY_NANOS = MILLISECONDS.toNanos(25);
+
   /** A coordinator then sends at most about 1,500 batches' messages a second. */
   private static final double GAP_NANOS_PER_PEER = MICROSECONDS.toNanos(650);
 
@@ -56,9 +59,12 @@ public final class Dispatcher {
   private final List<Gather> running = new ArrayList<>();
   private Loop.Timer tick = () -> {};
   private long tickDueNanos;
-  private long nextJudgementNanos;
+  private long graceEndsNanos;
+  private long watchedNanos;
+  private long reviewedNanos;
   private long tidiedNanos;
   private double paceNanos;
+  private double bulkNanos;
 
   private Dispatcher(
       Level level,
@@ -78,7 +84,9 @@ public final class Dispatcher {
     reviewer = new Reviewer(router, errands, hedges, meters);
     departures = new Departures(loop, this::launch);
     tickDueNanos = loop.nanos();
-    nextJudgementNanos = tickDueNanos;
+    graceEndsNanos = tickDueNanos;
+    watchedNanos = tickDueNanos;
+    reviewedNanos = tickDueNanos;
     tidiedNanos = tickDueNanos;
   }
 
@@ -120,6 +128,14 @@ public final class Dispatcher {
     return window.clamp(Math.max(sparing, paceNanos / 4));
   }
 
+  /**
+   * How long gathers have lately taken to cover the bulk of their shards. Every queue on the way is
+   * in it, and no straggler.
+   */
+  public long bulkNanos() {
+    return (long) bulkNanos;
+  }
+
   /** Where gathers are handed in. */
   public Departures departures() {
     return departures;
@@ -129,9 +145,15 @@ public final class Dispatcher {
     end(gather, false);
   }
 
-  /** The gathers share one route, and so one message to each peer. */
+  /**
+   * The gathers share one route, and so one message to each peer. Hedges are placed first, since
+   * the route then prefers the peers that they go to.
+   */
   private void launch(List<Gather> gathers) {
     long nowNanos = loop.nanos();
+    if (nowNanos - graceEndsNanos >= 0 && nowNanos - tickDueNanos <= OWN_PAUSE_NANOS) {
+      reviewAll(nowNanos);
+    }
     ShardSet all = ShardSet.unionOf(gathers, Gather::missing);
     List<Router.Leg> legs = router.route(all, gathers.getLast().evidence(), _ -> ShardSet.EMPTY);
     boolean gaps = !ShardSet.unionOf(legs, Router.Leg::shards).equals(all);
@@ -167,6 +189,9 @@ public final class Dispatcher {
     }
     long nowNanos = loop.nanos();
     peer.heard(reply.warmthPercent(), nowNanos);
+    if (reply.shardNanos() > 0) {
+      router.noteCost(reply.shardNanos());
+    }
     long quickestNanos = Long.MAX_VALUE;
     for (Reply.Piece piece : reply.pieces()) {
       Attempt attempt = errands.find(piece.errand(), peer);
@@ -203,7 +228,8 @@ public final class Dispatcher {
     Part part = piece.part();
     if (part != null && attempt.pending().containsAll(part.shards())) {
       attempt.answered(part.shards(), nowNanos);
-      gather.offer(part, attempt);
+      attempt.parkIfPassedOver();
+      gather.offer(part, attempt, nowNanos);
     }
     if (attempt.pending().isEmpty()) {
       errands.close(attempt);
@@ -224,22 +250,25 @@ public final class Dispatcher {
   private void tick() {
     long nowNanos = loop.nanos();
     if (nowNanos - tickDueNanos > OWN_PAUSE_NANOS) {
-      nextJudgementNanos = nowNanos + GRACE_NANOS;
+      graceEndsNanos = nowNanos + GRACE_NANOS;
     }
-    // Hedges, pings and cancels leave in step with the batches, so that they too share messages.
     long gapNanos = running.isEmpty() ? 0 : batchGapNanos();
-    boolean judging = nowNanos - nextJudgementNanos >= 0;
-    if (judging) {
-      nextJudgementNanos = nowNanos + gapNanos / 4;
-      peers.watch(hedges.delayNanos() / 2, paceNanos, nowNanos);
-    }
     running.removeIf(Gather::isOver);
     for (Gather gather : running) {
       gather.noteLaggards(nowNanos);
       if (gather.remainingNanos(nowNanos) < TICK_NANOS) {
         end(gather, true);
-      } else if (judging && !gather.isOver()) {
-        review(gather, nowNanos);
+      }
+    }
+    if (nowNanos - graceEndsNanos >= 0) {
+      if (nowNanos - watchedNanos >= gapNanos / 4) {
+        watchedNanos = nowNanos;
+        peers.watch(hedges.delayNanos() / 2, paceNanos, nowNanos);
+      }
+      long sinceReviewNanos = nowNanos - reviewedNanos;
+      if (sinceReviewNanos >= gapNanos / 3
+          && !departures.expectsBatchWithin(COMPANY_NANOS - sinceReviewNanos)) {
+        reviewAll(nowNanos);
       }
     }
     if (nowNanos - tidiedNanos >= IDLE_TICK_NANOS) {
@@ -253,6 +282,15 @@ public final class Dispatcher {
     tickAfter(running.isEmpty() ? IDLE_TICK_NANOS : TICK_NANOS);
   }
 
+  private void reviewAll(long nowNanos) {
+    reviewedNanos = nowNanos;
+    for (Gather gather : running) {
+      if (!gather.isOver() && gather.remainingNanos(nowNanos) >= TICK_NANOS) {
+        review(gather, nowNanos);
+      }
+    }
+  }
+
   private void review(Gather gather, long nowNanos) {
     // A relay hands stranded shards back at once, so that only the coordinator waits for them.
     if (reviewer.review(gather, nowNanos) == Reviewer.Prospect.STRANDED
@@ -264,6 +302,7 @@ public final class Dispatcher {
 
   private void end(Gather gather, boolean wanted) {
     if (!gather.isOver()) {
+      gather.bulkNanos(loop.nanos()).ifPresent(nanos -> bulkNanos += (nanos - bulkNanos) / 16);
       gather.attempts().forEach(errands::close);
       gather.end(wanted);
     }

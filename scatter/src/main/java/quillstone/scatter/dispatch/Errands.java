@@ -55,7 +55,12 @@ final class Errands {
         .add(
             gather.evidence(),
             new Request.Errand(
-                attempt.id(), gather.parcel(), leg.shards(), shortList, remainingMicros));
+                attempt.id(),
+                gather.parcel(),
+                leg.shards(),
+                shortList,
+                gather.floor(),
+                remainingMicros));
   }
 
   @Nullable Attempt find(long id, Peer peer) {

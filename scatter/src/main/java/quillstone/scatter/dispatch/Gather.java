@@ -4,10 +4,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.StringJoiner;
 import java.util.function.Function;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.Evidence;
+import quillstone.model.search.Finding;
 import quillstone.scatter.message.Parcel;
 import quillstone.scatter.message.Part;
 
@@ -17,6 +19,9 @@ public final class Gather {
   public interface Listener {
     /** No two parts share a shard. */
     void found(Part part);
+
+    /** The score below which no further hit can matter, or 0. */
+    float floor();
 
     /** Every replica of what is missing is down or has passed it over, so no queue is to blame. */
     void stalled();
@@ -35,6 +40,9 @@ public final class Gather {
   /** What is missing after this long is named in the slow-query log. */
   private static final long SLOW_NANOS = MILLISECONDS.toNanos(50);
 
+  /** More than one rack in ten, or one copyset of a small cluster, may lag behind the bulk. */
+  private static final double BULK_SHARE = 0.8;
+
   private final Parcel parcel;
   private final int size;
   private final Evidence evidence;
@@ -45,8 +53,10 @@ public final class Gather {
   private ShardSet missing;
   private long startedNanos;
   private long paceNanos = -1;
+  private long bulkNanos = -1;
   private String laggards = "";
   private boolean unplaced;
+  private boolean rejected;
   private boolean over;
 
   /**
@@ -91,6 +101,10 @@ public final class Gather {
     return shortLists;
   }
 
+  float floor() {
+    return listener.floor();
+  }
+
   ShardSet missing() {
     return missing;
   }
@@ -121,6 +135,13 @@ public final class Gather {
     return paceNanos;
   }
 
+  /** How long it took to cover the bulk of its shards, or has taken so far, if it was searched. */
+  OptionalLong bulkNanos(long nowNanos) {
+    return attempts.isEmpty() || rejected
+        ? OptionalLong.empty()
+        : OptionalLong.of(bulkNanos < 0 ? nowNanos - startedNanos : bulkNanos);
+  }
+
   boolean hasSoleAttempt() {
     return attempts.size() < 2 || !attempts.get(1).isFirst();
   }
@@ -133,7 +154,14 @@ public final class Gather {
    * Counts the part unless one of its shards is counted already. Its hits and counts are merged
    * across its shards, so none of it can be used then, and the other shards are asked for again.
    */
-  void offer(Part part, Attempt from) {
+  void offer(Part part, Attempt from, long nowNanos) {
+    if (part.finding() instanceof Finding.Rejected) {
+      // No other answer could change the outcome, so none is waited for.
+      listener.found(new Part(missing, part.finding(), false));
+      missing = ShardSet.EMPTY;
+      rejected = true;
+      return;
+    }
     if (!missing.containsAll(part.shards())) {
       unplaced = true;
       return;
@@ -141,6 +169,9 @@ public final class Gather {
     missing = missing.minus(part.shards());
     if (paceNanos < 0 && 4 * (size - missing.size()) >= size) {
       paceNanos = from.answeredAfterNanos();
+    }
+    if (bulkNanos < 0 && missing.size() <= (1 - BULK_SHARE) * size) {
+      bulkNanos = nowNanos - startedNanos;
     }
     listener.found(part);
   }

@@ -59,8 +59,8 @@ final class HedgePolicy {
     }
     long paced = 2 * gather.paceNanos();
     if (relayed) {
-      // A relay that has begun to answer hedges for itself.
-      return Math.max(paced, attempt.hasAnswered() ? 3 * tuning.delay().maxNanos() : delayNanos());
+      // A relay hedges for itself, and at first holds back what it has found.
+      return Math.max(paced, (attempt.hasAnswered() ? 6 : 3) * tuning.delay().maxNanos() / 2);
     }
     if (isSmall(attempt.pending().size(), gather)) {
       // A few shards left behind by their own node, or by an earlier hedge, need no long wait.

@@ -32,8 +32,10 @@ final class Layout {
 
   private final List<Source> sources = new ArrayList<>();
   private final List<List<Source>> byShard;
+  private final List<ShardSet> groups;
 
   private Layout(ShardMap map, List<Copyset> groups, Level level) {
+    this.groups = groups.stream().map(Copyset::shards).toList();
     var held = new LinkedHashMap<NodeId, List<ShardSet>>();
     for (Copyset group : groups) {
       group
@@ -85,6 +87,11 @@ final class Layout {
 
   List<Source> sources() {
     return sources;
+  }
+
+  /** The sets of shards that have the same sources. */
+  List<ShardSet> groups() {
+    return groups;
   }
 
   List<Source> sourcesOf(int shard) {

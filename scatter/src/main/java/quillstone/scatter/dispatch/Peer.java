@@ -3,6 +3,7 @@ package quillstone.scatter.dispatch;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import quillstone.model.cluster.ShardSet;
+import quillstone.scatter.Tuning;
 
 /**
  * What one dispatcher knows of one target: whether it is alive, how quick, and what it declines.
@@ -16,7 +17,9 @@ final class Peer {
     SILENT
   }
 
-  private static final long DECLINE_MEMORY_NANOS = MILLISECONDS.toNanos(500);
+  /** A peer that declines again as soon as it is tried is left alone twice as long each time. */
+  private static final Tuning.Span DECLINE_MEMORY =
+      new Tuning.Span(MILLISECONDS.toNanos(500), MILLISECONDS.toNanos(4_000));
 
   /** An old latency counts half after this long, so that a peer once slow is tried again. */
   private static final double LATENCY_HALF_LIFE_NANOS = MILLISECONDS.toNanos(300);
@@ -40,6 +43,7 @@ final class Peer {
   private long latencyAtNanos;
   private ShardSet declined = ShardSet.EMPTY;
   private long declinedNanos;
+  private long declineMemoryNanos;
 
   Peer(Layout.Source source, long nowNanos) {
     this.source = source;
@@ -63,6 +67,11 @@ final class Peer {
 
   Health health() {
     return health;
+  }
+
+  /** Whether nothing suggests that it has stopped. */
+  boolean isHeard() {
+    return health == Health.HEARD;
   }
 
   void setHealth(Health health) {
@@ -97,7 +106,7 @@ final class Peer {
   }
 
   ShardSet declinedOfLate(long nowNanos) {
-    return nowNanos - declinedNanos < DECLINE_MEMORY_NANOS ? declined : ShardSet.EMPTY;
+    return nowNanos - declinedNanos < declineMemoryNanos ? declined : ShardSet.EMPTY;
   }
 
   /**
@@ -105,12 +114,15 @@ final class Peer {
    * because they are known at once. Latency comes late, but also shows what others have sent.
    */
   double weight(long nowNanos) {
-    double remembered = latencyNanos / (1 + (nowNanos - latencyAtNanos) / LATENCY_HALF_LIFE_NANOS);
-    double expected =
-        isAwaited() ? Math.max(remembered, (double) quietNanos(nowNanos)) : remembered;
-    double delay = 1 + expected / LATENCY_GRAIN_NANOS;
+    double delay = 1 + expectedNanos(nowNanos) / LATENCY_GRAIN_NANOS;
     double backlog = 1 + (openAttempts - parkedAttempts) * 100.0 / warmthPercent;
     return warmthPercent / (delay * backlog * backlog * backlog * backlog);
+  }
+
+  /** How long its next answer is likely to take. */
+  double expectedNanos(long nowNanos) {
+    double remembered = latencyNanos / (1 + (nowNanos - latencyAtNanos) / LATENCY_HALF_LIFE_NANOS);
+    return isAwaited() ? Math.max(remembered, (double) quietNanos(nowNanos)) : remembered;
   }
 
   void considered(long nowNanos) {
@@ -161,7 +173,12 @@ final class Peer {
   }
 
   void declined(ShardSet shards, long nowNanos) {
+    long sinceNanos = nowNanos - declinedNanos;
+    boolean again = declined.intersects(shards) && sinceNanos < 2 * declineMemoryNanos;
     declined = declinedOfLate(nowNanos).union(shards);
+    if (sinceNanos >= declineMemoryNanos || declineMemoryNanos == 0) {
+      declineMemoryNanos = DECLINE_MEMORY.clamp(again ? 2.0 * declineMemoryNanos : 0);
+    }
     declinedNanos = nowNanos;
   }
 

@@ -33,6 +33,12 @@ final class Router {
   /** A peer that is about to get a message anyway is preferred by this much. */
   private static final double COMPANY_FACTOR = 100;
 
+  /**
+   * The dearest queries cost 20 times the average. Where an average one keeps a leaf busy for
+   * longer than this, they would use most of their time on one thread.
+   */
+  private static final long SPREAD_ABOVE_NANOS = MILLISECONDS.toNanos(5);
+
   private final Level level;
   private final NodeId self;
   private final Loop loop;
@@ -40,6 +46,7 @@ final class Router {
   private final Peers peers;
   private final Tuning tuning;
   private @Nullable Chart chart;
+  private double shardNanos;
 
   /** The layouts of one revision of the map. */
   private record Chart(ShardMap map, Layout replicas, @Nullable Layout relays, int coordinators) {}
@@ -78,6 +85,11 @@ final class Router {
     return chart().coordinators;
   }
 
+  /** Hears how long a leaf needs for one shard. */
+  void noteCost(long leafShardNanos) {
+    shardNanos += (leafShardNanos - shardNanos) / 32;
+  }
+
   /** Makes known the peers that a query would be sent to, so that their links are kept warm. */
   void considerFirstHop() {
     Chart chart = chart();
@@ -106,6 +118,10 @@ final class Router {
       left = cover(left, chart.relays, unlikely, legs);
       left = cover(left, chart.relays, barred, legs);
     }
+    double shardsPerLeaf = (double) shardCount() / width();
+    if (shardNanos * Math.min(left.size(), shardsPerLeaf) > SPREAD_ABOVE_NANOS) {
+      left = spread(left, chart.replicas, unlikely, legs);
+    }
     left = cover(left, chart.replicas, unlikely, legs);
     cover(left, chart.replicas, barred, legs);
     return legs;
@@ -130,6 +146,29 @@ final class Router {
     return peer.target().level() == Level.LEAF
         ? evidence.doubts(peer.target().node()).union(peer.declinedOfLate(nowNanos))
         : ShardSet.EMPTY;
+  }
+
+  /**
+   * Deals each copyset's shards among all its replicas. That takes three times the messages, and a
+   * third of the time. Returns what is left.
+   */
+  private ShardSet spread(
+      ShardSet shards, Layout layout, Function<Peer, ShardSet> avoided, List<Leg> legs) {
+    long nowNanos = loop.nanos();
+    var deal = new Deal();
+    for (ShardSet group : layout.groups()) {
+      ShardSet wanted = group.intersect(shards);
+      if (!wanted.isEmpty()) {
+        deal.add(
+            wanted,
+            layout.sourcesOf(wanted.next(0)).stream()
+                .map(source -> peers.consider(source, nowNanos))
+                .filter(peer -> peer.isHeard() && !avoided.apply(peer).intersects(wanted))
+                .toList());
+      }
+    }
+    legs.addAll(deal.legs(shardNanos, nowNanos));
+    return shards.minus(ShardSet.unionOf(legs, Leg::shards));
   }
 
   /** Greedy: a peer drawn for one shard takes all that it can. Returns what is left. */

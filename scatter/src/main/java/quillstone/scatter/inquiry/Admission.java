@@ -13,28 +13,31 @@ import org.jspecify.annotations.Nullable;
  * rate. That alone would also refuse a harmless burst, so there must be a standing queue as well: a
  * query has waited for a while, and no later one has overtaken it. A costly query or a slow shard
  * is overtaken at once, and so sheds nothing.
+ *
+ * <p>A query may normally expect to need all of its time. That share falls only while queries are
+ * slow <i>and</i> the bulk of their shards are. Stragglers, hedges and second rounds make queries
+ * slow too, but refusing others would not speed those up.
  */
 final class Admission {
-  /** The share of its time that a query may expect to take after a hiccup, which will pass. */
-  private static final double LENIENT_SHARE = 0.85;
+  /** The least share of its time that a query may expect to need, in lasting overload. */
+  private static final double MIN_SHARE = 0.2;
 
-  /** The same in lasting overload, where every query waits that long and some wait twice. */
-  private static final double STRICT_SHARE = 0.4;
+  // The share settles where the average query uses this much of its time, and the bulk of a round
+  // takes this long. Either one lower makes it rise.
+  private static final double USED_TARGET = 0.42;
+  private static final double BULK_TARGET_NANOS = MILLISECONDS.toNanos(45);
 
-  // Between the two, the share settles where 3 queries in 100 use over 75% of their time.
-  private static final double NEAR_MISS_SHARE = 0.75;
-  private static final double NEAR_MISSES = 0.03;
-
-  /** It moves with time, not with each query, so that the burst after one stall hardly moves it. */
+  /** How fast the share falls at twice the targets. A passing stall hardly moves it. */
   private static final double SHARE_PER_NANO = 1.5 / SECONDS.toNanos(1);
 
-  private static final long MAX_STEP_NANOS = MILLISECONDS.toNanos(5);
+  private static final long MAX_STEP_NANOS = MILLISECONDS.toNanos(30);
+  private static final int QUERIES_IN_MEAN = 16;
 
-  /** Queries that use less of their time than this show that an overload is over. */
-  private static final double EASY_SHARE = 0.25;
+  /** A queue stands once its head has waited for this part of the share. */
+  private static final double STANDING_PART = 0.55;
 
-  /** A queue stands once its head has waited for the share less this. */
-  private static final double STANDING_GAP = 0.3;
+  /** Arrivals are random, so the number in flight strays by this many standard deviations. */
+  private static final double DEVIATIONS = 3;
 
   private static final double RATE_MEMORY_NANOS = SECONDS.toNanos(1);
 
@@ -42,8 +45,9 @@ final class Admission {
   private static final double BURST_PER_NANO = 256.0 / MILLISECONDS.toNanos(250);
 
   private static final int MAX_IN_FLIGHT = 20_000;
-  private static final double MIN_ALLOWANCE = 2;
-  private static final double MAX_ALLOWANCE = 32;
+
+  /** So many in flight are not refused at the full share. It covers rates too low to measure. */
+  private static final double ALLOWANCE = 32;
 
   /** One admitted query. */
   final class Ticket {
@@ -78,23 +82,18 @@ final class Admission {
   private final ArrayDeque<Ticket> standing = new ArrayDeque<>();
   private int inFlight;
 
-  private double share = LENIENT_SHARE;
+  private double share = 1;
+  private double meanUsed;
 
   /** Recent queries that finished in time, each fading with its age. */
   private double finished;
 
   private long fadedNanos;
-  private long learntNanos;
-
-  /**
-   * So many in flight are never refused, which covers rates too low to measure. It shrinks on a
-   * cluster too slow even for that.
-   */
-  private double allowance = MAX_ALLOWANCE;
+  private long observedNanos;
 
   Admission(long nowNanos) {
     fadedNanos = nowNanos;
-    learntNanos = nowNanos;
+    observedNanos = nowNanos;
   }
 
   @Nullable Ticket admit(long arrivedNanos, long deadlineNanos, long nowNanos) {
@@ -104,16 +103,27 @@ final class Admission {
 
     Ticket oldest = standing.peekFirst();
     boolean queued =
-        oldest != null && nowNanos - oldest.arrivedNanos > (share - STANDING_GAP) * timeoutNanos;
-    double limit = queued ? share * drainable : Math.max(drainable, BURST_PER_NANO * timeoutNanos);
-    if (inFlight >= Math.clamp(limit, allowance, MAX_IN_FLIGHT)) {
-
+        oldest != null && nowNanos - oldest.arrivedNanos > STANDING_PART * share * timeoutNanos;
+    double limit =
+        queued
+            ? share
+                * Math.max(drainable + share * DEVIATIONS * Math.sqrt(drainable), share * ALLOWANCE)
+            : Math.max(drainable, Math.max(ALLOWANCE, BURST_PER_NANO * timeoutNanos));
+    if (inFlight >= Math.min(limit, MAX_IN_FLIGHT)) {
       return null;
     }
     var ticket = new Ticket(arrivedNanos, deadlineNanos);
     standing.addLast(ticket);
     inFlight++;
     return ticket;
+  }
+
+  /** Hears how long rounds have lately taken to cover the bulk of their shards. */
+  void observe(long bulkNanos, long nowNanos) {
+    double pressure = Math.min(bulkNanos / BULK_TARGET_NANOS, meanUsed / USED_TARGET);
+    double step = SHARE_PER_NANO * Math.min(nowNanos - observedNanos, MAX_STEP_NANOS);
+    share = Math.clamp(share + step * (1 - pressure), MIN_SHARE, 1);
+    observedNanos = nowNanos;
   }
 
   private void learn(Ticket ticket, long nowNanos) {
@@ -123,19 +133,7 @@ final class Admission {
       fade(nowNanos);
       finished++;
     }
-    double step = SHARE_PER_NANO * Math.min(nowNanos - learntNanos, MAX_STEP_NANOS);
-    double rise = usedShare < EASY_SHARE ? 10 * NEAR_MISSES : NEAR_MISSES;
-    share =
-        Math.clamp(
-            share + (usedShare > NEAR_MISS_SHARE ? -step : rise * step),
-            STRICT_SHARE,
-            LENIENT_SHARE);
-    learntNanos = nowNanos;
-    if (usedShare < STRICT_SHARE) {
-      allowance = Math.min(MAX_ALLOWANCE, allowance + 1 / allowance);
-    } else if (usedShare > NEAR_MISS_SHARE && !ticket.overtaken) {
-      allowance = Math.max(MIN_ALLOWANCE, allowance * 0.8);
-    }
+    meanUsed += (Math.min(1, usedShare) - meanUsed) / QUERIES_IN_MEAN;
     while (!ticket.overtaken) {
       standing.removeFirst().overtaken = true;
     }

@@ -19,8 +19,8 @@ public final class Reception {
   /** An idle coordinator may send this many batches before windows begin to hold queries back. */
   private static final int BURST_BATCHES = 2;
 
-  /** About how long evidence takes when all is well. */
-  private static final long EVIDENCE_NANOS = MILLISECONDS.toNanos(3);
+  /** Evidence seldom takes longer, even on a busy node. */
+  private static final long EVIDENCE_NANOS = MILLISECONDS.toNanos(10);
 
   private static final Answer OVERLOADED =
       new Answer.Overloaded("more searches are waiting than the cluster can finish in time");
@@ -55,6 +55,7 @@ public final class Reception {
       long deadlineNanos,
       CompletableFuture<Answer> answer) {
     long nowNanos = loop.nanos();
+    admission.observe(dispatcher.bulkNanos(), nowNanos);
     Admission.Ticket ticket = admission.admit(arrivedNanos, deadlineNanos, nowNanos);
     if (ticket == null) {
       context.outcomes().shed();

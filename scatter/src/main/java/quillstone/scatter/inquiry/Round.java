@@ -1,9 +1,11 @@
 package quillstone.scatter.inquiry;
 
+import java.util.List;
 import java.util.function.Consumer;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.search.Finding;
+import quillstone.model.search.Hit;
 import quillstone.model.search.Task;
 import quillstone.scatter.dispatch.Gather;
 import quillstone.scatter.message.Part;
@@ -59,6 +61,18 @@ final class Round implements Gather.Listener {
     if (!mayLackHits) {
       exact = all;
     }
+  }
+
+  /** Invariant: it rests only on parts that are counted, and those are never taken back. */
+  @Override
+  public float floor() {
+    List<Hit> hits = all.hits();
+    return task instanceof Task.Rank rank
+            && rank.search().sort().isEmpty()
+            && !hits.isEmpty()
+            && hits.size() == rank.search().limit()
+        ? hits.getLast().score()
+        : 0;
   }
 
   @Override

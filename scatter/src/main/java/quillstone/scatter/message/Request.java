@@ -21,8 +21,9 @@ public record Request(
    *
    * @param id never used twice by the sender, not even across restarts
    * @param shortList if above 0, the sender guesses that it needs only this many hits
+   * @param floor the sender has no use for hits that score below this
    * @param remainingMicros a duration, because clocks differ
    */
   public record Errand(
-      long id, Parcel parcel, ShardSet shards, int shortList, long remainingMicros) {}
+      long id, Parcel parcel, ShardSet shards, int shortList, float floor, long remainingMicros) {}
 }

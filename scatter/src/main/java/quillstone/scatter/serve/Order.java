@@ -28,8 +28,8 @@ public final class Order {
   Order(Request.Errand errand, long nowNanos, Shipment shipment) {
     this.errand = errand;
     this.task =
-        errand.shortList() > 0 && errand.parcel().task() instanceof Task.Rank rank
-            ? rank.withLimit(errand.shortList())
+        errand.parcel().task() instanceof Task.Rank rank
+            ? rank.narrowedTo(wantsShortList() ? shortList() : rank.search().limit(), floor())
             : errand.parcel().task();
     this.cutoffNanos = nowNanos + MICROSECONDS.toNanos(errand.remainingMicros());
     this.shipment = shipment;
@@ -41,7 +41,7 @@ public final class Order {
     return errand.parcel();
   }
 
-  /** The task with its limit lowered to the short list, if one is wanted. */
+  /** The task with the short list as its limit, if one is wanted, and with the floor. */
   public Task task() {
     return task;
   }
@@ -52,6 +52,10 @@ public final class Order {
 
   public int shortList() {
     return errand.shortList();
+  }
+
+  public float floor() {
+    return errand.floor();
   }
 
   public boolean wantsShortList() {
@@ -86,12 +90,30 @@ public final class Order {
     }
   }
 
+  /** Like {@link #answer}, for any thread. */
+  public void postAnswer(Part part) {
+    if (!cancelled) {
+      shipment.post(part.shards().size(), false, () -> answer(part));
+    }
+  }
+
+  /** Like {@link #decline}, for any thread. */
+  public void postDecline(ShardSet shards) {
+    if (!cancelled) {
+      shipment.post(shards.size(), true, () -> decline(shards));
+    }
+  }
+
   long id() {
     return errand.id();
   }
 
   boolean isFinished() {
     return open.isEmpty();
+  }
+
+  boolean hasUnsentDeclines() {
+    return !unsentDeclines.isEmpty();
   }
 
   void cancel() {

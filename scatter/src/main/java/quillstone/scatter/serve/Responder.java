@@ -1,5 +1,7 @@
 package quillstone.scatter.serve;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +20,11 @@ public final class Responder {
   /** What runs the orders. */
   public interface Worker {
     void work(Evidence evidence, List<Order> orders);
+
+    /** The time that this node has lately needed to search one shard, not counting any wait. */
+    default long shardNanos() {
+      return 0;
+    }
   }
 
   /** Past this many open orders, new ones are declined. It is far more than can be in time. */
@@ -25,6 +32,12 @@ public final class Responder {
 
   /** After about this many tasks the JVM has compiled the hot path. */
   private static final int TASKS_TO_WARM = 2_000;
+
+  /**
+   * A relay hears from dozens of leaves for each order. Passing each on would leave the merging to
+   * the coordinator, so it waits this long for them all.
+   */
+  private static final long RELAY_HOLD_NANOS = MILLISECONDS.toNanos(40);
 
   private record Sender(NodeId node, Level level) {}
 
@@ -76,6 +89,7 @@ public final class Responder {
     var shipment =
         new Shipment(
             loop,
+            level == Level.RELAY ? RELAY_HOLD_NANOS : 0,
             pieces -> reply(sender, pieces, new long[0]),
             order -> {
               open.remove(new Key(sender, order.id()));
@@ -103,6 +117,6 @@ public final class Responder {
   private void reply(Sender to, List<Reply.Piece> pieces, long[] unknown) {
     int warmthPercent = Math.clamp(100 * finished / TASKS_TO_WARM, 10, 100);
     (to.level == Level.RELAY ? relays : coordinators)
-        .send(to.node, new Reply(level, warmthPercent, pieces, unknown));
+        .send(to.node, new Reply(level, warmthPercent, worker.shardNanos(), pieces, unknown));
   }
 }

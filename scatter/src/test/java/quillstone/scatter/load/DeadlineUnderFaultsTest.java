@@ -12,7 +12,7 @@ class DeadlineUnderFaultsTest {
   private static final long SEED = 1;
   private static final Shape FLAT = Shape.of(12, 20);
   private static final double FLAT_GOODPUT = Trial.goodput(FLAT, 2, SEED);
-  private static final Shape RELAYED = Shape.of(48, 50).with(Tuning.DEFAULT.withRelayAbove(0));
+  private static final Shape RELAYED = Shape.of(48, 160).with(Tuning.DEFAULT.withRelayAbove(0));
   private static final double RELAYED_GOODPUT = Trial.goodput(RELAYED, 2, SEED);
 
   @ParameterizedTest

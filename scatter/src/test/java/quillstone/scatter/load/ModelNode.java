@@ -102,7 +102,11 @@ final class ModelNode implements ShardSearcher, Prover {
     var done = new ArrayList<Queued>();
     while (busyNanos < GRAIN_NANOS && !queue.isEmpty()) {
       Queued next = queue.removeFirst();
-      busyNanos += next.job.abandoned() ? 0 : costNanos(next.job);
+      if (!next.job.abandoned()) {
+        long costNanos = costNanos(next.job);
+        next.job.spent(next.job.shards(), costNanos);
+        busyNanos += costNanos;
+      }
       done.add(next);
     }
     loop.schedule(

@@ -53,6 +53,16 @@ public record FaultySearcher(ShardSearcher searcher, Faults faults, ScheduledExe
     }
 
     @Override
+    public long remainingNanos() {
+      return whole.remainingNanos();
+    }
+
+    @Override
+    public void spent(ShardSet searched, long nanos) {
+      whole.spent(searched, nanos);
+    }
+
+    @Override
     public void answer(ShardSet covered, Finding finding) {
       delivery.execute(() -> whole.answer(covered, finding));
     }
