@@ -225,15 +225,18 @@ class FoundBySimulationTest {
     Fabric.Rule copy = fabric.hold(any(Request.ReadFile.class));
     script.restartEmpty(A);
     script.await(() -> copy.count() > 0);
-    script.drive(A).setStalled(true);
+    script.drive(A).setLatency(Delay.fixed(SECONDS));
     copy.lift();
-    script.world.runFor(SECONDS);
+    // The one file has been written by then, and is about to be put in place.
+    script.world.runFor(1_500 * MILLIS);
+    script.drive(A).setStalled(true);
 
     script.drive(A).corruptShard(0);
     script.beginMove(A, D);
     script.await(() -> !script.group().concerns(A));
     script.world.runFor(SECONDS);
     script.drive(A).setStalled(false);
+    script.await(() -> script.world.machine(A).boot().store().holds(0));
 
     script.healAndRecover();
     assertThat(script.world.machine(A).boot().store().shards()).isEmpty();
