@@ -7,12 +7,15 @@ import static quillstone.index.TestIndex.await;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.zip.CRC32;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Head;
+import quillstone.model.runtime.DiskGate;
 import quillstone.model.search.Query;
 
 class DurabilityTest {
@@ -40,6 +44,35 @@ class DurabilityTest {
   @AfterEach
   void close() throws IOException {
     index.close();
+  }
+
+  @Test
+  void aSegmentThatCannotBeOpenedForItsSyncIsNotLost(@TempDir Path own) throws IOException {
+    var armed = new AtomicBoolean(true);
+    Path aside = own.resolve("aside");
+    Path segment = own.resolve("shard-0-1.segment");
+    DiskGate obstructing =
+        () -> {
+          boolean commits = Thread.currentThread().getName().startsWith("index-commit");
+          if (commits && Files.exists(segment) && armed.getAndSet(false)) {
+            // Opening it now fails as it does in a process that is out of file handles.
+            assertThat(segment.toFile().renameTo(aside.toFile())).isTrue();
+            assertThat(segment.toFile().mkdir()).isTrue();
+          }
+        };
+    var one = new Changes(1);
+    try (var index =
+        new TestIndex(own, one.archive, TestIndex.settings(1, TestIndex.ROOMY), obstructing)) {
+      index.apply(one.puts(10, "sealed"));
+
+      assertThatThrownBy(index::checkpoint).hasCauseInstanceOf(FileSystemException.class);
+      assertThat(index.store().shards()).isEqualTo(index.all);
+
+      Files.move(aside, segment, StandardCopyOption.REPLACE_EXISTING);
+      index.checkpoint();
+      index.restart();
+      assertThat(index.scan(0, 100)).hasSize(10);
+    }
   }
 
   @Test

@@ -70,7 +70,10 @@ public final class IndexFolder extends MMapDirectory {
             if (!name.equals(Manifest.PENDING)) {
               checkRoomFor(length);
             }
-            out.write(bytes, offset, length);
+            // The JDK copies through a native buffer as large as the write, which the thread keeps.
+            for (int done = 0; done < length; done += WRITE_BUFFER_BYTES) {
+              out.write(bytes, offset + done, Math.min(WRITE_BUFFER_BYTES, length - done));
+            }
           }
         };
     return new OutputStreamIndexOutput(name, name, gated, WRITE_BUFFER_BYTES);

@@ -1,6 +1,8 @@
 package quillstone.index.upkeep;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -141,8 +143,12 @@ public final class Commits implements AutoCloseable {
       try {
         sync(segment);
       } catch (IOException e) {
-        // The kernel may have dropped the pages, and a second fsync would not say so.
-        lose(segment, e);
+        // After a failed fsync the kernel may have dropped the pages, and a second would not say
+        // so.
+        // A file that could not be opened is unharmed, and all replicas may lack handles at once.
+        if (!(e instanceof FileSystemException) || e instanceof NoSuchFileException) {
+          lose(segment, e);
+        }
         throw e;
       }
     }
