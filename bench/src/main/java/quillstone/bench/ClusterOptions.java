@@ -59,8 +59,7 @@ final class ClusterOptions {
 
     LocalNodes local = directory == null ? LocalNodes.UNKNOWN : LocalNodes.read(directory);
     var options =
-        ClientOptions.of(
-                urls != null ? urls : local.nodes().stream().map(LocalNodes.Node::http).toList())
+        ClientOptions.of(urls != null ? urls : local.coordinators())
             .withCollection(collection)
             .withHedging(!noHedging)
             .withCredentials(certificate, apiKeyFile);

@@ -16,9 +16,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** The nodes of a cluster on this machine, as its {@code cluster.json} lists them. */
-public record LocalNodes(List<Node> nodes) {
-  public static final LocalNodes UNKNOWN = new LocalNodes(List.of());
+/**
+ * The nodes of a cluster on this machine, as its {@code cluster.json} lists them.
+ *
+ * @param coordinators those with that role, or all if none has it, as in OpenSearch
+ */
+public record LocalNodes(List<Node> nodes, List<URI> coordinators) {
+  public static final LocalNodes UNKNOWN = new LocalNodes(List.of(), List.of());
 
   /** A process's start time is known only to about a second. */
   private static final Duration START_TIME_ERROR = Duration.ofSeconds(2);
@@ -31,6 +35,7 @@ public record LocalNodes(List<Node> nodes) {
     Path file = directory.resolve("cluster.json");
     Instant written = Files.getLastModifiedTime(file).toInstant().plus(START_TIME_ERROR);
     var nodes = new ArrayList<Node>();
+    var coordinators = new ArrayList<URI>();
     for (JsonNode node : new ObjectMapper().readTree(file.toFile()).path("nodes")) {
       nodes.add(
           new Node(
@@ -41,8 +46,12 @@ public record LocalNodes(List<Node> nodes) {
               // A process that is younger than the file has merely been given a node's old pid.
               ProcessHandle.of(node.path("pid").asLong(-1))
                   .filter(p -> p.info().startInstant().filter(written::isAfter).isPresent())));
+      if (node.path("roles").valueStream().anyMatch(role -> role.asText().equals("coordinator"))) {
+        coordinators.add(nodes.getLast().http());
+      }
     }
-    return new LocalNodes(nodes);
+    return new LocalNodes(
+        nodes, coordinators.isEmpty() ? nodes.stream().map(Node::http).toList() : coordinators);
   }
 
   public double cpuSeconds() {
