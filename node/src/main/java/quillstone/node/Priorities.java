@@ -1,18 +1,25 @@
 package quillstone.node;
 
+import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * node of few cores a deadline would otherwise wait behind searches, folds and the compiler. It
  * goes by the threads' names, since some are the JVM's own, and Java's priorities do nothing.
  */
-@SuppressWarnings("restricted") // Only to call getpriority and setpriority.
+@SuppressWarnings("restricted") // Only to call getpriority, setpriority and sched_setattr.
 final class Priorities {
   private static final Logger log = LoggerFactory.getLogger(Priorities.class);
   private static final Path THREADS = Path.of("/proc/self/task");
@@ -33,10 +40,30 @@ final class Priorities {
   private static final int WORK_NICENESS = 5;
 
   /** Upkeep gets a ninth. */
-  private static final Pattern UPKEEP = Pattern.compile("index-(fold|pack|merge|scrub)");
+  private static final Pattern UPKEEP = Pattern.compile("index-(fold|pack|merge|scrub|save)");
 
   private static final int UPKEEP_NICENESS = 10;
 
+  /**
+   * Shares decide only the long run. A thread that wakes still waits out the running one's turn, up
+   * to 4 ms at each hop, unless its own turns are shorter. Linux heeds this from 6.12 on.
+   */
+  private static final long SHORT_TURN_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
+  private static final Pattern LONG_TURNS = Pattern.compile("C[12] Compiler|G1 Conc|" + UPKEEP);
+
+  /** Few C libraries have a function for it. */
+  private static final @Nullable Long SCHED_SETATTR =
+      Map.of("amd64", 314L, "aarch64", 274L).get(System.getProperty("os.arch"));
+
+  private static final int ATTRIBUTES_BYTES = 48;
+  private static final long KEEP_POLICY = 8;
+
+  private final MethodHandle syscall =
+      function(
+          "syscall",
+          FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG),
+          Linker.Option.firstVariadicArg(1));
   private final MethodHandle get =
       function("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
   private final MethodHandle set =
@@ -79,16 +106,38 @@ final class Priorities {
         WORK.matcher(name).lookingAt()
             ? WORK_NICENESS
             : UPKEEP.matcher(name).lookingAt() ? UPKEEP_NICENESS : 0;
+    int nice = (int) get.invokeExact(BY_ID, (int) ProcessHandle.current().pid()) + niceness;
+    int id = Integer.parseInt(thread.getFileName().toString());
     if (niceness > 0) {
-      int own = (int) get.invokeExact(BY_ID, (int) ProcessHandle.current().pid());
-      int id = Integer.parseInt(thread.getFileName().toString());
-      var _ = (int) set.invokeExact(BY_ID, id, own + niceness);
+      var _ = (int) set.invokeExact(BY_ID, id, nice);
     }
+    setTurn(id, nice, LONG_TURNS.matcher(name).lookingAt() ? 0 : SHORT_TURN_NANOS);
     return true;
   }
 
-  private static MethodHandle function(String name, FunctionDescriptor type) {
+  /** A turn of 0 is the system's usual one. A new thread starts with its parent's. */
+  private void setTurn(int id, int nice, long turnNanos) throws Throwable {
+    if (SCHED_SETATTR == null) {
+      return;
+    }
+    try (var arena = Arena.ofConfined()) {
+      MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
+      attributes
+          .asByteBuffer()
+          .order(ByteOrder.nativeOrder())
+          .putInt(ATTRIBUTES_BYTES)
+          .putInt(/* policy */ 0)
+          .putLong(KEEP_POLICY)
+          .putInt(nice)
+          .putInt(/* real-time priority */ 0)
+          .putLong(turnNanos);
+      var _ = (long) syscall.invokeExact((long) SCHED_SETATTR, (long) id, attributes, 0L);
+    }
+  }
+
+  private static MethodHandle function(
+      String name, FunctionDescriptor type, Linker.Option... options) {
     Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), type);
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), type, options);
   }
 }
