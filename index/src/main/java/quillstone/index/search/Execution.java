@@ -21,7 +21,7 @@ import quillstone.model.store.ShardSearcher.Job;
  * One job on some of its shards, in one snapshot. It answers or declines them all together: the
  * floor that one shard sets hides the hits of the others, so no part of its finding stands alone.
  */
-final class Execution implements Scheduler.Work {
+final class Execution implements Work {
   private static final Logger LOG = LoggerFactory.getLogger(Execution.class);
 
   /** What all executions of a node share. */
@@ -42,6 +42,7 @@ final class Execution implements Scheduler.Work {
   private final Snapshot snapshot;
   private final Leaves leaves;
   private final HeldMemory memory;
+  private final Kind kind;
   private ShardSet shards;
   private @Nullable Tally tally;
   private Steps steps = Steps.NONE;
@@ -57,10 +58,21 @@ final class Execution implements Scheduler.Work {
     this.snapshot = snapshot;
     leaves = new Leaves(snapshot);
     memory = new HeldMemory(context.memory());
+    kind = Kind.of(job.task(), shards.size(), job.remainingNanos());
   }
 
   @Override
-  public boolean runFor(long nanos) {
+  public Kind kind() {
+    return kind;
+  }
+
+  @Override
+  public long remainingNanos() {
+    return job.remainingNanos();
+  }
+
+  @Override
+  public Progress runFor(long nanos) {
     Finding finding = null;
     spentNanos -= System.nanoTime();
     try {
@@ -70,7 +82,7 @@ final class Execution implements Scheduler.Work {
         if (finding == null && budget.isSpent()) {
           shortcutNanos =
               stage == Stage.SHORTCUT ? RETRY_FACTOR * Math.max(nanos, shortcutNanos) : 0;
-          return false;
+          return Progress.UNFINISHED;
         }
       }
     } catch (TooMuchWorkException e) {
@@ -88,7 +100,7 @@ final class Execution implements Scheduler.Work {
       spentNanos += System.nanoTime();
     }
     finish(finding);
-    return true;
+    return finding == null ? Progress.DROPPED : Progress.ANSWERED;
   }
 
   /** Gives away half of the shards not yet begun. */
@@ -106,6 +118,11 @@ final class Execution implements Scheduler.Work {
   @Override
   public void giveUp() {
     finish(null);
+  }
+
+  @Override
+  public void refuse() {
+    finish(Finding.Rejected.BUSY);
   }
 
   /** Returns the finding once there is no more to do. */

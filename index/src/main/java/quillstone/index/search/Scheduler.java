@@ -3,34 +3,29 @@ package quillstone.index.search;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
-import org.jspecify.annotations.Nullable;
+import quillstone.index.search.Work.Progress;
 import quillstone.index.upkeep.Workers;
 
 /**
  * Runs searches in order of arrival, each for as long as an ordinary one could need. One that needs
- * more is <i>costly</i>: it goes on in short turns, only while no other search waits, and on at
- * most a bounded number of cores. A fraction of a core is kept to by pausing between turns.
+ * more is <i>costly</i>: it goes on in short turns from the {@link Backlog}, mostly while no other
+ * search waits, and on at most a bounded number of cores. A fraction of a core is kept to by
+ * pausing between turns.
  */
 final class Scheduler implements AutoCloseable {
-  /** A search. */
-  interface Work {
-    /** Runs until it is over or has had this much processor time, and says whether it is over. */
-    boolean runFor(long nanos);
-
-    /** Gives part of what is left to new work, if it can be divided. */
-    @Nullable Work split();
-
-    void giveUp();
-  }
-
   /** Far more than a node can answer within a deadline. Later searches are declined. */
   private static final int MAX_WAITING = 20_000;
 
   private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /** The backlog gets a turn this often however many others wait: 5% of one thread. */
+  private static final long MAX_NEGLECT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
   private static final long MIN_FIRST_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
   private static final long MAX_FIRST_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
   private static final int FIRST_TURN_IN_MEANS = 10;
@@ -39,11 +34,12 @@ final class Scheduler implements AutoCloseable {
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition workCame = lock.newCondition();
   private final Queue<Work> fresh = new ArrayDeque<>();
-  private final Queue<Work> costly = new ArrayDeque<>();
+  private final Backlog backlog = new Backlog();
   private final int maxCostlyRunning;
   private final double pausePerTurn;
   private final Workers workers;
   private final Counter demoted;
+  private final Counter shed;
   private final Counter refused;
   private int costlyRunning;
   private long nextCostlyNanos = System.nanoTime();
@@ -55,6 +51,7 @@ final class Scheduler implements AutoCloseable {
     maxCostlyRunning = Math.max(1, (int) costlyCores);
     pausePerTurn = Math.max(0, 1 / costlyCores - 1);
     demoted = meters.counter("quillstone.index.searches.costly");
+    shed = meters.counter("quillstone.index.searches.costly.shed");
     refused = meters.counter("quillstone.index.searches.refused");
     workers = new Workers("index-search", threads);
     for (int i = 0; i < threads; i++) {
@@ -62,20 +59,21 @@ final class Scheduler implements AutoCloseable {
     }
   }
 
-  void submit(Work work) {
+  /** Wakes one thread. Each that finds more work behind its own wakes the next. */
+  void submit(List<? extends Work> batch) {
     lock.lock();
     try {
-      if (!closed && fresh.size() + costly.size() < MAX_WAITING) {
+      if (!closed && fresh.size() + backlog.size() < MAX_WAITING) {
         arrivals++;
-        fresh.add(work);
+        fresh.addAll(batch);
         workCame.signal();
         return;
       }
     } finally {
       lock.unlock();
     }
-    refused.increment();
-    work.giveUp();
+    refused.increment(batch.size());
+    batch.forEach(Work::giveUp);
   }
 
   @Override
@@ -89,21 +87,23 @@ final class Scheduler implements AutoCloseable {
     }
     workers.close();
     fresh.forEach(Work::giveUp);
-    costly.forEach(Work::giveUp);
+    backlog.close();
   }
 
   private void serve() throws InterruptedException {
     lock.lock();
     try {
       while (!closed) {
-        if (!fresh.isEmpty()) {
+        boolean costlyWaits = backlog.hasWaiting() && costlyRunning < maxCostlyRunning;
+        long dueForNanos = costlyWaits ? System.nanoTime() - nextCostlyNanos : -1;
+        if (dueForNanos >= (fresh.isEmpty() ? 0 : MAX_NEGLECT_NANOS)) {
+          runCostly(backlog.next());
+        } else if (!fresh.isEmpty()) {
           runFresh(fresh.remove());
-        } else if (costly.isEmpty() || costlyRunning == maxCostlyRunning) {
-          workCame.await();
-        } else if (nextCostlyNanos - System.nanoTime() > 0) {
-          var _ = workCame.awaitNanos(nextCostlyNanos - System.nanoTime());
+        } else if (costlyWaits) {
+          var _ = workCame.awaitNanos(-dueForNanos);
         } else {
-          runCostly(costly.remove());
+          workCame.await();
         }
       }
     } finally {
@@ -111,45 +111,88 @@ final class Scheduler implements AutoCloseable {
     }
   }
 
-  private void runFresh(Work work) {
-    long start = System.nanoTime();
-    long turn =
-        Math.clamp(FIRST_TURN_IN_MEANS * meanNanos, MIN_FIRST_TURN_NANOS, MAX_FIRST_TURN_NANOS);
-    if (!runUnlocked(work, turn)) {
-      demoted.increment();
-      requeue(work);
-    }
-    meanNanos += (Math.min(turn, System.nanoTime() - start) - meanNanos) / SEARCHES_IN_MEAN;
+  private long firstTurnNanos() {
+    return Math.clamp(FIRST_TURN_IN_MEANS * meanNanos, MIN_FIRST_TURN_NANOS, MAX_FIRST_TURN_NANOS);
   }
 
-  private void runCostly(Work work) {
+  private void runFresh(Work work) {
+    long turnNanos = firstTurnNanos();
+    long countedNanos = turnNanos;
+    if (backlog.suspects(work.kind())) {
+      countedNanos = demote(work, 0) ? turnNanos : meanNanos;
+    } else {
+      long start = System.nanoTime();
+      switch (runUnlocked(work, turnNanos)) {
+        case UNFINISHED -> {
+          var _ = demote(work, turnNanos);
+        }
+        case ANSWERED -> {
+          backlog.noteCheap(work.kind());
+          countedNanos = Math.min(turnNanos, System.nanoTime() - start);
+        }
+        case DROPPED -> countedNanos = meanNanos;
+      }
+    }
+    meanNanos += (countedNanos - meanNanos) / SEARCHES_IN_MEAN;
+  }
+
+  /** Returns whether the backlog took it. */
+  private boolean demote(Work work, long ranNanos) {
+    long nowNanos = System.nanoTime();
+    if (backlog.size() == 0 && nowNanos - nextCostlyNanos > 0) {
+      nextCostlyNanos = nowNanos;
+    }
+    if (backlog.offer(work, ranNanos, nowNanos)) {
+      demoted.increment();
+      return true;
+    }
+    refuse(work);
+    return false;
+  }
+
+  private void runCostly(Backlog.Entry entry) {
     long start = System.nanoTime();
     long arrivalsBefore = arrivals;
-    costlyRunning++;
-    boolean over = runUnlocked(work, TURN_NANOS);
-    costlyRunning--;
-    if (arrivals > arrivalsBefore) {
-      long now = System.nanoTime();
+    Progress progress = Progress.DROPPED;
+    nextCostlyNanos = start;
+    if (backlog.isHopeless(entry)) {
+      refuse(entry.work);
+    } else {
+      if (++costlyRunning < maxCostlyRunning && backlog.hasWaiting()) {
+        workCame.signal();
+      }
+      progress = runUnlocked(entry.work, TURN_NANOS);
+      costlyRunning--;
+    }
+    long now = System.nanoTime();
+    if (arrivals > arrivalsBefore || !fresh.isEmpty()) {
       nextCostlyNanos = now + (long) ((now - start) * pausePerTurn);
     }
-    if (!over) {
-      requeue(work);
+    backlog.settle(entry, progress, now - start, firstTurnNanos(), now);
+    boolean roomToSplit = progress == Progress.UNFINISHED && backlog.size() < maxCostlyRunning;
+    Work part = roomToSplit ? entry.work.split() : null;
+    if (part != null) {
+      backlog.addPart(entry, part);
     }
   }
 
-  private void requeue(Work work) {
-    costly.add(work);
-    Work part = costly.size() + costlyRunning < maxCostlyRunning ? work.split() : null;
-    if (part != null) {
-      costly.add(part);
+  private Progress runUnlocked(Work work, long nanos) {
+    if (!fresh.isEmpty()) {
       workCame.signal();
     }
-  }
-
-  private boolean runUnlocked(Work work, long nanos) {
     lock.unlock();
     try {
       return work.runFor(nanos);
+    } finally {
+      lock.lock();
+    }
+  }
+
+  private void refuse(Work work) {
+    shed.increment();
+    lock.unlock();
+    try {
+      work.refuse();
     } finally {
       lock.lock();
     }

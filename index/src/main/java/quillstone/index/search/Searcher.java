@@ -1,6 +1,7 @@
 package quillstone.index.search;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import quillstone.index.state.Ledger;
@@ -43,23 +44,26 @@ public final class Searcher implements ShardSearcher, AutoCloseable {
   @Override
   public void search(List<? extends Job> jobs) {
     pace.noteSearch();
-    for (Job job : jobs) {
-      // Pinned here, not when the job's turn comes: by then a shard that the caller proved fresh
-      // may have been dropped and created again, empty.
-      try (Snapshot snapshot = ledger.pin()) {
-        ShardSet slow = job.shards().minus(snapshot.derived().shards());
-        if (slow.isEmpty()) {
-          submit(job, job.shards(), snapshot);
+    var batch = new ArrayList<Execution>(jobs.size());
+    // Pinned here, not when a job's turn comes: by then a shard that the caller proved fresh may
+    // have been dropped and created again, empty.
+    try (Snapshot snapshot = ledger.pin()) {
+      ShardSet derived = snapshot.derived().shards();
+      for (Job job : jobs) {
+        if (derived.containsAll(job.shards())) {
+          add(batch, job, job.shards(), snapshot);
           continue;
         }
-        submit(job, job.shards().minus(slow), snapshot);
-        submit(job, slow.intersect(snapshot.held()), snapshot);
+        ShardSet slow = job.shards().minus(derived);
+        add(batch, job, job.shards().minus(slow), snapshot);
+        add(batch, job, slow.intersect(snapshot.held()), snapshot);
         ShardSet notHeld = slow.minus(snapshot.held());
         if (!notHeld.isEmpty()) {
           job.decline(notHeld);
         }
       }
     }
+    scheduler.submit(batch);
   }
 
   @Override
@@ -67,9 +71,9 @@ public final class Searcher implements ShardSearcher, AutoCloseable {
     scheduler.close();
   }
 
-  private void submit(Job job, ShardSet shards, Snapshot snapshot) {
+  private void add(List<Execution> batch, Job job, ShardSet shards, Snapshot snapshot) {
     if (!shards.isEmpty()) {
-      scheduler.submit(new Execution(context, job, shards, snapshot.pinAgain()));
+      batch.add(new Execution(context, job, shards, snapshot.pinAgain()));
     }
   }
 }

@@ -50,22 +50,12 @@ class SchedulerTest {
     assertThat(givenUp).as("declined at the close").hasValue(50);
   }
 
-  private Scheduler.Work work(BooleanSupplier turn) {
-    return new Scheduler.Work() {
-      @Override
-      public boolean runFor(long nanos) {
-        return turn.getAsBoolean();
-      }
-
-      @Override
-      public Scheduler.Work split() {
-        return null;
-      }
-
-      @Override
-      public void giveUp() {
-        givenUp.incrementAndGet();
-      }
-    };
+  private List<Work> work(BooleanSupplier turn) {
+    return List.of(
+        new FakeWork(
+            new Kind(0, 0, 0, 0),
+            () -> Long.MAX_VALUE,
+            () -> turn.getAsBoolean() ? Work.Progress.ANSWERED : Work.Progress.UNFINISHED,
+            givenUp::incrementAndGet));
   }
 }
