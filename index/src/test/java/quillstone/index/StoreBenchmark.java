@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -22,6 +23,7 @@ import quillstone.bench.workload.QueryMix;
 import quillstone.bench.workload.Share;
 import quillstone.bench.workload.StandardCorpus;
 import quillstone.bench.workload.WriteMix;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Key;
 import quillstone.model.document.Stamp;
@@ -31,6 +33,7 @@ import quillstone.model.schema.Archive;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Finding;
+import quillstone.model.search.Hit;
 import quillstone.model.search.Search;
 import quillstone.model.search.Task;
 
@@ -44,6 +47,8 @@ final class StoreBenchmark {
   private static final int BULKS_IN_FLIGHT = 4;
   private static final int WRITES_PER_CALL = 6;
   private static final int WRITES_PER_SECOND = Integer.getInteger("rate", 3000);
+  private static final int SMALL_JOBS = 200_000;
+  private static final int JOBS_IN_BATCH = 10;
   private static final int QUERIES = Integer.getInteger("queries", 2000);
 
   private static final int SEARCHES_PER_SECOND = Integer.getInteger("searches", 0);
@@ -101,6 +106,7 @@ final class StoreBenchmark {
           () -> searchWhile(CompletableFuture.runAsync(() -> write(writes))));
     }
     searches(2);
+    smallJobs();
     measure("erase and save", documents, () -> await(index.store().erase(index.all, 0)));
     restart();
     measure("no rows saved", documents, () -> index.restartWith(Map.of()));
@@ -184,6 +190,37 @@ final class StoreBenchmark {
                     tasks.add(new Task.Rank(search, measured.statistics(), 0));
                   }));
       measure(label + "rank", QUERIES, () -> tasks.forEach(task -> index.run(task, index.all)));
+    }
+  }
+
+  /** Jobs like a hedge's, or a large cluster's: batches over two shards, with and with no floor. */
+  private void smallJobs() throws IOException {
+    var floored = new ArrayList<Task>();
+    for (Task task : tasks) {
+      var rank = (Task.Rank) task;
+      List<Hit> hits = ((Finding.Ranked) index.run(task, index.all)).hits();
+      float floor = hits.size() < rank.search().limit() ? 0 : hits.getLast().score();
+      floored.add(new Task.Rank(rank.search(), rank.statistics(), floor));
+    }
+    for (String label : List.of("warm-up ", "")) {
+      measure(label + "two shards", SMALL_JOBS, () -> inSmallBatches(tasks));
+      measure(label + "two shards and a floor", SMALL_JOBS, () -> inSmallBatches(floored));
+    }
+  }
+
+  private void inSmallBatches(List<Task> asked) {
+    var random = new SplittableRandom(1);
+    int shards = index.archive.shardCount();
+    for (int done = 0; done < SMALL_JOBS; ) {
+      var batch = new ArrayList<TestJob>();
+      while (batch.size() < JOBS_IN_BATCH) {
+        batch.add(
+            new TestJob(
+                asked.get(done++ % asked.size()),
+                ShardSet.of(random.nextInt(shards), random.nextInt(shards))));
+      }
+      index.node.searcher().search(batch);
+      batch.forEach(job -> await(job.finding));
     }
   }
 

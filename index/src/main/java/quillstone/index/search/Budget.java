@@ -2,6 +2,7 @@ package quillstone.index.search;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.concurrent.TimeUnit;
 
 /**
  * An allowance of this thread's processor time. By the wall clock, a cheap search that met a
@@ -10,14 +11,18 @@ import java.lang.management.ThreadMXBean;
 final class Budget {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-  private final long endCpuNanos;
+  /** Reading the processor time is a system call. Most searches end within this, and make none. */
+  private static final long UNMEASURED_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
 
-  /** Reading the processor time is a system call, and is pointless before this moment. */
-  private long earliestEndNanos;
+  private final long nanos;
+  private boolean measuring;
+  private long endCpuNanos;
+
+  /** It cannot be spent before this moment. */
+  private long earliestEndNanos = System.nanoTime() + UNMEASURED_NANOS;
 
   Budget(long nanos) {
-    endCpuNanos = THREADS.getCurrentThreadCpuTime() + nanos;
-    earliestEndNanos = System.nanoTime() + nanos;
+    this.nanos = nanos;
   }
 
   boolean isSpent() {
@@ -25,7 +30,12 @@ final class Budget {
     if (now - earliestEndNanos < 0) {
       return false;
     }
-    long left = endCpuNanos - THREADS.getCurrentThreadCpuTime();
+    long cpuNanos = THREADS.getCurrentThreadCpuTime();
+    if (!measuring) {
+      measuring = true;
+      endCpuNanos = cpuNanos + nanos - UNMEASURED_NANOS;
+    }
+    long left = endCpuNanos - cpuNanos;
     earliestEndNanos = now + left;
     return left <= 0;
   }

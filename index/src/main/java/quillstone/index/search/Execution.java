@@ -143,6 +143,8 @@ final class Execution implements Work {
       case SHORTCUT -> {
         if (tally.takeShortcut(shards, () -> budget.isSpent() || job.abandoned())) {
           conclude(tally);
+          // Usually one short step is left, which is not worth a wait in the backlog.
+          return step(budget);
         } else if (!budget.isSpent()) {
           stage = Stage.LEAVES;
           context.slowSearches().increment();

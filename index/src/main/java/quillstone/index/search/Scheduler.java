@@ -26,6 +26,12 @@ final class Scheduler implements AutoCloseable {
   /** The backlog gets a turn this often however many others wait: 5% of one thread. */
   private static final long MAX_NEGLECT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
+  /**
+   * Waking a thread costs a virtual machine as much as a small search. So one is woken only if each
+   * of those that run has this much work ahead of it, or they have all been long at one search.
+   */
+  private static final long WORTH_WAKING_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
   private static final long MIN_FIRST_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
   private static final long MAX_FIRST_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
   private static final int FIRST_TURN_IN_MEANS = 10;
@@ -41,10 +47,12 @@ final class Scheduler implements AutoCloseable {
   private final Counter demoted;
   private final Counter shed;
   private final Counter refused;
+  private int freshRunning;
+  private long startedNanos;
   private int costlyRunning;
   private long nextCostlyNanos = System.nanoTime();
   private long arrivals;
-  private long meanNanos;
+  private long meanNanos = MIN_FIRST_TURN_NANOS / FIRST_TURN_IN_MEANS;
   private boolean closed;
 
   Scheduler(int threads, double costlyCores, MeterRegistry meters) {
@@ -59,14 +67,18 @@ final class Scheduler implements AutoCloseable {
     }
   }
 
-  /** Wakes one thread. Each that finds more work behind its own wakes the next. */
+  /** Wakes at most one thread. Each that finds much work behind its own wakes the next. */
   void submit(List<? extends Work> batch) {
     lock.lock();
     try {
       if (!closed && fresh.size() + backlog.size() < MAX_WAITING) {
         arrivals++;
         fresh.addAll(batch);
-        workCame.signal();
+        if (freshRunning == 0
+            || needsHelp()
+            || System.nanoTime() - startedNanos > WORTH_WAKING_NANOS) {
+          workCame.signal();
+        }
         return;
       }
     } finally {
@@ -111,6 +123,10 @@ final class Scheduler implements AutoCloseable {
     }
   }
 
+  private boolean needsHelp() {
+    return fresh.size() * meanNanos > freshRunning * WORTH_WAKING_NANOS;
+  }
+
   private long firstTurnNanos() {
     return Math.clamp(FIRST_TURN_IN_MEANS * meanNanos, MIN_FIRST_TURN_NANOS, MAX_FIRST_TURN_NANOS);
   }
@@ -122,7 +138,14 @@ final class Scheduler implements AutoCloseable {
       countedNanos = demote(work, 0) ? turnNanos : meanNanos;
     } else {
       long start = System.nanoTime();
-      switch (runUnlocked(work, turnNanos)) {
+      startedNanos = start;
+      freshRunning++;
+      if (needsHelp()) {
+        workCame.signal();
+      }
+      Progress progress = runUnlocked(work, turnNanos);
+      freshRunning--;
+      switch (progress) {
         case UNFINISHED -> {
           var _ = demote(work, turnNanos);
         }
@@ -158,7 +181,8 @@ final class Scheduler implements AutoCloseable {
     if (backlog.isHopeless(entry)) {
       refuse(entry.work);
     } else {
-      if (++costlyRunning < maxCostlyRunning && backlog.hasWaiting()) {
+      costlyRunning++;
+      if (!fresh.isEmpty() || (costlyRunning < maxCostlyRunning && backlog.hasWaiting())) {
         workCame.signal();
       }
       progress = runUnlocked(entry.work, TURN_NANOS);
@@ -177,9 +201,6 @@ final class Scheduler implements AutoCloseable {
   }
 
   private Progress runUnlocked(Work work, long nanos) {
-    if (!fresh.isEmpty()) {
-      workCame.signal();
-    }
     lock.unlock();
     try {
       return work.runFor(nanos);
