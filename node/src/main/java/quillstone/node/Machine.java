@@ -1,5 +1,6 @@
 package quillstone.node;
 
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
@@ -47,6 +48,7 @@ final class Machine {
     config.controllers().forEach(tcp::learn);
     tcp.bind(config.listen());
     network = new FaultyNetwork(tcp, faults);
+    new JvmGcMetrics().bindTo(metrics);
     new JvmMemoryMetrics().bindTo(metrics);
     new JvmThreadMetrics().bindTo(metrics);
     new ProcessorMetrics().bindTo(metrics);
@@ -89,7 +91,9 @@ final class Machine {
   }
 
   Loop newLoop(String name) {
-    return new ThreadLoop(name, Machine::crash);
+    var loop = new ThreadLoop(name, Machine::crash);
+    Lateness.watch(loop, name, metrics);
+    return loop;
   }
 
   DiskGate diskGate() {
