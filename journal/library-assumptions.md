@@ -5,14 +5,26 @@ heap really do. So the shells were read against those libraries, and then real n
 heaviest requests that the documented limits allowed.
 
 Ratis 3.3.0 was read as source. The sources of Lucene 10.6.0 and Netty 4.2.21 could not be had, so
-the rows for those come from their bytecode, and are few. [ratis.md](ratis.md) has more on Ratis.
+the rows for those come from their bytecode, or from another version of `FSDirectory`, and are few.
+The JDK was read as source. [ratis.md](ratis.md) has more on Ratis.
 
 ## Libraries
 
 | we assumed | found | outcome |
 | --- | --- | --- |
 | Lucene's `IOUtils.fsync` reports a failed fsync of a folder. | It catches the exception and returns, unless assertions are on, as they are in tests. A write could be acknowledged from a log segment whose name was not durable. | Every fsync of a folder now goes through `DurableFiles.syncFolder`. No test: we cannot make that fsync fail. |
-| Ratis's `AtomicFileOutputStream` leaves the old file or a whole new one. | `close` renames the file even after a failed write. A full disk would leave the newest snapshot cut short, and the next start would set the whole log aside. Controllers take snapshots at about the same entry. | Snapshots and the claim use `DurableFiles.replace`. Found by reading, and not reproduced. The files that Ratis itself writes this way, such as its term and vote, are still exposed. |
+| Ratis's `AtomicFileOutputStream` leaves the old file or a whole new one. | `close` renames the file even after a failed write. A full disk would leave the newest snapshot cut short, and the next start would set the whole log aside. Controllers take snapshots at about the same entry. | Snapshots and the claim use `DurableFiles.replace`. Found by reading, and not reproduced. |
+| So does Ratis's file of the term and vote. | It is written the same way. With three full disks and an election, real nodes left it empty, on one controller in one run and on all three in another. The next start set that controller's log aside. After the failed write Ratis also goes on in the new term, and never stores it. | `VoteFile` keeps our own copy before any answer, and puts it back at each start. With all three files empty the cluster then came back whole. |
+| A snapshot's digest file is harmless. | It is written the same way, and one that cannot be parsed hides every snapshot. | We write it ourselves, before the snapshot. Not reproduced. |
+| If the disk takes a probe after Ratis failed to start, its files are at fault. | A lack of room or of file handles may be over by then. | Those failures set nothing aside. They are told by their English messages. Not tested. |
+| Ratis's file of the configuration may be cut short too. | True, and it then goes by the set of controllers that we give it. | |
+| Ratis ignores a failed flush when it closes a segment. | True, but it has flushed before: it does so whenever the next task is not a write. | |
+| A segment that Ratis cuts is not synced. | True. Its new name gives its last entry, and the reader skips the rest. | |
+| A failure of Lucene's `sync` is a failed fsync. | It opens the file first. A node out of file handles gave up the shard, and then deleted it. All three replicas could have done so together. | Only a failed fsync or a missing file loses the shard. |
+| Lucene's `rename` is atomic, and its `deleteFile` deletes. | The first is true. The second hides a failure and tries again later. | `IndexFolder` already deletes by itself, which erasure needs. |
+| The JDK writes an array of any size in place. | It copies through a native buffer of that size, which the thread keeps. Lucene's own output writes in pieces, and ours replaced it. | Pieces of 64 KiB. |
+| A power cut keeps a prefix of an append. | Nothing promises it. The length may be durable, and the blocks zeros. | See [damaged-logs.md](damaged-logs.md). |
+| No thread is interrupted while it uses a file. | True of ours, but for the controllers' calls as the node stops. | |
 | Ratis calls the state machine's `flush` before each fsync of its log, and counts nothing flushed if that fails. | True, in `SegmentedRaftLogWorker`. | |
 | Ratis tells us when its log has failed. | True for a failed entry or segment. Any other exception closes the division, which `Session.hasFailed` also sees. | |
 | Ratis never exits the process. | Nothing in `ratis-server` calls `ExitUtils`. | |
@@ -57,14 +69,13 @@ mapped and native memory, and the sizes of offsets at two million rows. Two thin
   have vouched for an empty shard. The shard is now given up instead.
 - Derived postings that had been closed after a failure still took new shards, and never packed them.
 
-Three nodes on one file system of 400 MB were loaded until it was full. Searches stayed complete, no
-node stopped, and once there was room again the count of documents was as expected, also after a
-restart. But takedowns got 504 while it was full: the reserve was 20 MB, and puts that had been accepted
-and the folds behind them used it up.
+A full disk has [its own page](full-disks.md).
 
 ## Still open
 
-- The reserve is a share of the disk. It takes no account of what folds and merges are about to write.
+- A process that is killed between a failed fsync and its cutting back of the log may read that frame
+  from the page cache at its next start, though it is not on the disk. That is a damaged log later on.
+- A log that gives a read error stops its node at each start, until the operator empties the folder.
 - The allowances are estimates, and each role has its own. The heaviest puts above still cause full
   collections on a heap of 2 GB.
 - Buckets and sort values are counted by number, not by length, and a keyword may have 32 KB.

@@ -87,6 +87,8 @@ patch: it was a new bug. `mutate` now checks for that.
 | Stuck repair | The fix for that made a move wait for a dead member, and the repair for the move. | The planner did not cancel such a move. |
 | Stuck repair | A dead node's replicas were never rebuilt. | Its two unfinished handovers used up its peers' allowance of moves. |
 | Leftover text | A node kept a shard that it had been told to drop. | A file copy finished after the drop. |
+| Leftover text | The same. | A file copy finished after the shard was found corrupt, so the node did not count it among those to drop. |
+| Stuck shard | With one replica lost, only an override could go on. | Another took old damage in its log, or zeros from a power cut, for a loss of its own. |
 | Stopped node | A node refused its own cluster. | A controller that knew of no cluster yet turned it away. |
 | Late answer | A search ended up to 2 ms after its deadline. | A round begun with less than a tick left ended at the next tick. |
 | Partial answer | One restarted node cost five shards of six. | Its request was lost, it answered pings, and with under a quarter of the shards back nothing counted as late. |
@@ -100,12 +102,8 @@ Each of three runs of a million seeds found one stale replica, at `afebfa6`, `68
 change to the code reshuffled seeds that had passed twice. So one clean million bounds little: bugs
 of this kind show up about once in a million seeds, and more may be left.
 
-At `529e9b9` the first million was clean, and the next two million had no wrong answer but two shards
-that never recovered (seeds 1052496 and 2941321). Both have a flipped bit, a marked replica and a
-handover. The likely cause is the fix for the third bug, `2646925`: a node now drops every cursor of a
-damaged log, so it cannot show that it reached a mark. That is a guess from the final states, and it is
-not fixed. Keeping the cursors that were written before the damage, for shards that the index can show
-were never emptied, is the first thing to try.
+At `529e9b9`, four million seeds had no wrong answer, and three stuck shards of one cause.
+[damaged-logs.md](damaged-logs.md) has that.
 
 ## Where the harness was wrong
 
@@ -119,3 +117,5 @@ were never emptied, is the first thing to try.
 - Its stand-in for Raft kept a leader whose thread stood still for seconds. Ratis hears its
   followers through that thread, and would step down.
 - It took a forwarded copy of an old boot request for a new start.
+- Its power cuts only shortened files, and never left zeros in them.
+- An error such as a missing class ended its thread, and the run passed with fewer seeds.
