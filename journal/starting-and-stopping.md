@@ -22,4 +22,7 @@ unproved.
 The first shutdown closed every connection as soon as no request was running. The guess that this was
 clean was wrong: on a busy machine `RollingRestartTest` sent a write just as its idle connection closed,
 and its outcome was unknown. Idle connections now outlive the listener by a second, and a request on one
-gets a 503, which a client may safely send elsewhere. That narrows the window and does not close it.
+gets a 503, which a client may safely send elsewhere. That only moved the window. So an idle connection is now sent
+the 503 unasked, with `Connection: close`, and the node reads on for 250 ms. A request that crosses it
+takes it for its answer. We did not send it at once, in place of the first second: a client that
+discards bytes on an idle connection is better served by a 503 to a real request.

@@ -35,6 +35,19 @@ class ServerTest {
   }
 
   @Test
+  void aWriteThatCrossesTheCloseOfItsIdleConnectionIsRefused() throws IOException {
+    try (var served = Served.ready()) {
+      assertThat(served.client.call("PUT /archive/_doc/1", "{}").status()).isEqualTo(201);
+
+      served.server.close();
+      var refusal = served.client.call("PUT /archive/_doc/2", "{}");
+
+      assertThat(refusal.status()).isEqualTo(503);
+      assertThat(refusal.headers()).containsEntry("connection", "close");
+    }
+  }
+
+  @Test
   void pipelinedRequestsTakeEffectAndAreAnsweredInOrder() throws IOException {
     try (var served = Served.ready()) {
       var slow = new CompletableFuture<Response>();

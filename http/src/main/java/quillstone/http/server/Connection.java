@@ -6,6 +6,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -38,6 +39,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private static final int IDLE_STALLS = 120;
 
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+
+  /** The event that tells a connection that the server is about to close it. */
+  record Farewell() {}
 
   private final Channel channel;
   private final Gate gate;
@@ -94,6 +98,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       if (!working && (incoming != null || !channel.isWritable() || stalls >= IDLE_STALLS)) {
         var _ = channel.close();
       }
+    } else if (event instanceof Farewell && !closing && unanswered.isEmpty()) {
+      refuseWhateverComes();
     }
   }
 
@@ -101,6 +107,23 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     LOG.debug("Closing the connection from {}", channel.remoteAddress(), cause);
     var _ = channel.close();
+  }
+
+  /**
+   * A request may be on its way. Its client takes this 503 for the answer, and so knows that it did
+   * nothing. The input stays open, since a reset could make the client miss the answer.
+   */
+  private void refuseWhateverComes() {
+    closing = true;
+    FullHttpResponse response = refused(Gate.notReady(Gate.Phase.STOPPING)).reply().response();
+    HttpUtil.setKeepAlive(response, false);
+    var _ =
+        channel
+            .writeAndFlush(response)
+            .addListener(
+                _ -> {
+                  var _ = ((DuplexChannel) channel).shutdownOutput();
+                });
   }
 
   private Exchange.Stage admit(HttpRequest head) {

@@ -48,8 +48,7 @@ final class Gate {
     Target target = Target.parse(head.uri());
     Router.Endpoint endpoint = router.find(method, target);
     if (now != Phase.READY && (endpoint == null || !endpoint.route().early())) {
-      String state = now == Phase.STARTING ? "starting" : "stopping";
-      throw new ApiException(503, "node_not_ready_exception", "this node is " + state);
+      throw notReady(now);
     }
     if (endpoint == null) {
       throw router.miss(method, target);
@@ -72,6 +71,11 @@ final class Gate {
     }
     Parameters parameters = endpoint.bind(target);
     return new Pass(endpoint, parameters, caller, parameters.flag("pretty", false));
+  }
+
+  static ApiException notReady(Phase phase) {
+    String state = phase == Phase.STARTING ? "starting" : "stopping";
+    return new ApiException(503, "node_not_ready_exception", "this node is " + state);
   }
 
   private Caller identify(HttpHeaders headers) {

@@ -35,6 +35,9 @@ public final class HttpServer implements AutoCloseable {
    */
   private static final Duration LINGER = Duration.ofSeconds(1);
 
+  /** How long a client then gets to close its side, with any request that was on its way. */
+  private static final Duration FAREWELL = Duration.ofMillis(250);
+
   /**
    * Clients open connections by the thousand just as a busy loop's rounds grow long. At Netty's 16
    * a round, their first requests would wait for seconds.
@@ -124,6 +127,8 @@ public final class HttpServer implements AutoCloseable {
     while (worthWaiting(System.nanoTime() - start)) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
     }
+    connections.forEach(each -> each.pipeline().fireUserEventTriggered(new Connection.Farewell()));
+    connections.newCloseFuture().awaitUninterruptibly(FAREWELL.toMillis());
     connections.close().awaitUninterruptibly(DRAIN.toMillis());
     resources.close();
   }
