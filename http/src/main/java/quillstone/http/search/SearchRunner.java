@@ -27,7 +27,7 @@ record SearchRunner(Searches searches, Door door, int shardCount) {
    */
   private static final int MARGIN_DIVISOR = 10;
 
-  /** A node that has lately stalled for longer keeps up to this many times as much. */
+  /** A node that stalls for longer in overload keeps up to this many times as much. */
   private static final int MOST_MARGINS = 3;
 
   /** Going through thousands of buckets is too slow for an event loop. */

@@ -84,7 +84,7 @@ public final class Door {
   /** Whether a search with this timeout is worth parsing. */
   public synchronized boolean admitsSearch(long arrivalNanos, long timeoutNanos, long nowNanos) {
     long waitedNanos = nowNanos - arrivalNanos;
-    if (waitedNanos < LONGEST_STALL_NANOS && waitedNanos > stallNanos(nowNanos)) {
+    if (waitedNanos < LONGEST_STALL_NANOS && waitedNanos > fadedStallNanos(nowNanos)) {
       stallNanos = waitedNanos;
       stalledNanos = nowNanos;
     }
@@ -105,8 +105,16 @@ public final class Door {
     return waitedNanos <= Math.max(EXPIRED_PERCENT * timeoutNanos / 100, HARMLESS_NANOS);
   }
 
-  /** The longest that searches have lately waited to be read. An answer may wait as long. */
+  /**
+   * How long an answer may have to wait for its event loop, judging by the recent requests. It is 0
+   * unless searches are being shed: only then are many answered at their cutoff, where a stall makes
+   * them late. At other times an earlier cutoff would spoil more answers than it saved.
+   */
   public synchronized long stallNanos(long nowNanos) {
+    return shedding.isOn(nowNanos) ? fadedStallNanos(nowNanos) : 0;
+  }
+
+  private long fadedStallNanos(long nowNanos) {
     return stallNanos == 0
         ? 0
         : Math.max(0, stallNanos - (nowNanos - stalledNanos) / STALL_FADES_BY);

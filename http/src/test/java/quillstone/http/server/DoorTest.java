@@ -66,8 +66,12 @@ class DoorTest {
   void aStallIsRememberedForAWhileButAPauseIsNot() {
     var _ = admitsAfter(40 * MS);
     var _ = admitsAfter(900 * MS);
+    assertThat(door.stallNanos(now)).as("while none is shed").isZero();
+    shedOne();
     assertThat(door.stallNanos(now)).isEqualTo(40 * MS);
-    assertThat(door.stallNanos(now + 60_000 * MS)).isZero();
+    now += 60_000 * MS;
+    shedOne();
+    assertThat(door.stallNanos(now)).isZero();
   }
 
   private boolean admitsAfter(long waitedNanos) {

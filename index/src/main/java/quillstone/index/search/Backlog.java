@@ -50,7 +50,7 @@ final class Backlog {
     int lateStreak;
     int limit = Integer.MAX_VALUE;
     boolean flooded;
-    long lateNanos;
+    long troubledNanos;
   }
 
   private final Map<Kind, Line> lines = new HashMap<>();
@@ -93,13 +93,14 @@ final class Backlog {
     line.costlyStreak =
         ranNanos == 0 ? COSTLY_STREAK : Math.min(COSTLY_STREAK, line.costlyStreak + 1);
     long timeNanos = work.remainingNanos();
-    if (nowNanos - line.lateNanos - MEMORY_NANOS > timeNanos) {
+    if (nowNanos - line.troubledNanos - MEMORY_NANOS > timeNanos) {
       line.lateStreak = 0;
       line.limit = Integer.MAX_VALUE;
       line.flooded = false;
     }
     if (line.present >= line.limit) {
       line.flooded = true;
+      line.troubledNanos = nowNanos;
       return false;
     }
     add(new Entry(work, line, timeNanos, ranNanos));
@@ -138,7 +139,7 @@ final class Backlog {
     entry.ranNanos += ranNanos;
     if (!entry.late && isLate(entry)) {
       entry.late = true;
-      line.lateNanos = nowNanos;
+      line.troubledNanos = nowNanos;
       line.lateStreak = Math.min(LATE_STREAK, line.lateStreak + 1);
       if (line.lateStreak == LATE_STREAK) {
         line.limit = Math.max(1, Math.min(line.limit, line.present) / 2);
