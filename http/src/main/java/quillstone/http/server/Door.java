@@ -31,8 +31,11 @@ public final class Door {
 
   private static final int LASTING_REFUSALS = 100;
 
-  /** In lasting overload: enough for 640 puts a second that each take 100 ms. */
-  private static final int MAX_PUTS = 64;
+  /** In lasting overload, one put may be in flight for every so many searches. */
+  private static final int SEARCHES_PER_PUT = 4;
+
+  /** Enough for 160 puts a second that each take 100 ms. */
+  private static final int PUTS_ALWAYS = 16;
 
   /** A longer stall was a pause of the whole process, which says nothing of the next. */
   private static final long LONGEST_STALL_NANOS = MILLISECONDS.toNanos(100);
@@ -142,7 +145,7 @@ public final class Door {
    * may wait, as they must while the controllers change their leader.
    */
   public synchronized boolean beginPut(long nowNanos) {
-    if (puts >= MAX_PUTS
+    if (puts >= Math.max(PUTS_ALWAYS, searches / SEARCHES_PER_PUT)
         && shedding.isOn(nowNanos)
         && shedding.lengthNanos() > LASTING_NANOS
         && shedding.count > LASTING_REFUSALS) {

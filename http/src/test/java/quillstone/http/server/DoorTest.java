@@ -55,6 +55,7 @@ class DoorTest {
       shedOne();
     }
     assertThat(door.beginPut(now)).isFalse();
+    IntStream.range(0, 400).forEach(_ -> door.searchBegan());
     IntStream.range(0, 950).forEach(_ -> door.putEnded());
     assertThat(door.beginPut(now)).as("with few in flight").isTrue();
 
