@@ -23,8 +23,8 @@ final class Backlog {
   /** A search is late when it has only this share of its time left. */
   private static final double LATE_SHARE = 0.35;
 
-  /** Lateness and refusals are forgotten this long after the search's own time has passed. */
-  private static final long MEMORY_NANOS = SECONDS.toNanos(1);
+  /** Lateness and refusals are forgotten after about this long. */
+  private static final long MEMORY_NANOS = SECONDS.toNanos(5);
 
   /** A costly search. */
   static final class Entry {
@@ -50,6 +50,7 @@ final class Backlog {
     int lateStreak;
     int limit = Integer.MAX_VALUE;
     boolean flooded;
+    long refusedNanos;
     long troubledNanos;
   }
 
@@ -96,10 +97,11 @@ final class Backlog {
     if (nowNanos - line.troubledNanos - MEMORY_NANOS > timeNanos) {
       line.lateStreak = 0;
       line.limit = Integer.MAX_VALUE;
-      line.flooded = false;
     }
+    line.flooded &= nowNanos - line.refusedNanos < MEMORY_NANOS;
     if (line.present >= line.limit) {
       line.flooded = true;
+      line.refusedNanos = nowNanos;
       line.troubledNanos = nowNanos;
       return false;
     }

@@ -55,7 +55,7 @@ class BacklogTest {
     assertThat(admitted(80, 225)).isEqualTo(1);
     assertThat(admitted(80, 30_000)).as("with a long timeout").isEqualTo(10);
     assertThat(admitted(3, 225)).as("of another kind").isEqualTo(10);
-    now += 2_000 * MS;
+    now += 6_000 * MS;
     assertThat(admitted(80, 225)).isEqualTo(10);
   }
 
