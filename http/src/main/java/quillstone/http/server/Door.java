@@ -110,8 +110,8 @@ public final class Door {
 
   /**
    * How long an answer may have to wait for its event loop, judging by the recent requests. It is 0
-   * unless searches are being shed: only then are many answered at their cutoff, where a stall makes
-   * them late. At other times an earlier cutoff would spoil more answers than it saved.
+   * unless searches are being shed: only then are many answered at their cutoff, where a stall
+   * makes them late. At other times an earlier cutoff would spoil more answers than it saved.
    */
   public synchronized long stallNanos(long nowNanos) {
     return shedding.isOn(nowNanos) ? fadedStallNanos(nowNanos) : 0;

@@ -5,7 +5,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -37,12 +36,6 @@ public final class HttpServer implements AutoCloseable {
 
   /** How long a client then gets to close its side, with any request that was on its way. */
   private static final Duration FAREWELL = Duration.ofMillis(250);
-
-  /**
-   * Clients open connections by the thousand just as a busy loop's rounds grow long. At Netty's 16
-   * a round, their first requests would wait for seconds.
-   */
-  private static final int ACCEPTS_AT_ONCE = 1024;
 
   private final Settings settings;
   private final Router router;
@@ -89,9 +82,6 @@ public final class HttpServer implements AutoCloseable {
     ChannelFuture bound =
         threads
             .server()
-            .option(
-                ChannelOption.RECVBUF_ALLOCATOR,
-                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(ACCEPTS_AT_ONCE))
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(new Initializer())
             .bind(settings.address().resolve())

@@ -5,6 +5,8 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -41,6 +43,7 @@ public final class SocketThreads implements AutoCloseable {
         .channel(epoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true)
         .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+        .option(ChannelOption.RECVBUF_ALLOCATOR, acceptingAll())
         .childOption(ChannelOption.TCP_NODELAY, true);
   }
 
@@ -50,6 +53,17 @@ public final class SocketThreads implements AutoCloseable {
         .group(group)
         .channel(epoll ? EpollSocketChannel.class : NioSocketChannel.class)
         .option(ChannelOption.TCP_NODELAY, true);
+  }
+
+  /**
+   * On epoll Netty would accept one connection in each round of the loop. Clients open them by the
+   * thousand just as a busy loop's rounds grow long, so their first requests would wait for
+   * seconds.
+   */
+  private static RecvByteBufAllocator acceptingAll() {
+    return new ServerChannelRecvByteBufAllocator()
+        .respectMaybeMoreData(false)
+        .maxMessagesPerRead(ACCEPT_BACKLOG);
   }
 
   @Override
