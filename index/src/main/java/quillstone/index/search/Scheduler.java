@@ -32,6 +32,9 @@ final class Scheduler implements AutoCloseable {
    */
   private static final long WORTH_WAKING_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
+  /** A turn that was long by the clock mostly waited for the processor, and earns no more. */
+  private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
+
   private static final long MIN_FIRST_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
   private static final long MAX_FIRST_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
   private static final int FIRST_TURN_IN_MEANS = 10;
@@ -190,7 +193,7 @@ final class Scheduler implements AutoCloseable {
     }
     long now = System.nanoTime();
     if (arrivals > arrivalsBefore || !fresh.isEmpty()) {
-      nextCostlyNanos = now + (long) ((now - start) * pausePerTurn);
+      nextCostlyNanos = now + Math.min(MAX_PAUSE_NANOS, (long) ((now - start) * pausePerTurn));
     }
     backlog.settle(entry, progress, now - start, firstTurnNanos(), now);
     boolean roomToSplit = progress == Progress.UNFINISHED && backlog.size() < maxCostlyRunning;
