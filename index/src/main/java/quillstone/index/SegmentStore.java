@@ -58,6 +58,9 @@ final class SegmentStore implements ShardStore, AutoCloseable {
 
   private final Workers copier = new Workers("index-copy", 1);
 
+  /** The log is replayed from its last checkpoint, and later commits may have most of that. */
+  private volatile boolean replaying = true;
+
   SegmentStore(Archive archive, Segments segments, Ledger ledger, Upkeep upkeep, int applyThreads) {
     this.archive = archive;
     this.segments = segments;
@@ -108,7 +111,8 @@ final class SegmentStore implements ShardStore, AutoCloseable {
       List<Change> piece = List.copyOf(changes.subList(from, to));
       pieces.add(
           watched(
-              threads.run(() -> ledger.apply(prepare(piece))), () -> shardsOf(piece, Change::key)));
+              threads.run(() -> ledger.apply(prepare(unlessHeld(piece)))),
+              () -> shardsOf(piece, Change::key)));
     }
     return CompletableFuture.allOf(pieces.toArray(CompletableFuture<?>[]::new));
   }
@@ -184,6 +188,27 @@ final class SegmentStore implements ShardStore, AutoCloseable {
     writers.close();
     largeWriter.close();
     readers.close();
+  }
+
+  /** Spares the analysis of changes that would not be kept, until a whole piece is new. */
+  private List<Change> unlessHeld(List<Change> changes) throws IOException {
+    if (!replaying) {
+      return changes;
+    }
+    var unheld = new ArrayList<Change>();
+    try (Snapshot snapshot = ledger.pin()) {
+      for (Change change : changes) {
+        Key key = change.key();
+        Place place = snapshot.held().contains(key.shard()) ? snapshot.locate(key) : null;
+        if (place == null || change.version().isAbove(place.held().row().version())) {
+          unheld.add(change);
+        }
+      }
+    }
+    if (unheld.size() == changes.size()) {
+      replaying = false;
+    }
+    return unheld;
   }
 
   private List<Prepared> prepare(List<Change> changes) throws IOException {

@@ -12,11 +12,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.zip.CRC32;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -44,6 +46,32 @@ class DurabilityTest {
   @AfterEach
   void close() throws IOException {
     index.close();
+  }
+
+  @Test
+  void aFoldIsCommittedUnaskedAndAReplayOfItsChangesAddsNothing(@TempDir Path own)
+      throws IOException {
+    try (var small = new TestIndex(own, changes.archive, 1 << 20)) {
+      byte[] manifest = Files.readAllBytes(own.resolve("manifest"));
+      List<Change> folded = changes.puts(10, "sealed");
+      small.apply(folded);
+      // Several times what the recent changes hold, so that the first are folded.
+      for (int i = 0; i < 40; i++) {
+        small.apply(List.of(changes.put("long" + i, "filler ".repeat(50_000))));
+      }
+      Awaitility.await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> !Arrays.equals(manifest, Files.readAllBytes(own.resolve("manifest"))));
+
+      small.restart();
+      assertThat(small.ids(SEALED)).hasSize(10);
+      double before = small.meters.get("quillstone.index.recent.bytes").gauge().value();
+      small.apply(folded);
+      assertThat(small.meters.get("quillstone.index.recent.bytes").gauge().value())
+          .isEqualTo(before);
+      small.apply(List.of(folded.getLast(), changes.takedown("d0")));
+      assertThat(small.ids(SEALED)).hasSize(9);
+    }
   }
 
   @Test

@@ -112,9 +112,13 @@ public final class Commits implements AutoCloseable {
     thread.close();
   }
 
-  /** The sources of a merge stay on the disk until a commit, and an idle node is asked for none. */
+  /**
+   * The sources of a merge stay on the disk until a commit, and an idle node is asked for none. A
+   * fold that a commit has named need not be made again from the log after a crash.
+   */
   private void sweep() throws IOException {
-    if (durable.stream().anyMatch(Segment::isRetired)) {
+    if (durable.stream().anyMatch(Segment::isRetired)
+        || !ledger.peek().shards().stream().allMatch(shard -> durable.containsAll(shard.files()))) {
       write();
     }
   }
