@@ -110,9 +110,7 @@ final class SegmentStore implements ShardStore, AutoCloseable {
       Workers threads = bytes > LARGE_PIECE_BYTES ? largeWriter : writers;
       List<Change> piece = List.copyOf(changes.subList(from, to));
       pieces.add(
-          watched(
-              threads.run(() -> ledger.apply(prepare(unlessHeld(piece)))),
-              () -> shardsOf(piece, Change::key)));
+          watched(threads.run(() -> keep(unlessHeld(piece))), () -> shardsOf(piece, Change::key)));
     }
     return CompletableFuture.allOf(pieces.toArray(CompletableFuture<?>[]::new));
   }
@@ -211,12 +209,14 @@ final class SegmentStore implements ShardStore, AutoCloseable {
     return unheld;
   }
 
-  private List<Prepared> prepare(List<Change> changes) throws IOException {
+  private void keep(List<Change> changes) throws IOException, InterruptedException {
     var prepared = new ArrayList<Prepared>(changes.size());
     for (Change change : changes) {
       prepared.add(Prepared.of(change, archive.mapping(), analyzer));
     }
-    return prepared;
+    if (!prepared.isEmpty()) {
+      ledger.apply(prepared);
+    }
   }
 
   private CompletableFuture<List<Head>> headsOf(int shard, Reading<List<Held>> page) {
