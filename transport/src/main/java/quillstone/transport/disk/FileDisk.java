@@ -23,6 +23,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.runtime.Disk;
 import quillstone.model.runtime.DiskGate;
 import quillstone.model.runtime.DurableFiles;
@@ -127,13 +128,23 @@ public final class FileDisk implements Disk, AutoCloseable {
         });
   }
 
+  /**
+   * Freeing a large file's pages and blocks takes tens of milliseconds, which every write would
+   * wait out. That happens when its last handle closes, so one is kept for the other thread.
+   */
   @Override
   public CompletableFuture<Void> delete(String name) {
     return change(
         () -> {
           forget(name);
-          Files.deleteIfExists(folder.resolve(name));
-          DurableFiles.syncFolder(folder);
+          Path path = folder.resolve(name);
+          FileChannel last = openIfPossible(path);
+          try {
+            Files.deleteIfExists(path);
+            DurableFiles.syncFolder(folder);
+          } finally {
+            closeAside(last);
+          }
         });
   }
 
@@ -160,6 +171,22 @@ public final class FileDisk implements Disk, AutoCloseable {
       appending.put(name, file);
     }
     return file;
+  }
+
+  private static @Nullable FileChannel openIfPossible(Path path) {
+    try {
+      return FileChannel.open(path, READ);
+    } catch (IOException _) {
+      return null;
+    }
+  }
+
+  private void closeAside(@Nullable FileChannel file) {
+    try {
+      reader.execute(() -> IOUtils.closeWhileHandlingException(file));
+    } catch (RejectedExecutionException _) {
+      IOUtils.closeWhileHandlingException(file);
+    }
   }
 
   private void forget(String name) throws IOException {
