@@ -45,7 +45,7 @@ public record ReplicationSettings(
           /* batchBytes= */ MIB,
           /* pageSize= */ 2048,
           /* lingerNanos= */ MILLISECONDS.toNanos(4),
-          /* graceNanos= */ MILLISECONDS.toNanos(12),
+          /* graceNanos= */ MILLISECONDS.toNanos(6),
           /* coordinatorBytes= */ 256L * MIB,
           /* evidenceNanos= */ MILLISECONDS.toNanos(25),
           /* clockSlots= */ 65_536,

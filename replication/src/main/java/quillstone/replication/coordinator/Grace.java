@@ -9,7 +9,7 @@ import quillstone.model.runtime.Loop;
 /** Decides how long to wait for a third replica once two have replied. */
 final class Grace {
   /** However slow the first two were, a write must have time left for its mark. */
-  private static final int MAX_GRACES = 16;
+  private static final int MAX_GRACES = 32;
 
   /** A node that misses one grace may just have been unlucky. */
   private static final int MISSES_OF_THE_SILENT = 3;

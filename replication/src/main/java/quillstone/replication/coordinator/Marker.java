@@ -13,9 +13,15 @@ import quillstone.control.shards.ShardCommand.MarkInView;
 import quillstone.control.shards.ShardOutcome;
 import quillstone.model.runtime.Loop;
 
-/** Commits marks at the controllers. Those that arrive during one commit share the next. */
+/** Commits marks at the controllers. Those that find it busy share the next command. */
 final class Marker {
   private static final long ATTEMPT_NANOS = MILLISECONDS.toNanos(500);
+
+  /**
+   * The controllers commit one entry at a time. A command that waits there joins the next entry,
+   * while one that waits here for an answer has just missed it.
+   */
+  private static final int MAX_COMMANDS = 3;
 
   private record Wanted(MarkInView mark, BooleanSupplier stillWanted, Runnable onCommitted) {}
 
@@ -23,7 +29,7 @@ final class Marker {
   private final Controllers controllers;
   private final Counter committed;
   private List<Wanted> waiting = new ArrayList<>();
-  private boolean committing;
+  private int commands;
 
   Marker(Loop loop, Controllers controllers, MeterRegistry meters) {
     this.loop = loop;
@@ -34,7 +40,7 @@ final class Marker {
   /** Tries for as long as the mark is wanted, unless its view turns out to be over. */
   void commit(MarkInView mark, BooleanSupplier stillWanted, Runnable onCommitted) {
     waiting.add(new Wanted(mark, stillWanted, onCommitted));
-    if (!committing) {
+    if (commands < MAX_COMMANDS) {
       submit();
     }
   }
@@ -42,8 +48,8 @@ final class Marker {
   private void submit() {
     List<Wanted> batch = waiting.stream().filter(w -> w.stillWanted.getAsBoolean()).toList();
     waiting = new ArrayList<>();
-    committing = !batch.isEmpty();
-    if (committing) {
+    if (!batch.isEmpty()) {
+      commands++;
       var command = new AddMarks(batch.stream().map(Wanted::mark).toList());
       loop.when(
           controllers.submit(command, ATTEMPT_NANOS),
@@ -55,10 +61,12 @@ final class Marker {
                 batch.get(i).onCommitted.run();
               }
             }
+            commands--;
             submit();
           },
           _ -> {
             waiting.addAll(0, batch);
+            commands--;
             submit();
           });
     }
