@@ -9,6 +9,7 @@ import quillstone.model.search.Task;
 public interface ShardSearcher {
   /** One task, and the way back to whoever asked. Its methods may be called on any thread. */
   interface Job {
+    /** Once the job is abandoned, it may be any task. */
     Task task();
 
     ShardSet shards();

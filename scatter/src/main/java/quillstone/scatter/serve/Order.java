@@ -1,5 +1,6 @@
 package quillstone.scatter.serve;
 
+import java.util.List;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import org.jspecify.annotations.Nullable;
@@ -15,8 +16,10 @@ import quillstone.scatter.message.Request;
  * by the responder's loop, but any thread may read what was asked and whether it is cancelled.
  */
 public final class Order {
-  private final Request.Errand errand;
-  private final Task task;
+  private static final Parcel NOTHING = new Parcel(new Task.Measure(List.of()));
+
+  private volatile Request.Errand errand;
+  private volatile Task task;
   private final long cutoffNanos;
   private final Shipment shipment;
   private ShardSet open;
@@ -118,6 +121,9 @@ public final class Order {
 
   void cancel() {
     cancelled = true;
+    // A slow search may hold this order for seconds yet, and the collector would copy its query.
+    errand = new Request.Errand(id(), NOTHING, ShardSet.EMPTY, 0, 0, 0);
+    task = NOTHING.task();
     unsent = null;
     unsentDeclines = ShardSet.EMPTY;
     open = ShardSet.EMPTY;
