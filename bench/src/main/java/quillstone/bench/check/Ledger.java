@@ -139,6 +139,11 @@ public final class Ledger {
         recentlyAcknowledged.removeFirst().previous = null;
       }
     }
+    Entry previous = entry.previous;
+    if (status == Status.REFUSED && previous != null && previous.status == Status.REFUSED) {
+      // A hit on a revision that has no entry is unwritten too, and overload makes long chains.
+      entry.previous = previous.previous;
+    }
     entry.status = status;
   }
 

@@ -80,7 +80,7 @@ public final class Dispatcher {
     peers = new Peers(post, tuning.routing().silenceNanos(), meters);
     router = new Router(level, network.self(), loop, maps, peers, tuning);
     errands = new Errands(level, loop, post, router, meters);
-    hedges = new HedgePolicy(tuning.hedging());
+    hedges = new HedgePolicy(tuning.hedging(), loop.nanos());
     reviewer = new Reviewer(router, errands, hedges, meters);
     departures = new Departures(loop, this::launch);
     tickDueNanos = loop.nanos();
@@ -165,7 +165,7 @@ public final class Dispatcher {
       gather.start(nowNanos);
       gather.setUnplaced(gaps);
       running.add(gather);
-      hedges.earn(gather);
+      hedges.earn(gather, nowNanos);
       boolean whole = gather.missing().equals(all);
       for (Router.Leg leg : legs) {
         if (whole) {

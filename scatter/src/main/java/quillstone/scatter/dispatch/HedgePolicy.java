@@ -1,5 +1,6 @@
 package quillstone.scatter.dispatch;
 
+import quillstone.model.search.Task;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import quillstone.scatter.Tuning;
@@ -15,8 +16,11 @@ final class HedgePolicy {
   /** A hedge of at most this share of a task's shards costs next to nothing. */
   private static final double SMALL_SHARE = 0.04;
 
-  /** The budget can save up for hedging this many whole tasks. */
+  /** The budget can save up for hedging this many whole tasks, */
   private static final int SAVED_TASKS = 40;
+
+  /** or what it earns in this time, if that is more. One node's stall makes many tasks late at once. */
+  private static final double SAVING_NANOS = MILLISECONDS.toNanos(2_000);
 
   private static final long STRAGGLER_NANOS = MILLISECONDS.toNanos(3);
 
@@ -24,10 +28,16 @@ final class HedgePolicy {
   private double delayNanos;
   private double savedTasks;
 
+  /** What was earned of late, each part fading with its age. */
+  private double recentTasks;
+
+  private long earnedNanos;
+
   /** The shards of a whole task. */
   private int widest = 1;
 
-  HedgePolicy(Tuning.Hedging tuning) {
+  HedgePolicy(Tuning.Hedging tuning, long nowNanos) {
+    earnedNanos = nowNanos;
     this.tuning = tuning;
     this.delayNanos = tuning.delay().maxNanos();
     this.savedTasks = tuning.budget() > 0 ? SAVED_TASKS : 0;
@@ -80,15 +90,19 @@ final class HedgePolicy {
     delayNanos = tuning.delay().clamp(delayNanos * factor);
   }
 
-  void earn(Gather gather) {
+  void earn(Gather gather, long nowNanos) {
     widest = Math.max(widest, gather.size());
-    savedTasks = Math.min(SAVED_TASKS, savedTasks + tuning.budget() * gather.size() / widest);
+    double earned = tuning.budget() * gather.size() / widest;
+    recentTasks = earned + recentTasks / (1 + (nowNanos - earnedNanos) / SAVING_NANOS);
+    earnedNanos = nowNanos;
+    savedTasks = Math.min(Math.max(SAVED_TASKS, recentTasks), savedTasks + earned);
   }
 
-  /** Large hedges leave half the budget alone, so that they never starve the small ones. */
+  /** Large hedges leave a reserve for small ones, and for surveys, which many queries wait for. */
   boolean tryTake(int shards, Gather gather) {
     double cost = (double) shards / widest;
-    double reserve = isSmall(shards, gather) ? 0 : SAVED_TASKS / 2.0;
+    boolean first = isSmall(shards, gather) || gather.parcel().task() instanceof Task.Measure;
+    double reserve = first ? 0 : SAVED_TASKS / 2.0;
     if (savedTasks - cost < reserve) {
       return false;
     }

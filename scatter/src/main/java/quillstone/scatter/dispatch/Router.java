@@ -31,7 +31,7 @@ final class Router {
   private static final double SPARE_FACTOR = 50;
 
   /** A peer that is about to get a message anyway is preferred by this much. */
-  private static final double COMPANY_FACTOR = 100;
+  private static final double COMPANY_FACTOR = 20;
 
   /**
    * The dearest queries cost 20 times the average. Where an average one keeps a leaf busy for
