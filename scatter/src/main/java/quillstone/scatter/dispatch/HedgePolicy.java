@@ -84,6 +84,14 @@ final class HedgePolicy {
     return Math.max(paced, delayNanos());
   }
 
+  /** Whether a hedge at this peer would probably be late itself. */
+  boolean isTooBusy(Peer peer, Gather gather, long nowNanos) {
+    long lateNanos = Math.max(2 * gather.paceNanos(), tuning.delay().maxNanos() / 2);
+    return tuning.relative()
+        && peer.target().level() == Level.LEAF
+        && peer.isSlowerThan(lateNanos, nowNanos);
+  }
+
   /** Moves the delay towards its share. The clamp keeps a sick node from switching hedges off. */
   void observe(boolean late) {
     double factor = late ? 1 + STEP : 1 - STEP * LATE_SHARE;

@@ -32,10 +32,9 @@ final class Layout {
 
   private final List<Source> sources = new ArrayList<>();
   private final List<List<Source>> byShard;
-  private final List<ShardSet> groups;
+  private final List<ShardSet> groupByShard;
 
   private Layout(ShardMap map, List<Copyset> groups, Level level) {
-    this.groups = groups.stream().map(Copyset::shards).toList();
     var held = new LinkedHashMap<NodeId, List<ShardSet>>();
     for (Copyset group : groups) {
       group
@@ -53,7 +52,9 @@ final class Layout {
           byNode.put(node, source);
         });
     byShard = new ArrayList<>(Collections.nCopies(map.shardCount(), List.of()));
+    groupByShard = new ArrayList<>(Collections.nCopies(map.shardCount(), ShardSet.EMPTY));
     for (Copyset group : groups) {
+      group.shards().forEach(shard -> groupByShard.set(shard, group.shards()));
       List<Source> holders = group.nodes().stream().map(byNode::get).toList();
       group.shards().forEach(shard -> byShard.set(shard, holders));
     }
@@ -89,8 +90,16 @@ final class Layout {
     return sources;
   }
 
-  /** The sets of shards that have the same sources. */
-  List<ShardSet> groups() {
+  /** Cuts the shards into sets that have the same sources, and leaves out those with none. */
+  List<ShardSet> divide(ShardSet shards) {
+    var groups = new ArrayList<ShardSet>();
+    ShardSet left = shards;
+    for (int shard = left.next(0); shard >= 0; shard = left.next(shard + 1)) {
+      if (!sourcesOf(shard).isEmpty()) {
+        groups.add(groupByShard.get(shard).intersect(left));
+        left = left.minus(groups.getLast());
+      }
+    }
     return groups;
   }
 

@@ -116,13 +116,18 @@ final class Peer {
   double weight(long nowNanos) {
     double delay = 1 + expectedNanos(nowNanos) / LATENCY_GRAIN_NANOS;
     double backlog = 1 + (openAttempts - parkedAttempts) * 100.0 / warmthPercent;
-    return warmthPercent / (delay * backlog * backlog * backlog * backlog);
+    return warmthPercent / (delay * delay * backlog * backlog * backlog * backlog);
   }
 
   /** How long its next answer is likely to take. */
   double expectedNanos(long nowNanos) {
     double remembered = latencyNanos / (1 + (nowNanos - latencyAtNanos) / LATENCY_HALF_LIFE_NANOS);
     return isAwaited() ? Math.max(remembered, (double) quietNanos(nowNanos)) : remembered;
+  }
+
+  /** Whether an errand sent now would probably take longer than this. */
+  boolean isSlowerThan(long nanos, long nowNanos) {
+    return !owesOnlyParked() && expectedNanos(nowNanos) > nanos;
   }
 
   void considered(long nowNanos) {

@@ -49,7 +49,11 @@ final class Reviewer {
     }
     Function<Peer, ShardSet> barred = peer -> gather.barredFrom(peer, nowNanos);
     ShardSet stranded = ask(gather, unplaced, Reason.REROUTE, barred, nowNanos);
-    ShardSet exhausted = ask(gather, late.minus(unplaced), Reason.HEDGE, barred, nowNanos);
+    // A replica with a queue of its own would gain nothing, and all three would end up doing
+    // every search of their copyset.
+    Function<Peer, ShardSet> barredOrBusy =
+        peer -> hedges.isTooBusy(peer, gather, nowNanos) ? gather.missing() : barred.apply(peer);
+    ShardSet exhausted = ask(gather, late.minus(unplaced), Reason.HEDGE, barredOrBusy, nowNanos);
     gather.setUnplaced(!stranded.isEmpty());
     if (stranded.union(exhausted).equals(gather.missing())
         && gather.attempts().stream().noneMatch(Attempt::isQueued)) {

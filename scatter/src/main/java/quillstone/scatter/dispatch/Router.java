@@ -1,5 +1,6 @@
 package quillstone.scatter.dispatch;
 
+import java.util.Collections;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
@@ -156,30 +157,34 @@ final class Router {
       ShardSet shards, Layout layout, Function<Peer, ShardSet> avoided, List<Leg> legs) {
     long nowNanos = loop.nanos();
     var deal = new Deal();
-    for (ShardSet group : layout.groups()) {
-      ShardSet wanted = group.intersect(shards);
-      if (!wanted.isEmpty()) {
-        deal.add(
-            wanted,
-            layout.sourcesOf(wanted.next(0)).stream()
-                .map(source -> peers.consider(source, nowNanos))
-                .filter(peer -> peer.isHeard() && !avoided.apply(peer).intersects(wanted))
-                .toList());
-      }
+    for (ShardSet wanted : layout.divide(shards)) {
+      deal.add(
+          wanted,
+          layout.sourcesOf(wanted.next(0)).stream()
+              .map(source -> peers.consider(source, nowNanos))
+              .filter(peer -> peer.isHeard() && !avoided.apply(peer).intersects(wanted))
+              .toList());
     }
     legs.addAll(deal.legs(shardNanos, nowNanos));
     return shards.minus(ShardSet.unionOf(legs, Leg::shards));
   }
 
-  /** Greedy: a peer drawn for one shard takes all that it can. Returns what is left. */
+  /**
+   * Greedy: a peer drawn for one shard takes all that it can. Returns what is left. The order is
+   * random, since in any fixed one the same peers would always have the most to offer.
+   */
   private ShardSet cover(
       ShardSet shards, Layout layout, Function<Peer, ShardSet> avoided, List<Leg> legs) {
     ShardSet left = shards;
-    for (int shard = left.next(0); shard >= 0; shard = left.next(shard + 1)) {
-      Leg leg = draw(shard, left, layout, avoided);
-      if (leg != null) {
-        legs.add(leg);
-        left = left.minus(leg.shards);
+    List<ShardSet> groups = layout.divide(shards);
+    Collections.shuffle(groups, loop.random());
+    for (ShardSet group : groups) {
+      for (int shard = group.next(0); shard >= 0; shard = group.next(shard + 1)) {
+        Leg leg = left.contains(shard) ? draw(shard, left, layout, avoided) : null;
+        if (leg != null) {
+          legs.add(leg);
+          left = left.minus(leg.shards);
+        }
       }
     }
     return left;

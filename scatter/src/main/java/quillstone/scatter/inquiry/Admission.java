@@ -27,6 +27,9 @@ final class Admission {
   private static final double USED_TARGET = 0.42;
   private static final double BULK_TARGET_NANOS = MILLISECONDS.toNanos(45);
 
+  /** Above this it falls whatever the bulk does: a few overloaded nodes hold up every query. */
+  private static final double USED_LIMIT = 0.62;
+
   /** How fast the share falls at twice the targets. A passing stall hardly moves it. */
   private static final double SHARE_PER_NANO = 1.5 / SECONDS.toNanos(1);
 
@@ -120,7 +123,8 @@ final class Admission {
 
   /** Hears how long rounds have lately taken to cover the bulk of their shards. */
   void observe(long bulkNanos, long nowNanos) {
-    double pressure = Math.min(bulkNanos / BULK_TARGET_NANOS, meanUsed / USED_TARGET);
+    double queueing = Math.min(bulkNanos / BULK_TARGET_NANOS, meanUsed / USED_TARGET);
+    double pressure = Math.max(queueing, meanUsed / USED_LIMIT);
     double step = SHARE_PER_NANO * Math.min(nowNanos - observedNanos, MAX_STEP_NANOS);
     share = Math.clamp(share + step * (1 - pressure), MIN_SHARE, 1);
     observedNanos = nowNanos;
