@@ -1,8 +1,8 @@
 package quillstone.scatter.dispatch;
 
-import quillstone.model.search.Task;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import quillstone.model.search.Task;
 import quillstone.scatter.Tuning;
 import quillstone.scatter.message.Level;
 
@@ -19,7 +19,9 @@ final class HedgePolicy {
   /** The budget can save up for hedging this many whole tasks, */
   private static final int SAVED_TASKS = 40;
 
-  /** or what it earns in this time, if that is more. One node's stall makes many tasks late at once. */
+  /**
+   * or what it earns in this time, if that is more. One node's stall makes many tasks late at once.
+   */
   private static final double SAVING_NANOS = MILLISECONDS.toNanos(2_000);
 
   private static final long STRAGGLER_NANOS = MILLISECONDS.toNanos(3);

@@ -1,9 +1,9 @@
 package quillstone.scatter.dispatch;
 
-import java.util.Collections;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;

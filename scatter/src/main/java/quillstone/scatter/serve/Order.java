@@ -1,8 +1,8 @@
 package quillstone.scatter.serve;
 
-import java.util.List;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.search.Task;
