@@ -16,6 +16,8 @@ bulks of 1,000 documents of 2 KB for 40 or 50 s, and a fifth sent takedowns one 
 | the same | 200 MB each | 1,000 | all 912 | 0.6 MB | One node had caught up into a log that it could not fold. |
 | and catching up stops at the floor | 200 MB each | 1,000 | all 757 | 4.9 MB | No node could fold: 1,000 tiny segments take about 8 MB. |
 | and 8 KiB counted for each shard | 200 MB each | 1,000 | all 721 | 6.6 MB | Every log trimmed. |
+| the same, at `908330a` | 200 MB each | 12 | 372, and at least one got 504 | 5.2 MB | A batch that also held puts had been declined whole. |
+| and such a batch is split, four runs | 200 MB each | 12 or 1,000 | all 2,281 | 5.3 MB | |
 
 ## Options
 
@@ -34,6 +36,8 @@ would never make room. So a merge that wins room back may borrow.
 ## What it costs
 
 - A survey does not carry sizes, so the puts of the last burst are declined at their store, and get 504
-  and not 429: 440 to 1,440 of them in these runs, against 3,558 before. A takedown in the same batch waits with them.
+  and not 429: up to 1,884 of them in these runs, against 3,558 before.
+- Three nodes on one file system each count only their own log. In one such run none could finish its
+  fold. Takedowns went on.
 - Erasure needs room for a second copy of a segment. With 12 shards on 200 MB that was more than was
   left, and it waited. The same holds on a large disk that is down to 5 GiB, for the largest segments.

@@ -10,10 +10,12 @@ import static quillstone.replication.Trio.puts;
 import static quillstone.replication.Trio.takedown;
 import static quillstone.testkit.world.Delay.SECONDS;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import quillstone.control.shards.ShardCommand.BeginMove;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.document.Outcome;
 
 /** Disks that fill sooner than they are measured, and sooner than their logs are trimmed. */
 class SmallDiskTest {
@@ -28,6 +30,15 @@ class SmallDiskTest {
     var _ = trio.write(puts("d", 5_000));
 
     trio.mustWrite(takedown("d0"));
+  }
+
+  @Test
+  void aTakedownDoesNotWaitWithThePutsOfItsBatch() {
+    shrinkDisks();
+    var writes = new ArrayList<>(List.of(takedown("filing")));
+    writes.addAll(puts("d", 2_000));
+
+    assertThat(trio.write(writes).getFirst()).isInstanceOf(Outcome.Written.class);
   }
 
   @Test

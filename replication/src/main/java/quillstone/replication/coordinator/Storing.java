@@ -1,14 +1,18 @@
 package quillstone.replication.coordinator;
 
+import static java.util.stream.Collectors.partitioningBy;
 import static quillstone.control.shards.Group.MAJORITY;
 import static quillstone.control.shards.Group.REPLICAS;
 
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.shards.Seat;
 import quillstone.control.shards.ShardCommand.MarkInView;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Outcome.Reason;
 import quillstone.model.freshness.LogPosition;
@@ -87,6 +91,24 @@ final class Storing implements Exchanges.Listener {
               .findFirst()
               .orElseThrow();
       graceTimer = quorums.grace.after(third, startNanos, () -> mark(third.node()));
+    }
+  }
+
+  /**
+   * Deletes and takedowns may use room that puts may not, so they go on in a batch of their own.
+   */
+  @Override
+  public void onDeclined(NodeId from, Reply.Obstacle obstacle) {
+    if (obstacle != Reply.Obstacle.DISK_FULL) {
+      return;
+    }
+    Collection<List<Item>> parts =
+        batch.items().stream()
+            .collect(partitioningBy(item -> item.change.action() == Action.PUT))
+            .values();
+    if (parts.stream().noneMatch(List::isEmpty) && end()) {
+      parts.forEach(
+          part -> new Storing(quorums, new Batch<>(batch.group(), batch.scope(), part)).start());
     }
   }
 
