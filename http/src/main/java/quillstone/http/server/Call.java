@@ -15,6 +15,9 @@ final class Call {
   private final Executor workers;
   private final Consumer<Reply> onReply;
 
+  /** Whether {@link #start} is running. Only the event loop looks at it. */
+  private boolean starting;
+
   /**
    * A response that is ready for the socket.
    *
@@ -22,7 +25,7 @@ final class Call {
    */
   record Reply(FullHttpResponse response, long heldBytes) {}
 
-  /** Calls {@code onReply} once, on the channel's event loop. */
+  /** Calls {@code onReply} once, on the channel's event loop, and perhaps within {@link #start}. */
   Call(
       Gate.Pass pass,
       Upload upload,
@@ -45,7 +48,9 @@ final class Call {
     if (upload.isLarge()) {
       workers.execute(this::handle);
     } else {
+      starting = true;
       handle();
+      starting = false;
     }
   }
 
@@ -67,7 +72,11 @@ final class Call {
 
   /** Runs on whichever thread completed the handler, which may be a core's: it only hands over. */
   private void respond(Response response) {
-    if (response.expectedBytes() <= Limits.SMALL_RESPONSE_BYTES) {
+    boolean small = response.expectedBytes() <= Limits.SMALL_RESPONSE_BYTES;
+    if (small && channel.eventLoop().inEventLoop() && starting) {
+      // A refusal, as a rule. As a task it would wait for all the reads of this round of the loop.
+      finish(render(response, 0));
+    } else if (small) {
       channel.eventLoop().execute(() -> finish(render(response, 0)));
     } else {
       workers.execute(

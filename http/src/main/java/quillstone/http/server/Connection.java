@@ -53,6 +53,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private @Nullable Exchange incoming;
 
   private boolean closing;
+  private boolean advancing;
+  private boolean advanceAgain;
   private int stalls;
 
   Connection(Channel channel, Gate gate, Resources resources) {
@@ -79,7 +81,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-    // Not at once: this event can fire from inside one of advance's own writes.
+    // Not at once: this event can fire from inside a write.
     channel.eventLoop().execute(this::advance);
   }
 
@@ -185,7 +187,24 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     return new Answered(new Call.Reply(renderer.render(Renderer.responseTo(refusal)), 0));
   }
 
+  /** A call may answer while it is being started. That asks for another pass, not a nested one. */
   private void advance() {
+    advanceAgain = true;
+    if (advancing) {
+      return;
+    }
+    advancing = true;
+    try {
+      while (advanceAgain) {
+        advanceAgain = false;
+        writeAndStart();
+      }
+    } finally {
+      advancing = false;
+    }
+  }
+
+  private void writeAndStart() {
     boolean wrote = false;
     while (!closing && !unanswered.isEmpty() && writeFirst(unanswered.element())) {
       wrote = true;
