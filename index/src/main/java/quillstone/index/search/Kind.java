@@ -40,9 +40,13 @@ record Kind(int features, int terms, int shards, int patience) {
         Math.ceilDiv(bits(Math.max(0, remainingNanos) / SECONDS.toNanos(1)), 3));
   }
 
+  boolean measures() {
+    return features == MEASURES;
+  }
+
   /** Whether it is known to be cheap as a rule, before any of it has been tried. */
   boolean isPlain() {
-    return features == MEASURES || ((features & ~POSITIONS) == 0 && terms <= PLAIN_TERMS);
+    return measures() || ((features & ~POSITIONS) == 0 && terms <= PLAIN_TERMS);
   }
 
   private static int bits(long number) {

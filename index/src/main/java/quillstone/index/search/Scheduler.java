@@ -2,9 +2,7 @@ package quillstone.index.search;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
@@ -42,7 +40,7 @@ final class Scheduler implements AutoCloseable {
 
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition workCame = lock.newCondition();
-  private final Queue<Work> fresh = new ArrayDeque<>();
+  private final Arrivals fresh = new Arrivals();
   private final Backlog backlog = new Backlog();
   private final int maxCostlyRunning;
   private final double pausePerTurn;
@@ -54,7 +52,7 @@ final class Scheduler implements AutoCloseable {
   private long startedNanos;
   private int costlyRunning;
   private long nextCostlyNanos = System.nanoTime();
-  private long arrivals;
+  private long batches;
   private long meanNanos = MIN_FIRST_TURN_NANOS / FIRST_TURN_IN_MEANS;
   private boolean closed;
 
@@ -75,8 +73,8 @@ final class Scheduler implements AutoCloseable {
     lock.lock();
     try {
       if (!closed && fresh.size() + backlog.size() < MAX_WAITING) {
-        arrivals++;
-        fresh.addAll(batch);
+        batches++;
+        batch.forEach(fresh::add);
         if (freshRunning == 0
             || needsHelp()
             || System.nanoTime() - startedNanos > WORTH_WAKING_NANOS) {
@@ -101,7 +99,9 @@ final class Scheduler implements AutoCloseable {
       lock.unlock();
     }
     workers.close();
-    fresh.forEach(Work::giveUp);
+    while (!fresh.isEmpty()) {
+      fresh.remove().giveUp();
+    }
     backlog.close();
   }
 
@@ -178,7 +178,7 @@ final class Scheduler implements AutoCloseable {
 
   private void runCostly(Backlog.Entry entry) {
     long start = System.nanoTime();
-    long arrivalsBefore = arrivals;
+    long batchesBefore = batches;
     Progress progress = Progress.DROPPED;
     nextCostlyNanos = start;
     if (backlog.isHopeless(entry)) {
@@ -192,7 +192,7 @@ final class Scheduler implements AutoCloseable {
       costlyRunning--;
     }
     long now = System.nanoTime();
-    if (arrivals > arrivalsBefore || !fresh.isEmpty()) {
+    if (batches > batchesBefore || !fresh.isEmpty()) {
       nextCostlyNanos = now + Math.min(MAX_PAUSE_NANOS, (long) ((now - start) * pausePerTurn));
     }
     backlog.settle(entry, progress, now - start, firstTurnNanos(), now);

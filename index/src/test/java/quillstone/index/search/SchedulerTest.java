@@ -8,7 +8,9 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import quillstone.model.search.Task;
 
 class SchedulerTest {
   private final AtomicInteger givenUp = new AtomicInteger();
@@ -48,6 +50,18 @@ class SchedulerTest {
 
     assertThat(mostRunning).hasValueBetween(1, 2);
     assertThat(givenUp).as("declined at the close").hasValue(50);
+  }
+
+  @Test
+  void surveysGoFirstAndOthersKeepTheirOrder() {
+    Kind measuring = Kind.of(new Task.Measure(List.of()), 1, 0);
+    Work survey = new FakeWork(measuring, () -> 0, () -> Work.Progress.ANSWERED, () -> {});
+    Work first = work(() -> true).getFirst();
+    Work second = work(() -> false).getFirst();
+    var arrivals = new Arrivals();
+    List.of(first, survey, second).forEach(arrivals::add);
+
+    assertThat(Stream.generate(arrivals::remove).limit(3)).containsExactly(survey, first, second);
   }
 
   private List<Work> work(BooleanSupplier turn) {
