@@ -1,5 +1,6 @@
 package quillstone.scatter;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.testkit.world.Delay.MICROS;
 import static quillstone.testkit.world.Delay.MILLIS;
@@ -16,6 +17,8 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Key;
+import quillstone.model.document.Stamp;
+import quillstone.model.document.Version;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Hit;
@@ -106,6 +109,34 @@ class ExactAnswersTest {
 
     cluster.assertExact(search, cluster.search(search));
     assertThat(cluster.count("repeats")).isEqualTo(1);
+  }
+
+  @Test
+  void aFloorGuessedFromASampleThatHoldsTheBestHitsLosesNone() {
+    var cluster = new SearchCluster(4, 120, 40);
+    // Shards 0 and 1, which are one sample in 20, have the eight shortest documents.
+    var documents = new ArrayList<Change>();
+    int[] held = new int[40];
+    for (int i = 0; documents.size() < 8 + 38; i++) {
+      Key key = Key.of("d" + i, 40);
+      if (held[key.shard()]++ < (key.shard() < 2 ? 4 : 1)) {
+        String source = "{\"body\":\"writ%s\"}".formatted(key.shard() < 2 ? "" : " of error");
+        documents.add(
+            new Change(key, new Version(false, 0, new Stamp(1, 1, i)), source.getBytes(UTF_8)));
+      }
+    }
+    cluster.write(documents);
+    Search search = Search.top(new Query.Term("body", "writ"), 20, Fetch.NOTHING);
+    List<String> best =
+        cluster.bruteForce.search(search, documents).hits().stream().map(Hit::id).toList();
+
+    for (int i = 0; i < 100; i++) {
+      Answer.Found found = cluster.search(search);
+      assertThat(found.coverage().partial()).isFalse();
+      assertThat(found.ranked().hits()).extracting(Hit::id).hasSize(20).isEqualTo(best);
+      cluster.world.runFor(10 * MILLIS);
+    }
+    assertThat(cluster.count("repeats")).as("floors that were too high").isBetween(1L, 20L);
   }
 
   @ParameterizedTest(name = "{0} hits change")

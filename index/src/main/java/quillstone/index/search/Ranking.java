@@ -15,7 +15,6 @@ import quillstone.model.document.Key;
 import quillstone.model.schema.Archive;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Hit;
-import quillstone.model.search.Search;
 import quillstone.model.search.Task;
 import quillstone.postings.rank.Match;
 
@@ -49,8 +48,7 @@ final class Ranking implements Tally {
 
   @Override
   public boolean takeShortcut(ShardSet shards, BooleanSupplier stop) {
-    Search search = task.search();
-    if (search.sort().isEmpty() && search.facets().isEmpty() && search.countUpTo() == 0) {
+    if (task.search().ranksOnly()) {
       matches = snapshot.derived().rank(task, shards, stop);
     }
     return matches != null;

@@ -23,4 +23,9 @@ public record Search(
   public static Search top(Query query, int limit, Fetch fetch) {
     return new Search(query, limit, List.of(), null, 0, List.of(), fetch);
   }
+
+  /** Whether it wants the best hits by score, and nothing about the other matches. */
+  public boolean ranksOnly() {
+    return sort.isEmpty() && facets.isEmpty() && countUpTo == 0;
+  }
 }

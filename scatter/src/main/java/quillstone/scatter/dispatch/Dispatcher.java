@@ -56,6 +56,7 @@ public final class Dispatcher {
   private final HedgePolicy hedges;
   private final Reviewer reviewer;
   private final Departures departures;
+  private final Departures express;
   private final List<Gather> running = new ArrayList<>();
   private Loop.Timer tick = () -> {};
   private long tickDueNanos;
@@ -83,6 +84,7 @@ public final class Dispatcher {
     hedges = new HedgePolicy(tuning.hedging(), loop.nanos());
     reviewer = new Reviewer(router, errands, hedges, meters);
     departures = new Departures(loop, this::launch);
+    express = new Departures(loop, this::launch);
     tickDueNanos = loop.nanos();
     graceEndsNanos = tickDueNanos;
     watchedNanos = tickDueNanos;
@@ -139,6 +141,11 @@ public final class Dispatcher {
   /** Where gathers are handed in. */
   public Departures departures() {
     return departures;
+  }
+
+  /** The same for gathers over few shards, which need not wait for a batch. */
+  public Departures express() {
+    return express;
   }
 
   public void cancel(Gather gather) {

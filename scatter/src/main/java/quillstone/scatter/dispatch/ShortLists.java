@@ -5,7 +5,7 @@ package quillstone.scatter.dispatch;
  * binomial: a node with 3 shards of 1,000 is asked for 4 hits of the top 20, not for 20. The
  * coordinator sees when a guess was too low, and asks again.
  */
-final class ShortLists {
+public final class ShortLists {
   /** At most this share of queries are asked again. */
   private static final double MISS_SHARE = 0.002;
 
@@ -14,7 +14,7 @@ final class ShortLists {
   private int lastLength;
 
   /** The hits to ask of a peer that has this share of the shards, or 0 for all. */
-  int length(int limit, double share) {
+  public int length(int limit, double share) {
     if (limit != lastLimit || share != lastShare) {
       lastLimit = limit;
       lastShare = share;

@@ -21,7 +21,12 @@ import quillstone.scatter.message.Part;
 final class Inquiry {
   /** What all of a coordinator's inquiries share. */
   record Context(
-      Loop loop, Allowance memory, Dispatcher dispatcher, TextPolicy text, Outcomes outcomes) {}
+      Loop loop,
+      Allowance memory,
+      Dispatcher dispatcher,
+      Pilot pilot,
+      TextPolicy text,
+      Outcomes outcomes) {}
 
   /** When text has a round of its own, ranking may take this share of the time. */
   private static final double RANKING_SHARE = 0.75;
@@ -88,20 +93,21 @@ final class Inquiry {
     finish(new Part(ShardSet.EMPTY, rejection, false));
   }
 
-  /** Ranks with short lists, and again without them if they turn out too short. */
+  /** Ranks with a floor and short lists, and again without them if too few hits come back. */
   private void rankExactly(Search wanted, long cutoffNanos, Consumer<Part> then) {
-    scatter(
-        wanted,
-        shards,
-        cutoffNanos,
-        true,
+    Consumer<Round> check =
         round -> {
           if (round.guessedWrong()) {
             rankAgain(wanted, cutoffNanos, round.exact(), then);
           } else {
             then.accept(round.exact());
           }
-        });
+        };
+    context.pilot.guess(
+        task(wanted),
+        evidence,
+        cutoffNanos,
+        task -> scatter(task, shards, cutoffNanos, true, check));
   }
 
   private void fetchText(Part ranked) {
@@ -111,7 +117,7 @@ final class Inquiry {
     }
     var text = new TextRound(search, ranked);
     scatter(
-        text.search(),
+        task(text.search()),
         text.shards(),
         deadlineNanos(),
         false,
@@ -120,7 +126,7 @@ final class Inquiry {
           if (whole != null) {
             finish(whole);
           } else {
-            Part none = Part.none(new Task.Rank(search, statistics, 0));
+            Part none = Part.none(task(search));
             rankAgain(search, deadlineNanos(), none, this::finish);
           }
         });
@@ -130,7 +136,7 @@ final class Inquiry {
   private void rankAgain(Search wanted, long cutoffNanos, Part fallback, Consumer<Part> then) {
     context.outcomes.repeated();
     scatter(
-        wanted,
+        task(wanted),
         shards,
         cutoffNanos,
         false,
@@ -140,9 +146,12 @@ final class Inquiry {
         });
   }
 
+  private Task.Rank task(Search wanted) {
+    return new Task.Rank(wanted, statistics, 0);
+  }
+
   private void scatter(
-      Search wanted, ShardSet over, long cutoffNanos, boolean shortLists, Consumer<Round> then) {
-    var task = new Task.Rank(wanted, statistics, 0);
+      Task.Rank task, ShardSet over, long cutoffNanos, boolean shortLists, Consumer<Round> then) {
     var round =
         new Round(
             task,

@@ -44,7 +44,13 @@ public final class Reception {
     var memory = Allowance.shareOfHeap();
     this.surveyor = new Surveyor(loop, memory, dispatcher, meters);
     this.context =
-        new Inquiry.Context(loop, memory, dispatcher, new TextPolicy(), new Outcomes(meters));
+        new Inquiry.Context(
+            loop,
+            memory,
+            dispatcher,
+            new Pilot(loop, memory, dispatcher),
+            new TextPolicy(),
+            new Outcomes(meters));
     this.nextBatchNanos = loop.nanos();
   }
 

@@ -54,11 +54,13 @@ final class Round implements Gather.Listener {
       heldBytes += bytes;
     }
     all = all.plus(part, task).withinTextLimit();
-    // Whatever a short list left out ranks below every hit that is here.
+    // Whatever a short list or a floor left out ranks below every hit that is here.
     boolean mayLackHits =
-        task instanceof Task.Rank rank && all.cut() && all.hits().size() < rank.search().limit();
+        task instanceof Task.Rank rank
+            && (all.cut() || rank.floor() > 0)
+            && all.hits().size() < rank.search().limit();
 
-    if (!mayLackHits) {
+    if (!mayLackHits || all.finding() instanceof Finding.Rejected) {
       exact = all;
     }
   }
