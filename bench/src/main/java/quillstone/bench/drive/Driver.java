@@ -211,7 +211,7 @@ public final class Driver {
     Duration length = step.length();
     boolean measured = step.measured();
     var arrivals = new Arrivals(step.rate(), plan.writesPerQuery(), nextSeed());
-    var watch = new Watch(recorder, measured);
+    var watch = new Watch(recorder);
     long lengthNanos = length.toNanos();
     double queries = step.rate() * lengthNanos / 1e9;
     long auditFromNanos = Math.max(0, lengthNanos - AUDITED_NANOS);
@@ -259,9 +259,10 @@ public final class Driver {
     private final ServerCounters servers = new ServerCounters(target);
     private long hedges = target.clientHedges();
 
-    Watch(Recorder recorder, boolean measured) {
+    Watch(Recorder recorder) {
       this.recorder = recorder;
-      this.readsServers = measured && leads && target.engine() == Engine.QUILLSTONE;
+      // In a warm-up too: the first reading opens a link to every node, and runs cold code there.
+      this.readsServers = leads && target.engine() == Engine.QUILLSTONE;
       if (readsServers) {
         var _ = servers.poll(_ -> {});
       }
