@@ -3,6 +3,7 @@ package quillstone.scatter.inquiry;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.testkit.world.Delay.MILLIS;
 
+import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,35 @@ class AdmissionTest {
     assertThat(admittedOf(100, 0)).isEqualTo(100);
 
     assertThat(admission.admit(150 * MILLIS, 5_000 * MILLIS, 150 * MILLIS)).isNotNull();
+  }
+
+  @Test
+  void queriesThatAreSlowWithoutQueueingAreNotRefused() {
+    assertThat(refusedOfSteadyStream(20 * MILLIS)).isZero();
+  }
+
+  @Test
+  void theSameQueriesAreRefusedWhenTheBulkOfTheirShardsIsSlow() {
+    assertThat(refusedOfSteadyStream(120 * MILLIS)).isPositive();
+  }
+
+  /** After a second to settle, offers 1,000 queries a second for four more. Each takes 140 ms. */
+  private int refusedOfSteadyStream(long bulkNanos) {
+    var inFlight = new ArrayDeque<Admission.Ticket>();
+    int refused = 0;
+    for (long now = 0; now < 5_000 * MILLIS; now += MILLIS) {
+      while (!inFlight.isEmpty() && now - inFlight.getFirst().arrivedNanos() >= 140 * MILLIS) {
+        inFlight.removeFirst().release(now);
+      }
+      admission.observe(bulkNanos, now);
+      Admission.Ticket ticket = admission.admit(now, now + 250 * MILLIS, now);
+      if (ticket != null) {
+        inFlight.add(ticket);
+      } else if (now >= 1_000 * MILLIS) {
+        refused++;
+      }
+    }
+    return refused;
   }
 
   private long admittedOf(int queries, long nowNanos) {
