@@ -89,6 +89,7 @@ patch: it was a new bug. `mutate` now checks for that.
 | Leftover text | A node kept a shard that it had been told to drop. | A file copy finished after the drop. |
 | Leftover text | The same. | A file copy finished after the shard was found corrupt, so the node did not count it among those to drop. |
 | Stuck shard | With one replica lost, only an override could go on. | Another took old damage in its log, or zeros from a power cut, for a loss of its own. |
+| Replicas differ | A write that got 504 stayed on one replica for good. | The replay put it back into a shard that had been rebuilt since, behind the place from which the peers followed. |
 | Stopped node | A node refused its own cluster. | A controller that knew of no cluster yet turned it away. |
 | Late answer | A search ended up to 2 ms after its deadline. | A round begun with less than a tick left ended at the next tick. |
 | Partial answer | One restarted node cost five shards of six. | Its request was lost, it answered pings, and with under a quarter of the shards back nothing counted as late. |

@@ -184,6 +184,20 @@ class FoundBySimulationTest {
   }
 
   @Test
+  void aWriteThatTheReplayBringsBackIntoARebuiltShardReachesThePeers() {
+    Write put = script.put();
+    script.strandOn(C, put);
+    script.drive(C).corruptShard(0);
+    script.world.runFor(SECONDS);
+    script.healAndRecover();
+
+    script.restart(C);
+
+    script.healAndRecover();
+    assertThat(script.get().body()).isEqualTo(put.body());
+  }
+
+  @Test
   void aSyncThatFailsAtStartAndShortensTheLogDoesNotHangTheReplay() {
     for (int round = 0; round < 20; round++) {
       long before = logBytes();

@@ -40,6 +40,11 @@ public final class Replica implements Prover {
   private final History history;
   private final Holdings holdings;
   private final CompletableFuture<Trimmer> trimmer = new CompletableFuture<>();
+  private ShardSet replayed = ShardSet.EMPTY;
+
+  /** The shards into which the replay has put changes from before they were rebuilt. */
+  private ShardSet revived = ShardSet.EMPTY;
+
   private @Nullable Duties duties;
   private volatile ReplicaStatus status =
       new ReplicaStatus(ShardSet.EMPTY, ShardSet.EMPTY, List.of());
@@ -92,7 +97,13 @@ public final class Replica implements Prover {
   }
 
   private void replay(List<Frame> frames, Runnable next) {
-    frames.forEach(history::add);
+    for (Frame frame : frames) {
+      history.add(frame);
+      for (Frame.Batch batch : frame.batches()) {
+        replayed = replayed.union(batch.shards());
+      }
+      revived = revived.union(frame.rebuilt().intersect(replayed));
+    }
     holdings.apply(frames, next);
   }
 
@@ -132,11 +143,12 @@ public final class Replica implements Prover {
     if (!booted.diskIsOld()) {
       holdings.learn(opened.knowledge().vouchedAt(local.self, opened.end()));
     }
-    // A blank seat's recovery may have been cut short just after it took a peer's files.
+    // A blank seat's recovery may have been cut short just after it took a peer's files. And
+    // peers that compared a shard after its rebuild have not seen what the replay revived.
     boolean suspect = booted.diskIsOld() || opened.damaged();
     waitFor("writing to its log");
     local.intake.recordRebuilt(
-        suspect ? holdings.held() : local.seating().blank(),
+        suspect ? holdings.held() : local.seating().blank().union(revived),
         () -> {
           duties = new Duties(local, this::publish);
           duties.start();
