@@ -45,7 +45,10 @@ final class Backlog {
   /** One kind's searches. */
   private static final class Line {
     final Queue<Entry> waiting = new ArrayDeque<>();
-    int present;
+
+    /** Those here that are not late. A late one is about to end, or its client has moved on. */
+    int hopeful;
+
     int costlyStreak;
     int lateStreak;
     int limit = Integer.MAX_VALUE;
@@ -99,7 +102,7 @@ final class Backlog {
       line.limit = Integer.MAX_VALUE;
     }
     line.flooded &= nowNanos - line.refusedNanos < MEMORY_NANOS;
-    if (line.present >= line.limit) {
+    if (line.hopeful >= line.limit) {
       line.flooded = true;
       line.refusedNanos = nowNanos;
       line.troubledNanos = nowNanos;
@@ -141,17 +144,18 @@ final class Backlog {
     entry.ranNanos += ranNanos;
     if (!entry.late && isLate(entry)) {
       entry.late = true;
+      line.hopeful--;
       line.troubledNanos = nowNanos;
       line.lateStreak = Math.min(LATE_STREAK, line.lateStreak + 1);
       if (line.lateStreak == LATE_STREAK) {
-        line.limit = Math.max(1, Math.min(line.limit, line.present) / 2);
+        line.limit = Math.max(1, Math.min(line.limit, line.hopeful) / 2);
       }
     }
     if (progress == Progress.UNFINISHED) {
       queue(entry);
       return;
     }
-    line.present--;
+    line.hopeful -= entry.late ? 0 : 1;
     size--;
     if (progress == Progress.ANSWERED && !entry.late) {
       line.lateStreak = 0;
@@ -173,7 +177,7 @@ final class Backlog {
   }
 
   private void add(Entry entry) {
-    entry.line.present++;
+    entry.line.hopeful++;
     size++;
     queue(entry);
   }

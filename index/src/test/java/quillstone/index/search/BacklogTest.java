@@ -84,6 +84,18 @@ class BacklogTest {
     assertThat(backlog.isHopeless(entry)).isTrue();
   }
 
+  @Test
+  void aClientThatSendsOneAfterAnotherIsNeverRefused() {
+    for (int i = 0; i < 10; i++) {
+      assertThat(backlog.offer(work(80, 225), 0, now)).isTrue();
+      if (i > 0) {
+        turn(Progress.DROPPED);
+      }
+      now += 220 * MS;
+      turn(Progress.UNFINISHED);
+    }
+  }
+
   private void runLate(int searches) {
     IntStream.range(0, searches).forEach(_ -> backlog.offer(work(80, 225), 0, now));
     now += 230 * MS;
