@@ -66,7 +66,10 @@ final class StatisticsCache {
   }
 
   private final Map<String, Entry> fields = new HashMap<>();
-  private final LinkedHashMap<Query.Term, Entry> terms = new LinkedHashMap<>(16, 0.75f, true);
+
+  /** Its table never grows, which would stall the loops of all coordinators at about one moment. */
+  private final LinkedHashMap<Query.Term, Entry> terms =
+      new LinkedHashMap<>(2 * MAX_TERMS, 0.75f, true);
 
   /** Returns what is known of the terms, and adds those that will soon be too old to a set. */
   Statistics lookUp(Collection<Query.Term> wanted, Set<Query.Term> toRefresh, long nowNanos) {
