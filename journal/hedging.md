@@ -36,6 +36,47 @@ changes in [shedding.md](shedding.md).
   messages, and a hedge of 5 shards costs about 50 µs against 120 µs for 500. Letting hedges and
   cancels share messages did not bring that row within its bound there.
 
+## What slow shards cost
+
+One pass ranks all of a node's shards, and on small shards a pass over 2 costs nearly as much as one
+over 200: both are cache misses in the same dictionaries. With 1% of shard searches slow, a query on
+15 machines makes 6 passes, 5 more for the slow shards themselves, and 7 for their hedges. One node
+at 16,800 queries a second, at `6d5c212`:
+
+| | no fault | slow shards |
+| --- | --- | --- |
+| searching, share of a core | 36% | 102% |
+| collecting garbage | 2% | 14% |
+| requests sent a second | 628 | 1,992 |
+
+Hedges now carry the floor, and wait for the next batch so as to share its messages. A cancelled
+order lets go of its query, which each slow search had kept alive through several collections.
+
+We did not make the injected fault cheaper, though it searches the slow shards in a pass of their
+own. Keeping a slow shard from holding back its neighbours would cost a real node the same.
+
+The first three seconds of the fault had 77% of the misses, as code that had never seen a partial
+answer was compiled anew. `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` compiles those paths
+from the start. The row rose from 94.7% to 98.1% and 97.0% with it, but the same nodes then missed
+28,000 queries a second without the fault, which they had met. Other changes went with it and the host
+was noisy, so it proves little either way, and the flags are not set.
+
+## Few nodes with costly shards
+
+With 48 nodes and 160 µs a shard, the dearest queries needed 195 ms of one thread, and simulated
+goodput was 140 of a possible 600. Leaves now report their time for a shard, and where an average job
+would pass 5 ms the router deals each copyset's shards among all three replicas.
+
+| how shards are dealt | goodput | lag | rack and pauses |
+| --- | --- | --- | --- |
+| evenly within each copyset | 506 | 98.6% | 96.9% |
+| one from each copyset in turn, and a replica that keeps declining is left alone for longer | 497 | 100% | 96.9% |
+| and fewer to a slower replica | 413 | 100% | 99.4% |
+| and fewer only to one that takes twice the mean. Kept. | 516 | 100% | 99.1% |
+
+The third row passed every test, but only because the tests run at 60% of a goodput that it had
+lowered: all dispatchers fled the same nodes at once.
+
 ## Answers that overlap
 
 A node's answer is merged over its shards, so it cannot be split if a hedge has answered some of
