@@ -131,8 +131,8 @@ public final class Dispatcher {
   }
 
   /**
-   * How long gathers have lately taken to cover the bulk of their shards. Every queue on the way is
-   * in it, and no straggler.
+   * How long gathers over most of the shards have lately taken to cover the bulk of them. Every
+   * queue on the way is in it, and no straggler.
    */
   public long bulkNanos() {
     return (long) bulkNanos;
@@ -309,7 +309,9 @@ public final class Dispatcher {
 
   private void end(Gather gather, boolean wanted) {
     if (!gather.isOver()) {
-      gather.bulkNanos(loop.nanos()).ifPresent(nanos -> bulkNanos += (nanos - bulkNanos) / 16);
+      if (2 * gather.size() > shardCount()) {
+        gather.bulkNanos(loop.nanos()).ifPresent(nanos -> bulkNanos += (nanos - bulkNanos) / 16);
+      }
       gather.attempts().forEach(errands::close);
       gather.end(wanted);
     }

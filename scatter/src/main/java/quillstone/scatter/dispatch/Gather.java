@@ -155,8 +155,8 @@ public final class Gather {
    * across its shards, so none of it can be used then, and the other shards are asked for again.
    */
   void offer(Part part, Attempt from, long nowNanos) {
-    if (part.finding() instanceof Finding.Rejected) {
-      // No other answer could change the outcome, so none is waited for.
+    if (part.finding() instanceof Finding.Rejected && missing.intersects(part.shards())) {
+      // One rejection rejects the whole task, so no other answer is waited for.
       listener.found(new Part(missing, part.finding(), false));
       missing = ShardSet.EMPTY;
       rejected = true;

@@ -57,9 +57,7 @@ final class Round implements Gather.Listener {
     // Whatever a short list or a floor left out ranks below every hit that is here.
     boolean mayLackHits =
         task instanceof Task.Rank rank
-            && (all.cut() || rank.floor() > 0)
-            && all.hits().size() < rank.search().limit();
-
+            && (floor() < rank.floor() || (all.cut() && all.hits().size() < rank.search().limit()));
     if (!mayLackHits || all.finding() instanceof Finding.Rejected) {
       exact = all;
     }
