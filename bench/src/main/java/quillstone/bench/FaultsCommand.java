@@ -13,14 +13,13 @@ import quillstone.bench.cluster.FaultTable;
 import quillstone.bench.drive.Experiments;
 import quillstone.bench.report.Report;
 import quillstone.bench.report.Step;
-import quillstone.bench.workload.Share;
 
 @Command(
     name = "faults",
     description =
         "Runs each standard fault in turn at 60%% of goodput, and judges it. With --url, `bench"
             + " pause` must run on every host.")
-final class FaultsCommand extends DrivingCommand {
+final class FaultsCommand extends JointCommand {
   @Option(
       names = "--goodput",
       required = true,
@@ -29,8 +28,6 @@ final class FaultsCommand extends DrivingCommand {
   private double goodput;
 
   @Mixin private TimetableOptions timetable = new TimetableOptions();
-  @Mixin private StartOption start = new StartOption();
-  @Mixin private ShareOption driver = new ShareOption();
 
   @Override
   Report.Kind kind() {
@@ -55,17 +52,12 @@ final class FaultsCommand extends DrivingCommand {
   }
 
   @Override
-  Share share() {
-    return driver.share();
-  }
-
-  @Override
   List<Step> run(Experiments experiments, Duration warmUp)
       throws IOException, InterruptedException {
     require(goodput > 0 && goodput <= 1e7, "--goodput must be from 0 to 1e7");
     boolean stopsNodes = faults().stream().anyMatch(Fault::stopsNodes);
-    long startNanos = start.nanos(share().count() == 1 && (isLocal() || !stopsNodes));
+    long startNanos = startNanos(stopsNodes && !isLocal());
     return experiments.faultTable(
-        timetable.slots(startNanos, warmUp), FaultTable.LOAD * goodput / share().count());
+        timetable.slots(startNanos, warmUp), ownPart(FaultTable.LOAD * goodput));
   }
 }

@@ -11,10 +11,9 @@ import picocli.CommandLine.Option;
 import quillstone.bench.drive.Experiments;
 import quillstone.bench.report.Report;
 import quillstone.bench.report.Step;
-import quillstone.bench.workload.Share;
 
 @Command(name = "run", description = "Offers a fixed rate, or each of several in turn.")
-final class RunCommand extends DrivingCommand {
+final class RunCommand extends JointCommand {
   @Option(
       names = "--rate",
       required = true,
@@ -40,10 +39,7 @@ final class RunCommand extends DrivingCommand {
       description = "The pause between rates.")
   private Duration rest = Duration.ZERO;
 
-  @Mixin private StartOption start = new StartOption();
-
   @Mixin private WriteOptions writes = new WriteOptions();
-  @Mixin private ShareOption driver = new ShareOption();
 
   @Override
   Report.Kind kind() {
@@ -56,17 +52,12 @@ final class RunCommand extends DrivingCommand {
   }
 
   @Override
-  Share share() {
-    return driver.share();
-  }
-
-  @Override
   List<Step> run(Experiments experiments, Duration warmUp)
       throws IOException, InterruptedException {
     require(
         rates.stream().allMatch(rate -> rate > 0 && rate <= 1e7), "--rate must be from 0 to 1e7");
     require(duration.isPositive(), "--duration must be above 0");
-    List<Double> own = rates.stream().map(rate -> rate / share().count()).toList();
-    return experiments.fixedRates(own, start.nanos(share().count() == 1), warmUp, duration, rest);
+    List<Double> own = rates.stream().map(this::ownPart).toList();
+    return experiments.fixedRates(own, startNanos(false), warmUp, duration, rest);
   }
 }

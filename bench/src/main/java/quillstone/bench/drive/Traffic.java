@@ -30,6 +30,11 @@ final class Traffic {
   private static final int PROBE_WORDS = 8;
   private static final int MAX_RETARGETS = 16;
 
+  /** Hears how a search ended. The answer is null if none came, or it was refused or wrong. */
+  private interface Judged {
+    void accept(Outcome outcome, @Nullable SearchAnswer answer, long sentNanos, long latencyNanos);
+  }
+
   private final Target target;
   private final Corpus corpus;
   private final Ledger ledger;
@@ -47,37 +52,37 @@ final class Traffic {
 
   void query(QuerySupply.Ready ready, long dueNanos, boolean audited, Recorder recorder) {
     TextQuery query = ready.query();
-    long sentNanos = System.nanoTime();
-    recorder.sent(false, sentNanos - dueNanos);
-    var _ =
-        target
-            .search(ready.body())
-            .whenComplete(
-                (response, _) -> {
-                  long latencyNanos = System.nanoTime() - dueNanos;
-                  SearchAnswer answer =
-                      response != null && response.ok()
-                          ? inspector.inspect(response, sentNanos)
-                          : null;
-                  double coverage = 1;
-                  if (answer != null) {
-                    coverage = answer.successful() / (double) answer.shards();
-                    answer.hits().stream().limit(1).forEach(hit -> writes.sawTopHit(hit.number()));
-                    if (audited && answer.isComplete()) {
-                      recorder.sample(new Audit.Sample(query, sentNanos, answer.hits()));
-                    }
-                  }
-                  Outcome outcome = outcome(response, answer, latencyNanos);
-                  recorder.query(query.queryClass(), outcome, dueNanos, latencyNanos, coverage);
-                });
+    search(
+        ready.body(),
+        dueNanos,
+        recorder,
+        (outcome, answer, sentNanos, latencyNanos) -> {
+          double coverage = 1;
+          if (answer != null) {
+            coverage = answer.successful() / (double) answer.shards();
+            answer.hits().stream().limit(1).forEach(hit -> writes.sawTopHit(hit.number()));
+            if (audited && answer.isComplete()) {
+              recorder.sample(new Audit.Sample(query, sentNanos, answer.hits()));
+            }
+          }
+          recorder.query(query.queryClass(), outcome, dueNanos, latencyNanos, coverage);
+        });
   }
 
   void hugeQuery(long dueNanos, Recorder recorder) {
+    search(
+        HugeQuery.requestBody(corpus),
+        dueNanos,
+        recorder,
+        (outcome, _, _, latencyNanos) -> recorder.hugeQuery(outcome, latencyNanos));
+  }
+
+  private void search(byte[] body, long dueNanos, Recorder recorder, Judged then) {
     long sentNanos = System.nanoTime();
     recorder.sent(false, sentNanos - dueNanos);
     var _ =
         target
-            .search(HugeQuery.requestBody(corpus))
+            .search(body)
             .whenComplete(
                 (response, _) -> {
                   long latencyNanos = System.nanoTime() - dueNanos;
@@ -85,7 +90,8 @@ final class Traffic {
                       response != null && response.ok()
                           ? inspector.inspect(response, sentNanos)
                           : null;
-                  recorder.hugeQuery(outcome(response, answer, latencyNanos), latencyNanos);
+                  then.accept(
+                      outcome(response, answer, latencyNanos), answer, sentNanos, latencyNanos);
                 });
   }
 
