@@ -1,24 +1,16 @@
 package quillstone.cli.cluster;
 
-import static java.util.stream.Collectors.toSet;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import quillstone.cli.text.TextLines;
-import quillstone.model.cluster.Role;
 
 /** Writes the configuration files of a cluster on any list of hosts. */
 @Command(
@@ -78,9 +70,9 @@ final class PlanCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     var _ = archive.archive(); // Refuses a bad definition before anything is written.
-    var given = new HashMap<Layout.Place, Set<Role>>();
-    List<Layout.Place> places = readPlaces(given);
-    var layout = new Layout(places, given, coordinators);
+    HostList list = HostList.read(hosts, port);
+    List<Layout.Place> places = list.places();
+    var layout = new Layout(places, list.roles(), coordinators);
     Files.createDirectories(out);
     if (archive.mapping != null) {
       Files.write(out.resolve("mapping.json"), Files.readAllBytes(archive.mapping));
@@ -107,42 +99,5 @@ final class PlanCommand implements Callable<Integer> {
     Files.write(out.resolve("coordinators.txt"), urls);
     System.out.printf("Wrote the files of %d nodes to %s.%n", places.size(), out);
     return 0;
-  }
-
-  private List<Layout.Place> readPlaces(Map<Layout.Place, Set<Role>> given) throws IOException {
-    var places = new ArrayList<Layout.Place>();
-    var nodesOnHost = new HashMap<String, Integer>();
-    List<String> lines = TextLines.readAll(hosts);
-    for (int i = 0; i < lines.size(); i++) {
-      String line = lines.get(i).strip();
-      if (line.isEmpty() || line.startsWith("#")) {
-        continue;
-      }
-      String where = hosts + ", line " + (i + 1) + ": ";
-      String[] words = line.split("\\s+", -1);
-      if (words.length < 2 || words.length > 3 || !words[0].matches(NodeOptions.NAME_PATTERN)) {
-        throw new IOException(
-            where + "expected a host and a rack, with a space between, and perhaps roles");
-      }
-      int nth = nodesOnHost.merge(words[0], 1, Integer::sum);
-      int first = port + 2 * (nth - 1);
-      places.add(
-          new Layout.Place(
-              nth == 1 ? words[0] : words[0] + "_" + nth, words[1], words[0], first, first + 1));
-      if (words.length == 3) {
-        given.put(places.getLast(), roles(words[2], where));
-      }
-    }
-    return places;
-  }
-
-  private static Set<Role> roles(String list, String where) throws IOException {
-    try {
-      return Stream.of(list.toUpperCase(Locale.ROOT).split(",", -1))
-          .map(Role::valueOf)
-          .collect(toSet());
-    } catch (IllegalArgumentException e) {
-      throw new IOException(where + "roles are data, coordinator and controller, not " + list, e);
-    }
   }
 }

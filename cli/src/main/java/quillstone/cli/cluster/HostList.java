@@ -1,0 +1,61 @@
+package quillstone.cli.cluster;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import quillstone.cli.text.TextLines;
+import quillstone.model.cluster.Role;
+
+/**
+ * The operator's list of hosts. Each line has a host, its rack and perhaps roles, and is one node.
+ *
+ * @param roles of those places whose line names any
+ */
+record HostList(List<Layout.Place> places, Map<Layout.Place, Set<Role>> roles) {
+  /** Each node of a host takes the next two ports from {@code firstPort}. */
+  static HostList read(Path file, int firstPort) throws IOException {
+    var places = new ArrayList<Layout.Place>();
+    var roles = new HashMap<Layout.Place, Set<Role>>();
+    var nodesOnHost = new HashMap<String, Integer>();
+    List<String> lines = TextLines.readAll(file);
+    for (int i = 0; i < lines.size(); i++) {
+      String line = lines.get(i).strip();
+      if (line.isEmpty() || line.startsWith("#")) {
+        continue;
+      }
+      String where = file + ", line " + (i + 1) + ": ";
+      String[] words = line.split("\\s+", -1);
+      if (words.length < 2 || words.length > 3 || !words[0].matches(NodeOptions.NAME_PATTERN)) {
+        throw new IOException(
+            where + "expected a host and a rack, with a space between, and perhaps roles");
+      }
+      String host = words[0];
+      int nth = nodesOnHost.merge(host, 1, Integer::sum);
+      int port = firstPort + 2 * (nth - 1);
+      places.add(
+          new Layout.Place(nth == 1 ? host : host + "_" + nth, words[1], host, port, port + 1));
+      if (words.length == 3) {
+        roles.put(places.getLast(), parseRoles(words[2], where));
+      }
+    }
+    return new HostList(places, roles);
+  }
+
+  private static Set<Role> parseRoles(String list, String where) throws IOException {
+    try {
+      return Stream.of(list.toUpperCase(Locale.ROOT).split(",", -1))
+          .map(Role::valueOf)
+          .collect(toSet());
+    } catch (IllegalArgumentException e) {
+      throw new IOException(where + "roles are data, coordinator and controller, not " + list, e);
+    }
+  }
+}
