@@ -15,6 +15,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.system.harness.Http;
 import quillstone.system.harness.RunningCluster;
 
@@ -65,6 +67,30 @@ class CommandLineTest {
             "line 6: the text is not UTF-8",
             "2 loaded, 4 failed");
     assertThat(api.match("walrus", "10s").ids()).containsExactlyInAnyOrder("a1", "7");
+  }
+
+  @Test
+  void takedownReadsAFileWithAnyLineEnds() throws IOException {
+    Path file = Files.writeString(scratch.resolve("ids"), "end-1\rend-2\r\nend-3\nend-4\r");
+
+    assertThat(quillstone("takedown", "--dir", cluster.folder(), "--file", file).expectSuccess())
+        .contains("4 taken down");
+
+    for (int i = 1; i <= 4; i++) {
+      assertThat(api.get("/archive/_takedown/end-" + i + "?timeout=20s").status()).isEqualTo(200);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"d1\"", "d1\tsealed", "d1\u00A0", "\u200Bd1", "d1,"})
+  void takedownRefusesAFileWithAnIdThatIsProbablyNotMeant(String line) throws IOException {
+    Path file = Files.writeString(scratch.resolve("ids"), "spared\r\n" + line + "\r\n");
+
+    var result = quillstone("takedown", "--dir", cluster.folder(), "--file", file);
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.output()).contains("line 2: the id ");
+    assertThat(api.get("/archive/_takedown/spared?timeout=20s").status()).isEqualTo(404);
   }
 
   @Test

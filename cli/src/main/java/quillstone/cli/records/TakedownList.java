@@ -10,6 +10,7 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quillstone.cli.text.Terminal;
 import quillstone.cli.text.TextLines;
@@ -27,6 +28,18 @@ record TakedownList(List<Entry> entries, @Nullable Seal seal) {
   private static final int FORMAT = 1;
   private static final ObjectMapper JSON =
       new ObjectMapper(Json.FACTORY.copy()).enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+  private record Doubt(Pattern pattern, String what) {}
+
+  /** Any id can be taken down, so a stray character would silently leave the right one up. */
+  private static final List<Doubt> DOUBTS =
+      List.of(
+          new Doubt(Pattern.compile("^\\p{Z}|\\p{Z}$"), "starts or ends with a space"),
+          new Doubt(
+              Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]"),
+              "has a tab or an invisible character"),
+          new Doubt(Pattern.compile("^[\"'\\[]"), "starts with a quote or a bracket"),
+          new Doubt(Pattern.compile("[,;]$"), "ends with a comma or a semicolon"));
 
   /**
    * One line.
@@ -84,10 +97,11 @@ record TakedownList(List<Entry> entries, @Nullable Seal seal) {
     if (line.stripLeading().startsWith("{")) {
       return JSON.readTree(line);
     }
-    // Any id can be taken down, so a stray space would silently leave the right one up.
-    if (!line.equals(line.strip())) {
-      throw new BadLineException(
-          "the id starts or ends with a space: remove it, or write the line as {\"_id\": \"...\"}");
+    for (Doubt doubt : DOUBTS) {
+      if (doubt.pattern.matcher(line).find()) {
+        throw new BadLineException(
+            "the id " + doubt.what + ": remove it, or write the line as {\"_id\": \"...\"}");
+      }
     }
     return JSON.createObjectNode().put("_id", line);
   }

@@ -16,8 +16,8 @@ import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The lines of a UTF-8 file, plain or gzipped. A bad line can be named, and the next one still
- * read.
+ * The lines of a UTF-8 file, plain or gzipped, that end with LF, CRLF or CR. A bad line can be
+ * named, and the next one still read.
  */
 public final class TextLines implements AutoCloseable {
   private static final int MAX_LINE_BYTES = 32 << 20;
@@ -82,14 +82,16 @@ public final class TextLines implements AutoCloseable {
     boolean ended = false;
     while (!ended && fill()) {
       int start = position;
-      while (position < limit && buffer[position] != '\n') {
+      while (position < limit && buffer[position] != '\n' && buffer[position] != '\r') {
         position++;
       }
       if (bytes.size() <= MAX_LINE_BYTES) {
         bytes.write(buffer, start, position - start);
       }
       ended = position < limit;
-      position += ended ? 1 : 0;
+    }
+    if (ended && buffer[position++] == '\r' && fill() && buffer[position] == '\n') {
+      position++;
     }
     return decode(bytes);
   }
@@ -117,8 +119,7 @@ public final class TextLines implements AutoCloseable {
     }
     try {
       String line = UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes.toByteArray())).toString();
-      return line.substring(
-          line.startsWith("\uFEFF") ? 1 : 0, line.length() - (line.endsWith("\r") ? 1 : 0));
+      return line.startsWith("\uFEFF") ? line.substring(1) : line;
     } catch (CharacterCodingException _) {
       throw new BadLineException("the text is not UTF-8: save the file as UTF-8");
     }
