@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -23,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Protocol;
 import quillstone.model.wire.Codec;
+import quillstone.testkit.net.Loopback;
 import quillstone.transport.net.Address;
 import quillstone.transport.net.LinkSecurity;
 import quillstone.transport.net.TcpNetwork;
@@ -104,7 +103,7 @@ class LinkTest {
   }
 
   private Address listen(String name, LinkSecurity security) throws IOException {
-    Address address = freeAddress();
+    Address address = new Address(Loopback.HOST, Loopback.freePort());
     TcpNetwork network = network(name, address, security);
     network.listen(WORDS, loop, (_, words) -> heard.add(words));
     network.bind(address);
@@ -112,7 +111,7 @@ class LinkTest {
   }
 
   private void tell(Address b, LinkSecurity security, String words) throws IOException {
-    TcpNetwork network = network("a", freeAddress(), security);
+    TcpNetwork network = network("a", new Address(Loopback.HOST, Loopback.freePort()), security);
     network.learn(new NodeId("b"), b);
     network.port(WORDS).send(new NodeId("b"), words);
   }
@@ -121,11 +120,5 @@ class LinkTest {
     networks.add(
         new TcpNetwork(new NodeId(name), address, security, threads, new SimpleMeterRegistry()));
     return networks.getLast();
-  }
-
-  private static Address freeAddress() throws IOException {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return new Address("127.0.0.1", socket.getLocalPort());
-    }
   }
 }

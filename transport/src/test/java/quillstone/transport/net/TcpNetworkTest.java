@@ -8,7 +8,6 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -23,6 +22,7 @@ import org.junit.jupiter.api.Timeout;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Protocol;
 import quillstone.model.wire.Codec;
+import quillstone.testkit.net.Loopback;
 import quillstone.transport.fault.Fault;
 import quillstone.transport.fault.Faults;
 import quillstone.transport.fault.FaultyNetwork;
@@ -79,7 +79,7 @@ class TcpNetworkTest {
 
   @Test
   void carriesSmallAndLargeMessagesAndRepliesWithoutKnowingTheCaller() throws Exception {
-    Peer b = new Peer("b", freeAddress());
+    Peer b = new Peer("b", new Address(Loopback.HOST, Loopback.freePort()));
     Peer a = knowing(b);
     byte[] large = new byte[20 << 20];
     new Random(1).nextBytes(large);
@@ -99,7 +99,7 @@ class TcpNetworkTest {
 
   @Test
   void reachesAPeerAgainAfterItRestarts() throws Exception {
-    Peer b = new Peer("b", freeAddress());
+    Peer b = new Peer("b", new Address(Loopback.HOST, Loopback.freePort()));
     Peer a = knowing(b);
     a.send(b, 1);
     assertThat(b.next()).isEqualTo(1);
@@ -116,7 +116,7 @@ class TcpNetworkTest {
 
   @Test
   void aCutDropsOneDirectionUntilItIsCleared() throws Exception {
-    Peer b = new Peer("b", freeAddress());
+    Peer b = new Peer("b", new Address(Loopback.HOST, Loopback.freePort()));
     Peer a = knowing(b);
     a.send(b, 0);
     assertThat(b.next()).isZero();
@@ -132,7 +132,7 @@ class TcpNetworkTest {
 
   @Test
   void hangsUpOnAnotherWireVersionAWrongNameOrNoiseAndServesOthers() throws Exception {
-    Peer b = new Peer("b", freeAddress());
+    Peer b = new Peer("b", new Address(Loopback.HOST, Loopback.freePort()));
     var stranger = new NodeId("x");
     var frames = new ArrayList<ByteBuffer>();
     frames.add(
@@ -159,14 +159,8 @@ class TcpNetworkTest {
   }
 
   private Peer knowing(Peer other) throws IOException {
-    Peer peer = new Peer("a", freeAddress());
+    Peer peer = new Peer("a", new Address(Loopback.HOST, Loopback.freePort()));
     peer.tcp.learn(other.id, other.address);
     return peer;
-  }
-
-  private static Address freeAddress() throws IOException {
-    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return new Address(socket.getInetAddress().getHostAddress(), socket.getLocalPort());
-    }
   }
 }

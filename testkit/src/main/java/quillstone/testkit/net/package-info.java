@@ -1,0 +1,2 @@
+/** For tests that open real sockets. */
+package quillstone.testkit.net;
