@@ -20,6 +20,7 @@ import quillstone.checker.history.Event.Phase;
 import quillstone.checker.history.HistoryFile;
 import quillstone.checker.judge.Judge;
 import quillstone.checker.load.Endpoint;
+import quillstone.checker.load.Workload.Pressure;
 
 /** The command line. */
 @Command(
@@ -65,16 +66,26 @@ public final class Checker {
   int remote(
       @Mixin Trial trial,
       @Option(names = "--url", split = ",", required = true) List<String> urls,
-      @Option(names = "--collection", defaultValue = "archive") String collection)
+      @Option(names = "--collection", defaultValue = "archive") String collection,
+      @Option(
+              names = "--overload",
+              description = "End with a flood of costly searches, and a surge.")
+          boolean overload)
       throws IOException, InterruptedException {
     Path dir = trial.createDir();
     List<Endpoint> coordinators = urls.stream().map(Endpoint::new).toList();
     Trial.Harm harm =
-        (_, history) -> {
+        (workload, history) -> {
           Instant end = Instant.now().plusSeconds(trial.seconds);
           while (Instant.now().isBefore(end) && !Files.exists(dir.resolve("stop"))) {
             history.accept(Phase.of("under load"));
             Thread.sleep(5000);
+          }
+          if (overload) {
+            history.accept(Phase.of("costly searches"));
+            workload.overload(Pressure.COSTLY_SEARCHES);
+            history.accept(Phase.of("surge"));
+            workload.overload(Pressure.SURGE);
           }
         };
     var subject = new Trial.Subject(collection, () -> coordinators, List::of);

@@ -84,7 +84,11 @@ final class Trial {
       throws IOException, InterruptedException, StuckException {
     var status = new Status(subject.coordinators());
     status.awaitHealthy();
-    String tag = "q" + Long.toString(System.currentTimeMillis() / 1000, Character.MAX_RADIX);
+    // Runs that start in the same second differ by their seeds.
+    long unique =
+        System.currentTimeMillis() / 1000 * Character.MAX_RADIX
+            + Math.floorMod(seed, Character.MAX_RADIX);
+    String tag = "q" + Long.toString(unique, Character.MAX_RADIX);
     int allKeys = Math.ceilDiv(keys, Search.WIDE) * Search.WIDE;
     history.accept(new Header(Header.FORMAT, tag, allKeys, status.placement().size(), seed));
     var clients = new Clients(subject.collection(), tag, history);

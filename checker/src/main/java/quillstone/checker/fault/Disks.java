@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 
@@ -47,6 +49,42 @@ record Disks(LocalCluster cluster, Random random) {
     int depth = folder(name).getNameCount();
     Path part = pick(files.stream().map(file -> file.getName(depth)).distinct().toList());
     Path victim = pick(files.stream().filter(file -> file.getName(depth).equals(part)).toList());
+    return corrupt(victim);
+  }
+
+  /** Damages every other file of saved rows, and says how. */
+  List<String> corruptRows(String name) throws IOException {
+    var damage = new ArrayList<String>();
+    List<Path> files = rowsIn(folder(name));
+    for (int i = 0; i < files.size(); i += 2) {
+      damage.add(corrupt(files.get(i)));
+    }
+    return damage;
+  }
+
+  /** Swaps a node's saved rows for those in the old copies of some nodes, and counts these. */
+  int replaceRows(String name, List<String> donors) throws IOException {
+    for (Path file : rowsIn(folder(name))) {
+      Files.delete(file);
+    }
+    for (String donor : donors) {
+      for (Path file : rowsIn(oldCopy(donor))) {
+        Path target = folder(name).resolve(oldCopy(donor).relativize(file));
+        Files.copy(file, target, StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
+    return rowsIn(folder(name)).size();
+  }
+
+  private static List<Path> rowsIn(Path folder) throws IOException {
+    try (var all = Files.walk(folder)) {
+      return all.filter(file -> file.toString().endsWith(".rows") && file.toFile().length() > 0)
+          .sorted()
+          .toList();
+    }
+  }
+
+  private String corrupt(Path victim) throws IOException {
     int how = random.nextInt(4);
     if (how == 0) {
       Files.delete(victim);

@@ -51,5 +51,17 @@ public enum Fault {
   /** A node is killed and then drained, so its replicas are rebuilt. It returns with stale ones. */
   REBUILD_LOST_NODE,
   /** A node is added, and another lags meanwhile. */
-  ADD_NODE
+  ADD_NODE,
+  /** A node returns with its own saved rows of long ago, and a peer's, in place of its newest. */
+  OLD_ROWS,
+  /** A node returns with half of its files of saved rows damaged, cut short or removed. */
+  DAMAGED_ROWS,
+  /** The controllers' leader returns at once, on an empty disk. */
+  EMPTY_LEADER,
+  /** The trio are stopped with SIGTERM and started again, one after another. */
+  ROLLING_RESTART,
+  /** Twenty times the load, while one of the trio lags. */
+  SURGE,
+  /** A flood of costly searches. */
+  COSTLY_SEARCHES
 }

@@ -8,6 +8,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import quillstone.checker.load.Endpoint;
 public final class LocalCluster implements AutoCloseable {
   private static final String BACKUP = "backup";
   private static final String TAKEDOWNS = "takedowns.ndjson";
+  private static final Duration TIME_TO_EXIT = Duration.ofMinutes(1);
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private final int port;
@@ -142,8 +144,21 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Returns once the processes are gone, and their files and ports are free. */
   void kill(List<String> names) throws IOException, InterruptedException {
-    signal("KILL", names);
+    end("KILL", names);
+  }
+
+  /** Asks a node to stop, and returns as {@link #kill} does. */
+  void stop(String name) throws IOException, InterruptedException {
+    end("TERM", List.of(name));
+  }
+
+  private void end(String signal, List<String> names) throws IOException, InterruptedException {
+    signal(signal, names);
+    Instant deadline = Instant.now().plus(TIME_TO_EXIT);
     while (names.stream().anyMatch(this::isRunning)) {
+      if (Instant.now().isAfter(deadline)) {
+        throw new IOException(names + " did not exit after SIG" + signal);
+      }
       Thread.sleep(10);
     }
     // A process has no command line from the moment that it starts to give its memory back.

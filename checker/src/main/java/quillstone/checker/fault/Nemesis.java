@@ -18,6 +18,7 @@ import quillstone.checker.history.Event;
 import quillstone.checker.history.Event.Phase;
 import quillstone.checker.load.BackupReader;
 import quillstone.checker.load.Workload;
+import quillstone.checker.load.Workload.Pressure;
 
 /**
  * Runs faults one after another, with victims drawn from a seed. The cluster must heal after each,
@@ -151,7 +152,45 @@ public final class Nemesis {
       case DRAIN -> drain(c, rack, trio.getFirst());
       case REBUILD_LOST_NODE -> rebuild(c, rack, trio.getFirst());
       case ADD_NODE -> addNode(cluster.node(c).rack(), trio.getFirst());
+      case OLD_ROWS -> oldRows(c, trio.getFirst());
+      case DAMAGED_ROWS -> {
+        strikes.kill(List.of(c));
+        disks.corruptRows(c).forEach(damage -> out.accept("  " + damage));
+        cluster.start(List.of(c));
+      }
+      case EMPTY_LEADER -> returnEmpty(leader);
+      case ROLLING_RESTART -> {
+        for (String node : trio) {
+          strikes.announce(List.of(node));
+          cluster.stop(node);
+          cluster.start(List.of(node));
+          status.awaitHealthy();
+        }
+      }
+      case SURGE -> {
+        strikes.makeStale(c);
+        workload.overload(Pressure.SURGE);
+        cluster.clearFaults(List.of(c));
+      }
+      case COSTLY_SEARCHES -> {
+        strikes.announce(List.of());
+        workload.overload(Pressure.COSTLY_SEARCHES);
+      }
     }
+  }
+
+  private void oldRows(String node, String peer) throws IOException, InterruptedException {
+    strikes.announce(List.of(node, peer));
+    for (String name : List.of(node, peer)) {
+      if (!disks.hasCopy(name)) {
+        disks.copy(name);
+      }
+    }
+    strikes.hold();
+    strikes.kill(List.of(node));
+    int files = disks.replaceRows(node, List.of(node, peer));
+    out.accept("  gave %s %d old files of saved rows".formatted(node, files));
+    cluster.start(List.of(node));
   }
 
   private void drain(String node, List<String> rack, String peer)

@@ -67,6 +67,9 @@ public sealed interface Event {
   /** An answer that the manual does not allow, or a document that no client wrote. */
   record Garbled(long id, String problem, String body) implements Event {}
 
+  /** What came back for a request that was wrong on purpose. {@code reason} may be empty. */
+  record Mistaken(String mistake, int status, long micros, String reason) implements Event {}
+
   /** Something that a healed cluster should have done, and did not in all the time it was given. */
   record Stuck(String what) implements Event {}
 }

@@ -23,7 +23,9 @@ public record Search(
     SECOND_PAGE,
     SNIPPETS,
     FACETS,
-    COUNT
+    COUNT,
+    /** Facets, for a query with hundreds of words that no document has. Sent only in floods. */
+    COSTLY
   }
 
   /** Asks patiently for all of the {@link #WIDE} documents from a key, or nothing. */
@@ -48,7 +50,7 @@ public record Search(
   public long position(int key, long put) {
     long merit =
         switch (shape) {
-          case MATCH, FRESH_STATISTICS, QUERY_STRING, SNIPPETS, FACETS -> Write.weight(put);
+          case MATCH, FRESH_STATISTICS, QUERY_STRING, SNIPPETS, FACETS, COSTLY -> Write.weight(put);
           case NEWEST_FIRST -> Write.year(put);
           case PHRASE, IDS, SECOND_PAGE, COUNT -> 0;
         };

@@ -17,6 +17,7 @@ import quillstone.checker.history.Event.Getting;
 import quillstone.checker.history.Event.Got;
 import quillstone.checker.history.Event.Header;
 import quillstone.checker.history.Event.Listed;
+import quillstone.checker.history.Event.Mistaken;
 import quillstone.checker.history.Event.OnDisk;
 import quillstone.checker.history.Event.Phase;
 import quillstone.checker.history.Event.Request;
@@ -37,6 +38,9 @@ public final class Judge implements Consumer<Event> {
   private final LinkedHashMap<Long, Open> open = new LinkedHashMap<>();
   private final Map<String, Service> serviceByPhase = new TreeMap<>();
   private final Receipts receipts = new Receipts();
+  private final BadInput badInput = new BadInput();
+  private final Map<Integer, Long> writesByStatus = new TreeMap<>();
+  private final Map<Integer, Long> searchesByStatus = new TreeMap<>();
   private Register[] registers = new Register[0];
   private int shards;
   private Stretch stretch;
@@ -70,6 +74,10 @@ public final class Judge implements Consumer<Event> {
       case OnDisk(String file, List<Integer> keys) -> {
         violations.about(this::where);
         receipts.foundOnDisk(file, keys, registers);
+      }
+      case Mistaken mistaken -> {
+        violations.about(this::where);
+        badInput.judge(mistaken, violations);
       }
       case Garbled garbled -> report(Promise.WELL_FORMED, garbled);
       case Stuck stuck -> report(Promise.PROGRESS, stuck);
@@ -145,6 +153,7 @@ public final class Judge implements Consumer<Event> {
       Attempt attempt = asked.attempts().get(i);
       Register register = registers[attempt.write.key()];
       register.answered(attempt, written.statuses().get(i), now);
+      writesByStatus.merge(attempt.status, 1L, Long::sum);
       writes += attempt.status > Event.NOT_SENT ? 1 : 0;
       if (asked.stretch().equals(stretch) && stretch.outage().written(register, attempt)) {
         writesWithoutMajority++;
@@ -169,6 +178,7 @@ public final class Judge implements Consumer<Event> {
 
   private void searched(Open asked, Search search, Result result, long micros) {
     tally(asked, service -> service.searched(search, result, micros));
+    searchesByStatus.merge(result.status(), 1L, Long::sum);
     Result.Page page = result.page();
     BitSet covered = new BitSet();
     if (page != null) {
@@ -217,6 +227,10 @@ public final class Judge implements Consumer<Event> {
             .formatted(
                 searches + gets + writes, searches, hits, gets, writes, writesWithoutMajority));
     out.accept("Checked %,d whole lists of takedowns.".formatted(wholeLists));
+    out.accept(badInput.summary());
+    out.accept(
+        "By status (0: no reply, 1: not sent), searches %s and writes %s."
+            .formatted(searchesByStatus, writesByStatus));
     if (!violations().isEmpty()) {
       out.accept("FAILED: " + violations());
       return false;

@@ -19,6 +19,7 @@ public enum Promise {
   SNIPPETS,
   NO_MAJORITY_REFUSES,
   OTHERS_ANSWER,
+  BAD_INPUT,
   PROGRESS,
   WELL_FORMED
 }

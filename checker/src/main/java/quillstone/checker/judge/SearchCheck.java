@@ -24,7 +24,7 @@ record SearchCheck(
     if (search.shape() != Shape.COUNT) {
       checkHits();
     }
-    if (search.shape() == Shape.FACETS) {
+    if (search.shape() == Shape.FACETS || search.shape() == Shape.COSTLY) {
       checkFacets();
     }
     checkTotal();

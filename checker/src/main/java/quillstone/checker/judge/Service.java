@@ -52,7 +52,7 @@ final class Service {
       writeMicros.recordValue(micros);
     } else if (attempt.outcome != Outcome.REFUSED) {
       unknown++;
-    } else if (attempt.status != 409 && attempt.status != 410) {
+    } else if (attempt.status != 400 && attempt.status != 409 && attempt.status != 410) {
       refused++;
     }
   }

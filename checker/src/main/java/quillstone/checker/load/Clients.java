@@ -59,6 +59,29 @@ public final class Clients {
     return got.items();
   }
 
+  /** Sends a request that is wrong. The write in it is recorded like any other. */
+  void blunder(Endpoint via, Mistake mistake, Write write) {
+    long id = ids.incrementAndGet();
+    history.accept(new Event.Writing(id, via.url(), List.of(write)));
+    long startNanos = System.nanoTime();
+    Endpoint.Reply reply = via.send(mistake.in(write, requests), PATIENCE);
+    long micros = (System.nanoTime() - startNanos) / 1000;
+    history.accept(new Event.Written(id, micros, List.of(reply.status())));
+    history.accept(new Event.Mistaken(mistake.name(), reply.status(), micros, reason(reply)));
+  }
+
+  /** The error's reason, if the error has all the fields that it should. */
+  private static String reason(Endpoint.Reply reply) {
+    try {
+      JsonNode body = JSON.readTree(reply.body());
+      boolean whole =
+          body.path("status").asInt() == reply.status() && body.at("/error/type").isTextual();
+      return whole ? body.at("/error/reason").asText() : "";
+    } catch (JsonProcessingException notJson) {
+      return "";
+    }
+  }
+
   List<Read> get(Endpoint via, List<Integer> keys) {
     long id = ids.incrementAndGet();
     history.accept(new Event.Getting(id, via.url(), keys));

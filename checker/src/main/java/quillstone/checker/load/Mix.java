@@ -1,6 +1,7 @@
 package quillstone.checker.load;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -18,7 +19,8 @@ import quillstone.checker.history.Write.Kind;
  */
 public final class Mix {
   private static final int RECENT_BITS = 16;
-  private static final List<Shape> SHAPES = List.of(Shape.values());
+  private static final List<Shape> SHAPES =
+      List.copyOf(EnumSet.complementOf(EnumSet.of(Shape.COSTLY)));
 
   private final SplittableRandom random;
   private final int[] externalByKey;
@@ -72,8 +74,16 @@ public final class Mix {
         .orElse(searches);
   }
 
+  /** A write without an external version, for a request that must be refused. */
+  Write doomed(Kind kind) {
+    return write(kind, recentKey() / 8 * 8 + (kind == Kind.TAKEDOWN ? 6 : 4));
+  }
+
   private Search search() {
-    Shape shape = chance(60) ? Shape.MATCH : SHAPES.get(nextInt(SHAPES.size()));
+    return search(chance(60) ? Shape.MATCH : SHAPES.get(nextInt(SHAPES.size())));
+  }
+
+  Search search(Shape shape) {
     int span = chance(30) ? Search.WIDE : chance(80) ? Search.NARROW : 1;
     return new Search(
         shape,

@@ -13,6 +13,9 @@ import quillstone.checker.load.Endpoint.Call;
 
 /** Puts requests into HTTP. One item uses the plain API, and several its batch form. */
 record Requests(String collection, Documents documents) {
+  private static final String ABSENT_WORDS =
+      IntStream.range(0, 900).mapToObj(i -> " qabsent" + i).collect(joining());
+
   Call writes(List<Write> writes) {
     if (writes.size() > 1) {
       return post("_bulk", writes.stream().map(this::bulkAction).collect(joining()));
@@ -28,7 +31,7 @@ record Requests(String collection, Documents documents) {
     };
   }
 
-  private String bulkAction(Write write) {
+  String bulkAction(Write write) {
     String target = "\"_id\":" + quotedId(write.key());
     if (write.external() > 0) {
       target += ",\"version_type\":\"external\",\"version\":" + write.external();
@@ -94,7 +97,8 @@ record Requests(String collection, Documents documents) {
           case SECOND_PAGE ->
               "\"sort\":[\"_id\"],\"search_after\":[" + quotedId(search.firstHitKey() - 1) + "]";
           case SNIPPETS -> "\"highlight\":{\"number_of_fragments\":0,\"fields\":{\"body\":{}}}";
-          case FACETS -> "\"aggs\":{\"puts\":{\"terms\":{\"field\":\"source\",\"size\":200}}}";
+          case FACETS, COSTLY ->
+              "\"aggs\":{\"puts\":{\"terms\":{\"field\":\"source\",\"size\":200}}}";
         };
     return "{\"timeout\":\"%dms\",\"size\":%d,\"query\":%s,%s}"
         .formatted(search.timeoutMillis(), search.size(), query(search), options);
@@ -117,6 +121,7 @@ record Requests(String collection, Documents documents) {
         var ids = IntStream.range(key, key + search.span()).mapToObj(this::quotedId).toList();
         yield filtered("{\"ids\":{\"values\":" + ids + "}}", search);
       }
+      case COSTLY -> filtered("{\"match\":{\"body\":\"" + word + ABSENT_WORDS + "\"}}", search);
       case MATCH, FRESH_STATISTICS, NEWEST_FIRST, SECOND_PAGE, SNIPPETS, FACETS, COUNT ->
           filtered("{\"match\":{\"body\":\"" + word + "\"}}", search);
     };
@@ -133,7 +138,7 @@ record Requests(String collection, Documents documents) {
     return "\"" + documents.id(key) + "\"";
   }
 
-  private Call post(String action, String body) {
+  Call post(String action, String body) {
     return new Call("POST", path(action), body);
   }
 

@@ -1,11 +1,17 @@
 package quillstone.checker.load;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.HdrHistogram.Histogram;
+import quillstone.checker.history.Search.Shape;
+import quillstone.checker.history.Write;
 
 /**
  * Offers requests at a fixed rate, whatever the cluster does, to every coordinator alike: the
@@ -14,15 +20,37 @@ import java.util.function.Supplier;
 public final class Workload implements AutoCloseable {
   private static final double WRITES_PER_SEARCH = 0.24;
   private static final double GETS_PER_SEARCH = 0.1;
-  private static final int SECONDS_BETWEEN_LISTS = 3;
+  private static final int SEARCHES_PER_MISTAKE = 200;
+  private static final List<Mistake> MISTAKES = List.of(Mistake.values());
+  private static final long NANOS_BETWEEN_LISTS = SECONDS.toNanos(3);
+  private static final int SURGE = 20;
+  private static final Duration OVERLOAD = Duration.ofSeconds(8);
+
+  /** What could not be sent in an overload is not sent after it. */
+  private static final long MAX_OVERLOAD_DEBT_NANOS = 50_000_000;
+
+  /** The ways to ask too much. */
+  public enum Pressure {
+    NONE,
+    /** Twenty times the rate, or as much of that as can be sent. */
+    SURGE,
+    /** A quarter of the requests for searches are costly. */
+    COSTLY_SEARCHES
+  }
 
   private final Clients clients;
   private final Mix mix;
   private final Supplier<List<Endpoint>> coordinators;
   private final ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor();
+  private final Histogram lagMicros = new Histogram(2);
   private final Thread pacer;
   private volatile boolean writing = true;
   private volatile boolean closed;
+  private volatile Pressure pressure = Pressure.NONE;
+  private long searches;
+  private long writes;
+  private long gets;
+  private long mistakes;
   private long offered;
   private long dropped;
 
@@ -43,41 +71,69 @@ public final class Workload implements AutoCloseable {
     return new BackupReader(clients, mix.keys());
   }
 
+  /** Offers far more than the cluster can take, and returns when that is over. */
+  public void overload(Pressure kind) throws InterruptedException {
+    pressure = kind;
+    try {
+      Thread.sleep(OVERLOAD);
+    } finally {
+      pressure = Pressure.NONE;
+    }
+  }
+
   private void pace(int searchesPerSecond) {
-    long startNanos = System.nanoTime();
-    long searches = 0;
-    long writes = 0;
-    long gets = 0;
-    long lists = 0;
+    long dueNanos = System.nanoTime();
+    long listDueNanos = dueNanos + NANOS_BETWEEN_LISTS;
     while (!closed) {
-      if (searches > (System.nanoTime() - startNanos) / 1e9 * searchesPerSecond) {
+      long behindNanos = System.nanoTime() - dueNanos;
+      if (behindNanos < 0) {
         LockSupport.parkNanos(200_000);
         continue;
       }
-      var asked = mix.searches();
-      searches += asked.size();
-      offer(via -> clients.search(via, asked));
-      if (writes < searches * WRITES_PER_SEARCH) {
-        var changes = mix.writes();
-        writes += changes.size();
-        if (writing) {
-          offer(via -> clients.write(via, changes));
-        }
-      }
-      if (lists < searches / searchesPerSecond / SECONDS_BETWEEN_LISTS) {
-        lists++;
+      Pressure now = pressure;
+      int asked = offerNext(now);
+      if (dueNanos - listDueNanos >= 0) {
+        listDueNanos += NANOS_BETWEEN_LISTS;
         offer(clients::listTakedowns);
       }
-      if (gets < searches * GETS_PER_SEARCH) {
-        var keys = mix.gets();
-        gets += keys.size();
-        offer(via -> clients.get(via, keys));
+      dueNanos += SECONDS.toNanos(asked) / searchesPerSecond / (now == Pressure.SURGE ? SURGE : 1);
+      if (now == Pressure.NONE) {
+        lagMicros.recordValue(behindNanos / 1000);
+      } else if (behindNanos > MAX_OVERLOAD_DEBT_NANOS) {
+        dueNanos += behindNanos;
       }
     }
   }
 
+  /** Offers some searches and whatever is due with them, and returns how many searches. */
+  private int offerNext(Pressure now) {
+    boolean costly = now == Pressure.COSTLY_SEARCHES && mix.nextInt(4) == 0;
+    var asked = costly ? List.of(mix.search(Shape.COSTLY)) : mix.searches();
+    searches += asked.size();
+    offer(via -> clients.search(via, asked));
+    if (writes < searches * WRITES_PER_SEARCH) {
+      var changes = mix.writes();
+      writes += changes.size();
+      if (writing) {
+        offer(via -> clients.write(via, changes));
+      }
+    }
+    if (gets < searches * GETS_PER_SEARCH) {
+      var keys = mix.gets();
+      gets += keys.size();
+      offer(via -> clients.get(via, keys));
+    }
+    if (mistakes < searches / SEARCHES_PER_MISTAKE) {
+      Mistake mistake = MISTAKES.get((int) (mistakes++ % MISTAKES.size()));
+      Write write = mix.doomed(mistake.kind);
+      offer(via -> clients.blunder(via, mistake, write));
+    }
+    return asked.size();
+  }
+
   private void offer(Consumer<Endpoint> request) {
-    offered++;
+    int counted = pressure == Pressure.NONE ? 1 : 0;
+    offered += counted;
     List<Endpoint> all = coordinators.get();
     int first = mix.nextInt(all.size());
     for (int i = 0; i < all.size(); i++) {
@@ -87,13 +143,13 @@ public final class Workload implements AutoCloseable {
         return;
       }
     }
-    dropped++;
+    dropped += counted;
   }
 
   /** For after {@link #close}. */
   public String summary() {
-    return "Of %,d requests that were due, %,d were not sent, since no coordinator had room."
-        .formatted(offered, dropped);
+    return "Of %,d requests due outside overloads, %,d found no coordinator with room. 99%% left within %.1f ms."
+        .formatted(offered, dropped, lagMicros.getValueAtPercentile(99) / 1000.0);
   }
 
   /** Stops, and waits for the answers that are still out. */

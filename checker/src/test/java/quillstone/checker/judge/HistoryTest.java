@@ -58,4 +58,18 @@ class HistoryTest {
   void aGarbledAnswerBreaksAPromise() {
     story.breaks(Promise.WELL_FORMED, () -> story.events.add(new Event.Garbled(1, "not JSON", "")));
   }
+
+  @Test
+  void badInputMustGetA400() {
+    story.events.add(new Event.Mistaken("BAD_DATE", 400, 1, "not a date"));
+    story.events.add(new Event.Mistaken("BAD_DATE", 503, 1, "starting"));
+    story.breaks(
+        Promise.BAD_INPUT, () -> story.events.add(new Event.Mistaken("BAD_DATE", 500, 1, "oops")));
+  }
+
+  @Test
+  void a400MustSayWhy() {
+    story.breaks(
+        Promise.BAD_INPUT, () -> story.events.add(new Event.Mistaken("BAD_DATE", 400, 1, "")));
+  }
 }
