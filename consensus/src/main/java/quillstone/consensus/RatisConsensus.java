@@ -13,8 +13,8 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quillstone.control.admission.Admission;
 import quillstone.control.admission.Floor;
+import quillstone.control.admission.Readmission;
 import quillstone.control.log.Consensus;
 import quillstone.control.log.Memory;
 import quillstone.control.log.Standing;
@@ -36,7 +36,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   private final LogFolder folder;
   private final Loop loop;
   private final List<NodeId> controllers;
-  private final Admission admission;
+  private final Readmission readmission;
   private final Calls calls;
   private final ScheduledExecutorService steward =
       Executors.newSingleThreadScheduledExecutor(
@@ -48,7 +48,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   /** Null while none is open. Written by the steward. */
   private volatile @Nullable Session session;
 
-  /** The session that the admission speaks of. Owned by the loop. */
+  /** The session that {@link #readmission} speaks of. Owned by the loop. */
   private @Nullable Session surveyed;
 
   private volatile long cluster;
@@ -59,7 +59,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     this.folder = folder;
     this.loop = loop;
     this.controllers = List.copyOf(controllers);
-    this.admission = new Admission(loop, network, controllers);
+    this.readmission = new Readmission(loop, network, controllers);
     this.calls = new Calls(network, wire, folder::cluster);
   }
 
@@ -83,7 +83,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   @Override
   public void start(Machine machine) {
     byte[] empty = machine.snapshot();
-    admission.restart();
+    readmission.restart();
     var _ =
         steward.scheduleWithFixedDelay(() -> watch(machine, empty), 0, WATCH_MILLIS, MILLISECONDS);
   }
@@ -101,16 +101,16 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
 
   @Override
   public Standing standing() {
-    admission.reconsider();
-    Floor floor = admission.floor();
-    return surveyed == null || floor == null || !admission.admitted()
+    readmission.reconsider();
+    Floor floor = readmission.floor();
+    return surveyed == null || floor == null || !readmission.admitted()
         ? Standing.UNSURE
         : surveyed.standing(floor.term());
   }
 
   @Override
   public @Nullable NodeId leader() {
-    return surveyed == null || !admission.admitted() ? null : surveyed.leader();
+    return surveyed == null || !readmission.admitted() ? null : surveyed.leader();
   }
 
   @Override
@@ -120,19 +120,19 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
 
   @Override
   public void witness(Memory memory) {
-    admission.witness(memory);
+    readmission.witness(memory);
   }
 
   @Override
   public List<String> waits() {
-    return admission.waits();
+    return readmission.waits();
   }
 
   @Override
   public void acceptLoss() {
     if (surveyed != null) {
       surveyed.doorkeeper().consentToNextEra();
-      admission.acceptLoss();
+      readmission.acceptLoss();
     }
   }
 
@@ -174,7 +174,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
         closeSession();
       } else {
         open.watchDisk(WATCH_MILLIS);
-        if (cluster != 0 && folder.cluster() == 0 && admission.admitted()) {
+        if (cluster != 0 && folder.cluster() == 0 && readmission.admitted()) {
           folder.claimFor(cluster);
         }
       }
@@ -187,14 +187,14 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
 
   private void openSession(Machine machine, byte[] empty) throws IOException {
     machine.restore(empty);
-    var vetting = new Vetting(admission::floor);
+    var vetting = new Vetting(readmission::floor);
     Session opening = Session.open(folder, controllers, calls, vetting, machine, this::stopNode);
     if (opening != null) {
       session = opening;
       loop.execute(
           () -> {
             surveyed = opening;
-            admission.opened(opening::sample);
+            readmission.opened(opening::sample);
           });
     }
   }
@@ -206,7 +206,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
       loop.execute(
           () -> {
             surveyed = null;
-            admission.restart();
+            readmission.restart();
           });
       open.close();
     }

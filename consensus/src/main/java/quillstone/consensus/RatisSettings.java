@@ -56,7 +56,7 @@ final class RatisSettings {
     // By default each commit is itself logged, which doubles the fsyncs.
     Log.setLogMetadataEnabled(properties, false);
     // Segments are filled with zeros beforehand, so a torn tail looks like damage. Cutting the log
-    // there makes an old disk of it, which admission deals with.
+    // there makes an old disk of it, which Readmission deals with.
     Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("128KB"));
     Log.setPreallocatedSize(properties, SizeInBytes.valueOf("128KB"));

@@ -25,7 +25,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quillstone.control.admission.Admission;
+import quillstone.control.admission.Readmission;
 import quillstone.control.log.Consensus;
 import quillstone.control.log.Position;
 import quillstone.control.log.Standing;
@@ -125,11 +125,11 @@ final class Session {
   }
 
   /** Null once the log has closed. */
-  Admission.@Nullable Log sample() {
+  Readmission.@Nullable Log sample() {
     Position end = end();
     return end == null
         ? null
-        : new Admission.Log(folder.cluster(), division.getInfo().getCurrentTerm(), end);
+        : new Readmission.Log(folder.cluster(), division.getInfo().getCurrentTerm(), end);
   }
 
   private @Nullable Position end() {

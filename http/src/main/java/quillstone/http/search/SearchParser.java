@@ -69,13 +69,7 @@ record SearchParser(Mapping mapping) {
     List<Aggregation> aggregations = Aggregation.parseAll(mapping, body);
     var facets = new ArrayList<Facet>();
     aggregations.forEach(aggregation -> aggregation.facet().ifPresent(facets::add));
-    SourceChoice source = SourceChoice.ALL.overriddenBy(body).overriddenBy(url);
-    var fetch =
-        new Fetch(
-            source.wanted(),
-            source.includes(),
-            source.excludes(),
-            Highlights.parse(mapping, body.object("highlight")));
+    Fetch fetch = fetch(url, body);
     long countUpTo = countUpTo(url, countUpTo(body, size == 0 ? COUNT_WITHOUT_HITS : 0));
     var search =
         new Search(
@@ -89,11 +83,7 @@ record SearchParser(Mapping mapping) {
     // Every hit shows its version, asked for or not.
     var _ = body.flag("version", true);
     var _ = body.choice("explain", "false");
-    var policy =
-        new SearchRequest.Policy(
-            url.timeout(body.timeout(given.timeout())),
-            given.freshStatistics(),
-            given.allowPartial());
+    var policy = given.withTimeout(url.timeout(body.timeout(given.timeout())));
     body.finish();
     return new SearchRequest(
         search,
@@ -110,6 +100,15 @@ record SearchParser(Mapping mapping) {
     Query query = query(url, body);
     body.finish();
     return new Search(query, 0, List.of(), null, Long.MAX_VALUE, List.of(), Fetch.NOTHING);
+  }
+
+  private Fetch fetch(Parameters url, Options body) {
+    SourceChoice source = SourceChoice.ALL.overriddenBy(body).overriddenBy(url);
+    return new Fetch(
+        source.wanted(),
+        source.includes(),
+        source.excludes(),
+        Highlights.parse(mapping, body.object("highlight")));
   }
 
   private Query query(Parameters url, Options body) {

@@ -19,5 +19,9 @@ record SearchRequest(
     Policy policy) {
 
   /** How the search is run. */
-  record Policy(Duration timeout, boolean freshStatistics, boolean allowPartial) {}
+  record Policy(Duration timeout, boolean freshStatistics, boolean allowPartial) {
+    Policy withTimeout(Duration other) {
+      return new Policy(other, freshStatistics, allowPartial);
+    }
+  }
 }

@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 
 /** One run of a handler, from a whole request to rendered bytes, on the right threads. */
 final class Call {
-  private final Gate.Pass pass;
+  private final HeadCheck.Pass pass;
   private final Upload upload;
   private final long arrivalNanos;
   private final Channel channel;
@@ -27,7 +27,7 @@ final class Call {
 
   /** Calls {@code onReply} once, on the channel's event loop, and perhaps within {@link #start}. */
   Call(
-      Gate.Pass pass,
+      HeadCheck.Pass pass,
       Upload upload,
       long arrivalNanos,
       Channel channel,

@@ -44,9 +44,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   record Farewell() {}
 
   private final Channel channel;
-  private final Gate gate;
+  private final HeadCheck headCheck;
   private final Resources resources;
-  private final Arrival arrival;
+  private final ArrivalClock arrivalClock;
   private final Queue<Exchange> unanswered = new ArrayDeque<>();
 
   /** The exchange whose body is still arriving. If it was refused, the body is thrown away. */
@@ -57,11 +57,11 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private boolean advanceAgain;
   private int stalls;
 
-  Connection(Channel channel, Gate gate, Resources resources) {
+  Connection(Channel channel, HeadCheck headCheck, Resources resources) {
     this.channel = channel;
-    this.gate = gate;
+    this.headCheck = headCheck;
     this.resources = resources;
-    this.arrival = new Arrival(channel);
+    this.arrivalClock = new ArrivalClock(channel);
   }
 
   @Override
@@ -117,7 +117,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
    */
   private void refuseWhateverComes() {
     closing = true;
-    FullHttpResponse response = refused(Gate.notReady(Gate.Phase.STOPPING)).reply().response();
+    FullHttpResponse response =
+        refused(HeadCheck.notReady(HeadCheck.Phase.STOPPING)).reply().response();
     HttpUtil.setKeepAlive(response, false);
     var _ =
         channel
@@ -130,7 +131,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   private Exchange.Stage admit(HttpRequest head) {
     try {
-      Gate.Pass pass = gate.admit(head);
+      HeadCheck.Pass pass = headCheck.admit(head);
       int limitBytes = pass.route().maxBodyBytes();
       return new Receiving(pass, new Upload(head, limitBytes, resources.requestBytes));
     } catch (ApiException refusal) {
@@ -146,11 +147,11 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private void receive(Exchange exchange, HttpContent content) {
     boolean last = content instanceof LastHttpContent;
     exchange.awaitsContinue = false;
-    if (exchange.stage instanceof Receiving(Gate.Pass pass, Upload upload)) {
+    if (exchange.stage instanceof Receiving(HeadCheck.Pass pass, Upload upload)) {
       try {
         upload.add(content.content());
         if (last) {
-          exchange.stage = new Waiting(pass, upload, arrival.nanos());
+          exchange.stage = new Waiting(pass, upload, arrivalClock.nanos());
         }
       } catch (ApiException refusal) {
         upload.release();
@@ -230,7 +231,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (!(first.stage instanceof Answered(Call.Reply reply)) || !channel.isWritable()) {
       return false;
     }
-    boolean last = !first.keepAlive || first.awaitsContinue || gate.stopping();
+    boolean last = !first.keepAlive || first.awaitsContinue || headCheck.stopping();
     if (last && first.equals(incoming) && !first.awaitsContinue) {
       // Closing with input unread would reset the connection before the client saw the answer.
       return false;
@@ -256,7 +257,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private void startWhatMayRun() {
     int place = 0;
     for (Exchange exchange : unanswered) {
-      if (exchange.stage instanceof Waiting(Gate.Pass pass, Upload upload, long arrivalNanos)) {
+      if (exchange.stage
+          instanceof Waiting(HeadCheck.Pass pass, Upload upload, long arrivalNanos)) {
         boolean safe = pass.route().isSafe();
         if (!safe && place > 0) {
           return;

@@ -37,66 +37,27 @@ public final class Door {
   /** Enough for 160 puts a second that each take 100 ms. */
   private static final int PUTS_ALWAYS = 16;
 
-  /** A longer stall was a pause of the whole process, which says nothing of the next. */
-  private static final long LONGEST_STALL_NANOS = MILLISECONDS.toNanos(100);
-
-  /** A stall is forgotten at 2 ms a second. */
-  private static final int STALL_FADES_BY = 500;
-
   private final Spell queued = new Spell(STANDING_NANOS);
   private final Spell shedding = new Spell(GAP_NANOS);
+  private final Stalls stalls = new Stalls();
   private int searches;
   private int puts;
-  private long stallNanos;
-  private long stalledNanos;
 
   // The coordinator's last refusal: how many searches were in flight, its timeout, and when.
   private int ceiling;
   private long refusedTimeoutNanos = -1;
   private long refusedNanos;
 
-  /** Events that have followed each other closely. */
-  private static final class Spell {
-    final long gapNanos;
-    long count;
-    long firstNanos;
-    long lastNanos;
-
-    Spell(long gapNanos) {
-      this.gapNanos = gapNanos;
-    }
-
-    void extend(long nowNanos) {
-      if (!isOn(nowNanos)) {
-        count = 0;
-        firstNanos = nowNanos;
-      }
-      count++;
-      lastNanos = nowNanos;
-    }
-
-    boolean isOn(long nowNanos) {
-      return count > 0 && nowNanos - lastNanos < gapNanos;
-    }
-
-    long lengthNanos() {
-      return lastNanos - firstNanos;
-    }
-  }
-
   /** Whether a search with this timeout is worth parsing. */
   public synchronized boolean admitsSearch(long arrivalNanos, long timeoutNanos, long nowNanos) {
     long waitedNanos = nowNanos - arrivalNanos;
-    if (waitedNanos < LONGEST_STALL_NANOS && waitedNanos > fadedStallNanos(nowNanos)) {
-      stallNanos = waitedNanos;
-      stalledNanos = nowNanos;
-    }
+    stalls.note(waitedNanos, nowNanos);
     if (waitedNanos > Math.max(QUEUED_PERCENT * timeoutNanos / 100, HARMLESS_NANOS)) {
       queued.extend(nowNanos);
     } else {
-      queued.count = 0;
+      queued.end();
     }
-    boolean standing = queued.count > 0 && queued.lengthNanos() > STANDING_NANOS;
+    boolean standing = queued.hasOutlasted(STANDING_NANOS, 0, nowNanos);
     boolean full =
         searches >= ceiling
             && timeoutNanos <= refusedTimeoutNanos
@@ -114,13 +75,7 @@ public final class Door {
    * makes them late. At other times an earlier cutoff would spoil more answers than it saved.
    */
   public synchronized long stallNanos(long nowNanos) {
-    return shedding.isOn(nowNanos) ? fadedStallNanos(nowNanos) : 0;
-  }
-
-  private long fadedStallNanos(long nowNanos) {
-    return stallNanos == 0
-        ? 0
-        : Math.max(0, stallNanos - (nowNanos - stalledNanos) / STALL_FADES_BY);
+    return shedding.isOn(nowNanos) ? stalls.recentNanos(nowNanos) : 0;
   }
 
   /** A search goes to the coordinator. */
@@ -146,9 +101,7 @@ public final class Door {
    */
   public synchronized boolean beginPut(long nowNanos) {
     if (puts >= Math.max(PUTS_ALWAYS, searches / SEARCHES_PER_PUT)
-        && shedding.isOn(nowNanos)
-        && shedding.lengthNanos() > LASTING_NANOS
-        && shedding.count > LASTING_REFUSALS) {
+        && shedding.hasOutlasted(LASTING_NANOS, LASTING_REFUSALS, nowNanos)) {
       return false;
     }
     puts++;

@@ -10,9 +10,9 @@ final class Exchange {
   /** How far the request has come. */
   sealed interface Stage {}
 
-  record Receiving(Gate.Pass pass, Upload upload) implements Stage {}
+  record Receiving(HeadCheck.Pass pass, Upload upload) implements Stage {}
 
-  record Waiting(Gate.Pass pass, Upload upload, long arrivalNanos) implements Stage {}
+  record Waiting(HeadCheck.Pass pass, Upload upload, long arrivalNanos) implements Stage {}
 
   record Running(boolean safe) implements Stage {}
 

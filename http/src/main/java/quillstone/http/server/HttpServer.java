@@ -38,8 +38,8 @@ public final class HttpServer implements AutoCloseable {
   private static final Duration FAREWELL = Duration.ofMillis(250);
 
   private final Settings settings;
-  private final Router router;
-  private final Gate gate;
+  private final RouteTable routeTable;
+  private final HeadCheck headCheck;
   private final Resources resources;
   private final ChannelGroup connections;
   private final Channel listener;
@@ -72,10 +72,10 @@ public final class HttpServer implements AutoCloseable {
   public HttpServer(Settings settings, SocketThreads threads, MeterRegistry meters)
       throws IOException {
     this.settings = settings;
-    this.router = new Router(meters);
+    this.routeTable = new RouteTable(meters);
     InetAddress host = settings.address().resolve().getAddress();
     boolean guardedByLoopback = settings.tls() == null && host != null && host.isLoopbackAddress();
-    this.gate = new Gate(router, settings.authenticator(), guardedByLoopback);
+    this.headCheck = new HeadCheck(routeTable, settings.authenticator(), guardedByLoopback);
     this.resources = new Resources(settings.bytesInFlight(), meters);
     this.connections = new DefaultChannelGroup(threads.group().next(), true);
     meters.gauge("quillstone.http.connections", connections, ChannelGroup::size);
@@ -100,18 +100,18 @@ public final class HttpServer implements AutoCloseable {
 
   /** Adds routes. Any thread may call it, at any time. */
   public void serve(List<Route> routes) {
-    routes.forEach(router::add);
+    routes.forEach(routeTable::add);
   }
 
   /** Opens every route to clients. */
   public void ready() {
-    gate.enter(Gate.Phase.READY);
+    headCheck.enter(HeadCheck.Phase.READY);
   }
 
   /** Refuses new requests with 503, lets those that began finish, and closes every connection. */
   @Override
   public void close() {
-    gate.enter(Gate.Phase.STOPPING);
+    headCheck.enter(HeadCheck.Phase.STOPPING);
     listener.close().awaitUninterruptibly(DRAIN.toMillis());
     long start = System.nanoTime();
     while (worthWaiting(System.nanoTime() - start)) {
@@ -153,7 +153,7 @@ public final class HttpServer implements AutoCloseable {
           .addLast(
               new HttpRequestDecoder(decoding),
               new HttpResponseEncoder(),
-              new Connection(channel, gate, resources));
+              new Connection(channel, headCheck, resources));
     }
   }
 }

@@ -22,7 +22,7 @@ final class Duties {
   private enum Role {
     SERVING,
     RECOVERING,
-    ARRIVING
+    MOVING_IN
   }
 
   private record Post(Role role, Scope scope) {}
@@ -94,14 +94,14 @@ final class Duties {
     if (seat != null) {
       return new Post(seat.serving() ? Role.SERVING : Role.RECOVERING, scope);
     }
-    return group.isIncoming(local.self) ? new Post(Role.ARRIVING, scope) : null;
+    return group.isIncoming(local.self) ? new Post(Role.MOVING_IN, scope) : null;
   }
 
   private Duty begin(Post post, Group group) {
     return switch (post.role) {
       case SERVING -> new Following(local, post.scope, group, proofs);
       case RECOVERING -> new Recovery(local, post.scope, group);
-      case ARRIVING -> new Arrival(local, post.scope, group);
+      case MOVING_IN -> new MovingIn(local, post.scope, group);
     };
   }
 

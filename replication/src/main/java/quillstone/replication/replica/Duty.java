@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.control.shards.Group;
 
 /** What this node does for some shards of one group, in one view. */
-sealed interface Duty permits Following, Recovery, Arrival {
+sealed interface Duty permits Following, Recovery, MovingIn {
   /** Gives the group's latest state. The first call starts the work. */
   void update(Group group);
 

@@ -8,14 +8,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import quillstone.control.admission.Admission.Log;
+import quillstone.control.admission.Readmission.Log;
 import quillstone.control.log.Memory;
 import quillstone.control.log.Position;
 import quillstone.model.cluster.NodeId;
 import quillstone.testkit.world.Boot;
 import quillstone.testkit.world.World;
 
-class AdmissionTest {
+class ReadmissionTest {
   private static final long CLUSTER = 7;
   private static final List<NodeId> CONTROLLERS = List.of(node(1), node(2), node(3));
   private static final Log EMPTY = new Log(0, 0, Position.START);
@@ -27,7 +27,7 @@ class AdmissionTest {
 
   @Test
   void aNewClusterWaitsForAllItsControllers() {
-    Admission first = start(1, EMPTY);
+    Readmission first = start(1, EMPTY);
     start(2, EMPTY);
     settle();
     assertThat(first.floor()).isNull();
@@ -42,7 +42,7 @@ class AdmissionTest {
   void anOldDiskVotesAsIfItRememberedAndCountsOnceItHasCaughtUp() {
     start(1, CURRENT);
     start(2, OLD);
-    Admission restored = start(3, OLD);
+    Readmission restored = start(3, OLD);
     settle();
 
     assertThat(restored.admitted()).isFalse();
@@ -58,7 +58,7 @@ class AdmissionTest {
   @Test
   void anEmptyDiskWaitsForEveryOtherControllerUntilOverridden() {
     start(1, OLD);
-    Admission wiped = start(2, EMPTY);
+    Readmission wiped = start(2, EMPTY);
     settle();
     assertThat(wiped.floor()).isNull();
     assertThat(wiped.waits()).singleElement().asString().contains("empty disk", "[n3]");
@@ -71,8 +71,8 @@ class AdmissionTest {
 
   @Test
   void wholeDisksGoOnWithAMachineGone() {
-    Admission ahead = start(1, CURRENT);
-    Admission behind = start(2, OLD);
+    Readmission ahead = start(1, CURRENT);
+    Readmission behind = start(2, OLD);
     settle();
 
     assertThat(ahead.admitted()).isTrue();
@@ -81,7 +81,7 @@ class AdmissionTest {
 
   @Test
   void aNodesMemoryExposesThreeOldDisks() {
-    List<Admission> all = List.of(start(1, OLD), start(2, OLD), start(3, OLD));
+    List<Readmission> all = List.of(start(1, OLD), start(2, OLD), start(3, OLD));
     world.runFor(SECONDS.toNanos(1) / 4);
     all.forEach(admission -> admission.witness(new Memory(CLUSTER, CURRENT.end())));
     settle();
@@ -94,7 +94,7 @@ class AdmissionTest {
   void anotherClustersControllerOrNodeHoldsNobodyUp() {
     start(3, new Log(8, 99, new Position(99, 999)));
     start(2, OLD);
-    Admission own = start(1, OLD);
+    Readmission own = start(1, OLD);
     own.witness(new Memory(8, new Position(99, 999)));
     settle();
 
@@ -103,19 +103,19 @@ class AdmissionTest {
 
   @Test
   void thereIsNoOverrideWhenEveryLogIsLost() {
-    List<Admission> all = List.of(start(1, EMPTY), start(2, EMPTY), start(3, EMPTY));
+    List<Readmission> all = List.of(start(1, EMPTY), start(2, EMPTY), start(3, EMPTY));
     all.forEach(admission -> admission.witness(new Memory(CLUSTER, CURRENT.end())));
     settle();
-    all.forEach(Admission::acceptLoss);
+    all.forEach(Readmission::acceptLoss);
 
-    assertThat(all).noneMatch(Admission::admitted);
+    assertThat(all).noneMatch(Readmission::admitted);
     assertThat(all.getFirst().waits()).singleElement().asString().contains("restore");
   }
 
-  private Admission start(int number, Log log) {
+  private Readmission start(int number, Log log) {
     logs.put(number, log);
     Boot boot = world.machine(node(number)).start();
-    var admission = new Admission(boot.loop(), boot.network(), CONTROLLERS);
+    var admission = new Readmission(boot.loop(), boot.network(), CONTROLLERS);
     boot.loop()
         .execute(
             () -> {

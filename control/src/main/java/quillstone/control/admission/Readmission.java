@@ -27,7 +27,7 @@ import quillstone.model.runtime.Network;
  *
  * <p>Owned by the controller's loop. Any thread may call {@link #floor} and {@link #admitted}.
  */
-public final class Admission {
+public final class Readmission {
   /**
    * Where the controller's own log stands.
    *
@@ -65,7 +65,7 @@ public final class Admission {
   private volatile @Nullable Floor floor;
   private volatile boolean admitted;
 
-  public Admission(Loop loop, Network network, List<NodeId> controllers) {
+  public Readmission(Loop loop, Network network, List<NodeId> controllers) {
     this.loop = loop;
     this.self = network.self();
     this.others = controllers.stream().filter(node -> !node.equals(self)).toList();

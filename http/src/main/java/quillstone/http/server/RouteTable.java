@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * The routing table. A path that starts with a name wins over one that starts with a variable.
  * Thread-safe.
  */
-final class Router {
+final class RouteTable {
   private static final Set<String> ALWAYS_ACCEPTED = Set.of("pretty", "human", "error_trace");
   private static final Duration[] LATENCY_BUCKETS =
       LongStream.of(1, 2, 5, 10, 25, 50, 100, 250, 500, 1000, 2000)
@@ -90,7 +90,7 @@ final class Router {
     }
   }
 
-  Router(MeterRegistry meters) {
+  RouteTable(MeterRegistry meters) {
     this.meters = meters;
   }
 

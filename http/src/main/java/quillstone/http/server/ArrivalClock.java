@@ -11,14 +11,14 @@ import io.netty.channel.epoll.EpollTcpInfo;
  * buffer through a collection, a pause or a busy loop, and the client's time ran all the while.
  * Owned by the channel's event loop.
  */
-final class Arrival {
+final class ArrivalClock {
   /** The kernel counts in ticks, so it may overstate a wait by one. */
   private static final long TICK_MILLIS = 4;
 
   private final Channel channel;
   private final EpollTcpInfo info = new EpollTcpInfo();
 
-  Arrival(Channel channel) {
+  ArrivalClock(Channel channel) {
     this.channel = channel;
   }
 

@@ -7,8 +7,8 @@ import io.netty.util.NetUtil;
 import java.util.Collections;
 
 /** Decides from a request's head alone whether its body is worth reading. Thread-safe. */
-final class Gate {
-  private final Router router;
+final class HeadCheck {
+  private final RouteTable routeTable;
   private final Authenticator authenticator;
   private final boolean onlyLocalNames;
   private volatile Phase phase = Phase.STARTING;
@@ -20,15 +20,15 @@ final class Gate {
   }
 
   /** A request that may go on. */
-  record Pass(Router.Endpoint endpoint, Parameters parameters, Caller caller, boolean pretty) {
+  record Pass(RouteTable.Endpoint endpoint, Parameters parameters, Caller caller, boolean pretty) {
     Route route() {
       return endpoint.route();
     }
   }
 
-  Gate(Router router, Authenticator authenticator, boolean onlyLocalNames) {
+  HeadCheck(RouteTable routeTable, Authenticator authenticator, boolean onlyLocalNames) {
     this.onlyLocalNames = onlyLocalNames;
-    this.router = router;
+    this.routeTable = routeTable;
     this.authenticator = authenticator;
   }
 
@@ -46,12 +46,12 @@ final class Gate {
     Phase now = phase;
     String method = head.method().name();
     Target target = Target.parse(head.uri());
-    Router.Endpoint endpoint = router.find(method, target);
+    RouteTable.Endpoint endpoint = routeTable.find(method, target);
     if (now != Phase.READY && (endpoint == null || !endpoint.route().early())) {
       throw notReady(now);
     }
     if (endpoint == null) {
-      throw router.miss(method, target);
+      throw routeTable.miss(method, target);
     }
     if (onlyLocalNames && !isLocalName(head.headers().get(HttpHeaderNames.HOST, "localhost"))) {
       throw new ApiException(

@@ -16,7 +16,7 @@ import quillstone.replication.replica.Conversation.Purpose;
  * The duty of a move's target: to copy the shards at a limited rate while the three members go on
  * serving, and then to take its seat. That leaves its {@link Recovery} only moments to make up.
  */
-final class Arrival implements Duty {
+final class MovingIn implements Duty {
   private static final long PAUSE_NANOS = MILLISECONDS.toNanos(500);
 
   private final Local local;
@@ -27,7 +27,7 @@ final class Arrival implements Duty {
   private int turn;
   private boolean closed;
 
-  Arrival(Local local, Scope scope, Group group) {
+  MovingIn(Local local, Scope scope, Group group) {
     this.local = local;
     this.scope = scope;
     this.group = group;
