@@ -35,13 +35,14 @@ final class Machine {
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final Faults faults = new Faults();
   private final int cores = Runtime.getRuntime().availableProcessors();
-  private final SocketThreads sockets = new SocketThreads("sockets", Math.clamp(cores / 4, 1, 4));
+
   private final DataFolder folder;
   private final TcpNetwork tcp;
   private final Network network;
 
   Machine(NodeConfig config, LinkSecurity security) throws IOException {
     folder = new DataFolder(config.data(), config.self().id());
+    var sockets = new SocketThreads("sockets", Math.clamp(cores / 4, 1, 4));
     tcp =
         new TcpNetwork(
             config.self().id(), Address.parse(config.self().address()), security, sockets, metrics);
@@ -76,10 +77,6 @@ final class Machine {
 
   Faults faults() {
     return faults;
-  }
-
-  SocketThreads sockets() {
-    return sockets;
   }
 
   DataFolder folder() {

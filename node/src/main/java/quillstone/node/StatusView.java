@@ -1,6 +1,5 @@
 package quillstone.node;
 
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -11,7 +10,6 @@ import quillstone.control.ControlClient;
 import quillstone.control.status.ClusterStatus.NodeStatus;
 import quillstone.http.status.ClusterStatus;
 import quillstone.model.cluster.NodeId;
-import quillstone.model.cluster.ShardMap;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Archive;
 
@@ -27,7 +25,8 @@ record StatusView(ControlClient control, Archive configured) implements ClusterS
   public CompletableFuture<Snapshot> snapshot() {
     boolean joined = control.joined().state() == Future.State.SUCCESS;
     Archive archive = joined ? control.state().archive() : configured;
-    Map<NodeId, ShardSet> placed = joined ? placement(control.state().shardMap()) : Map.of();
+    // From the groups, and not from the nodes' reports: a silent node's replicas count as missing.
+    Map<NodeId, ShardSet> placed = joined ? control.state().groups().shardsByNode() : Map.of();
     return control
         .status(PATIENCE_NANOS)
         .thenApply(
@@ -44,15 +43,6 @@ record StatusView(ControlClient control, Archive configured) implements ClusterS
                     archive,
                     List.of(),
                     List.of("No controller answers, so the state of the nodes is unknown.")));
-  }
-
-  /** From the map, and not from the nodes' reports: a silent node's replicas count as missing. */
-  private static Map<NodeId, ShardSet> placement(ShardMap map) {
-    var placed = new HashMap<NodeId, ShardSet>();
-    for (ShardMap.Copyset copyset : map.copysets()) {
-      copyset.nodes().forEach(node -> placed.merge(node, copyset.shards(), ShardSet::union));
-    }
-    return placed;
   }
 
   private static Node view(NodeStatus node, Map<NodeId, ShardSet> placed, @Nullable NodeId leader) {

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardMap.Copyset;
 import quillstone.model.cluster.ShardSet;
@@ -27,6 +29,15 @@ public record Groups(long revision, List<Group> list) {
     return byMembers.entrySet().stream().map(e -> new Copyset(e.getKey(), e.getValue())).toList();
   }
 
+  /** The shards in which each node has a seat, in order of name. */
+  public Map<NodeId, ShardSet> shardsByNode() {
+    var seated = new TreeMap<NodeId, ShardSet>();
+    for (Group group : list) {
+      group.members().forEach(node -> seated.merge(node, group.shards(), ShardSet::union));
+    }
+    return seated;
+  }
+
   public List<Mark> marks() {
     return list.stream()
         .flatMap(group -> group.seats().stream())
@@ -37,7 +48,7 @@ public record Groups(long revision, List<Group> list) {
 
   /** This state, with the given groups in place of whatever held their shards. */
   public Groups with(long newRevision, List<Group> changed) {
-    ShardSet replaced = changed.stream().map(Group::shards).reduce(ShardSet.EMPTY, ShardSet::union);
+    ShardSet replaced = ShardSet.unionOf(changed, Group::shards);
     var all = new ArrayList<>(changed);
     for (Group group : list) {
       ShardSet kept = group.shards().minus(replaced);

@@ -6,6 +6,7 @@ import java.util.StringJoiner;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import quillstone.model.wire.Codec;
 import quillstone.model.wire.WireReader;
@@ -31,6 +32,11 @@ public final class ShardSet implements Iterable<Integer> {
       bits.set(shard);
     }
     return new ShardSet(bits);
+  }
+
+  /** The shard of each item. */
+  public static <T> ShardSet of(Iterable<T> items, ToIntFunction<T> shard) {
+    return EMPTY.edited(bits -> items.forEach(item -> bits.set(shard.applyAsInt(item))));
   }
 
   public static ShardSet copyOf(BitSet shards) {

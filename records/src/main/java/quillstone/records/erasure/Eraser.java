@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -103,18 +102,20 @@ public final class Eraser {
     ShardSet held = copies.store.shards();
     List<Key> keys = order.takenDown().stream().filter(key -> held.contains(key.shard())).toList();
     ShardSet misplaced =
-        shardsOf(order.takenDown().stream()).minus(held).union(order.foreign().intersect(held));
+        ShardSet.of(order.takenDown(), Key::shard)
+            .minus(held)
+            .union(order.foreign().intersect(held));
     ShardSet covered = order.takenDown().isEmpty() ? order.foreign().minus(held) : EVERY_SHARD;
     return copies
         .store
         .heads(keys)
-        .thenApply(
-            heads -> shardsOf(heads.stream().filter(h -> !h.version().takenDown()).map(Head::key)))
+        .thenApply(Eraser::lackingTakedowns)
         .thenComposeAsync(behind -> pass(covered).thenApply(_ -> misplaced.union(behind)), loop);
   }
 
-  static ShardSet shardsOf(Stream<Key> keys) {
-    return ShardSet.of(keys.mapToInt(Key::shard).toArray());
+  private static ShardSet lackingTakedowns(List<Head> heads) {
+    List<Head> lacking = heads.stream().filter(head -> !head.version().takenDown()).toList();
+    return ShardSet.of(lacking, head -> head.key().shard());
   }
 
   /** The end of a pass over the log and these shards, or more, that begins after this call. */

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import quillstone.control.Controllers;
 import quillstone.control.shards.Group;
@@ -41,7 +40,7 @@ final class Inspection {
 
     this.orders = orders;
     this.keys = keys;
-    this.erased = Eraser.shardsOf(keys.stream());
+    this.erased = ShardSet.of(keys, Key::shard);
   }
 
   /** Gives the keys whose text is gone. It waits for as long as any data node is away. */
@@ -57,13 +56,15 @@ final class Inspection {
   }
 
   private CompletableFuture<Void> askReplicas(Groups groups) {
-    seats(groups).forEach((node, shards) -> orders.add(node, keysIn(shards), ShardSet.EMPTY));
+    groups
+        .shardsByNode()
+        .forEach((node, shards) -> orders.add(node, keysIn(shards), ShardSet.EMPTY));
     return giveOrders();
   }
 
   private CompletableFuture<Void> askOthers(Groups before, ClusterState after) {
     erased = erased.intersect(ShardSet.unionOf(after.groups().list(), g -> steady(before, g)));
-    Map<NodeId, ShardSet> seats = seats(after.groups());
+    Map<NodeId, ShardSet> seats = after.groups().shardsByNode();
 
     for (Member member : after.members()) {
       ShardSet foreign = erased.minus(seats.getOrDefault(member.id(), ShardSet.EMPTY));
@@ -84,14 +85,6 @@ final class Inspection {
         .intersect(
             ShardSet.unionOf(
                 before.list(), old -> old.view() == group.view() ? old.shards() : ShardSet.EMPTY));
-  }
-
-  private static Map<NodeId, ShardSet> seats(Groups groups) {
-    var seats = new TreeMap<NodeId, ShardSet>();
-    for (Group group : groups.list()) {
-      group.members().forEach(node -> seats.merge(node, group.shards(), ShardSet::union));
-    }
-    return seats;
   }
 
   private CompletableFuture<Void> giveOrders() {

@@ -81,7 +81,7 @@ final class Orders {
         .forEach(node -> overdue.remove(node.member().id()));
     overdue.forEach(
         (node, order) ->
-            receive(node, new Report(order.id(), Eraser.shardsOf(order.takenDown().stream()))));
+            receive(node, new Report(order.id(), ShardSet.of(order.takenDown(), Key::shard))));
   }
 
   private void receive(NodeId from, Report report) {

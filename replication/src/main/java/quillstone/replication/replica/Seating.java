@@ -24,7 +24,7 @@ record Seating(
     }
     return new Seating(
         groups,
-        groups.stream().map(Group::shards).reduce(ShardSet.EMPTY, ShardSet::union),
+        ShardSet.unionOf(groups, Group::shards),
         seated(groups, self, Seat::serving),
         seated(groups, self, Seat::blank),
         false);
