@@ -1,7 +1,6 @@
 package quillstone.http.status;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
@@ -21,11 +20,8 @@ import quillstone.http.server.Parameters;
 import quillstone.http.server.Request;
 import quillstone.http.server.Response;
 import quillstone.http.server.Route;
-import quillstone.http.status.ClusterStatus.Node;
 import quillstone.http.status.ClusterStatus.Snapshot;
-import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
-import quillstone.model.schema.Archive;
 
 /** {@code /}, {@code /_cluster/health}, {@code /_cat} and {@code /metrics}. */
 public final class StatusApi {
@@ -154,49 +150,12 @@ public final class StatusApi {
 
   private CompletableFuture<Response> nodes(Request request) {
     return snapshot(request)
-        .thenApplyAsync(now -> nodeTable(now).toResponse(request.parameters()), OFF_LOOP);
+        .thenApplyAsync(now -> CatTables.nodes(now).toResponse(request.parameters()), OFF_LOOP);
   }
 
   private CompletableFuture<Response> shards(Request request) {
 
     return snapshot(request)
-        .thenApplyAsync(now -> shardTable(now).toResponse(request.parameters()), OFF_LOOP);
-  }
-
-  private static Table nodeTable(Snapshot snapshot) {
-    var table =
-        new Table(
-            "name", "rack", "state", "node.roles", "cluster_manager", "shards", "started", "http");
-    for (Node node : snapshot.nodes()) {
-      Member member = node.member();
-      table.add(
-          member.id().name(),
-          member.rack(),
-          node.up() ? "up" : "down",
-          member.roles().stream().map(Enum::name).collect(joining(",")).toLowerCase(Locale.ROOT),
-          node.leader() ? "*" : "-",
-          Integer.toString(node.assigned().size()),
-          Integer.toString(node.up() ? node.started().size() : 0),
-          member.http());
-    }
-    return table;
-  }
-
-  private static Table shardTable(Snapshot snapshot) {
-    Archive archive = snapshot.archive();
-    var table = new Table("index", "shard", "state", "node", "rack");
-    for (int shard = 0; shard < archive.shardCount(); shard++) {
-      for (Node node : snapshot.nodes()) {
-        if (node.assigned().contains(shard)) {
-          table.add(
-              archive.name(),
-              Integer.toString(shard),
-              node.stateOf(shard).name(),
-              node.id().name(),
-              node.member().rack());
-        }
-      }
-    }
-    return table;
+        .thenApplyAsync(now -> CatTables.shards(now).toResponse(request.parameters()), OFF_LOOP);
   }
 }
