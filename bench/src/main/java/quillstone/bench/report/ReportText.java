@@ -165,7 +165,7 @@ public final class ReportText {
       case FAULTS ->
           format(
               "held %d of %d rows",
-              report.steps().stream().filter(FaultText::held).count(), report.steps().size());
+              report.steps().stream().filter(FaultChecks::held).count(), report.steps().size());
       case PROFILE ->
           format("idle median %.2f ms", report.steps().getFirst().queries().p50Millis())
               + disk(report);
