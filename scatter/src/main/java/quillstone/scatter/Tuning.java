@@ -41,18 +41,6 @@ public record Tuning(Span window, Hedging hedging, Routing routing, int relayAbo
    */
   public record Routing(long silenceNanos, boolean byLoad) {}
 
-  public Tuning withWindow(Span other) {
-    return new Tuning(other, hedging, routing, relayAbove);
-  }
-
-  public Tuning withHedging(Hedging other) {
-    return new Tuning(window, other, routing, relayAbove);
-  }
-
-  public Tuning withRouting(Routing other) {
-    return new Tuning(window, hedging, other, relayAbove);
-  }
-
   public Tuning withRelayAbove(int nodes) {
     return new Tuning(window, hedging, routing, nodes);
   }

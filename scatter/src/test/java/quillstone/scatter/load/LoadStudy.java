@@ -49,12 +49,11 @@ class LoadStudy {
 
   @Test
   void hedging() {
-    var blind = Tuning.DEFAULT.withRouting(new Routing(NEVER_NANOS, false));
     var policies = new LinkedHashMap<String, Tuning>();
-    policies.put("no hedging", blind.withHedging(new Hedging(0, fixed(NEVER_NANOS), false)));
-    policies.put("fixed 10 ms", blind.withHedging(new Hedging(1e9, fixed(10 * MILLIS), false)));
-    policies.put("fixed 50 ms", blind.withHedging(new Hedging(1e9, fixed(50 * MILLIS), false)));
-    policies.put("budget alone", blind);
+    policies.put("no hedging", blind(new Hedging(0, fixed(NEVER_NANOS), false)));
+    policies.put("fixed 10 ms", blind(new Hedging(1e9, fixed(10 * MILLIS), false)));
+    policies.put("fixed 50 ms", blind(new Hedging(1e9, fixed(50 * MILLIS), false)));
+    policies.put("budget alone", blind(Tuning.DEFAULT.hedging()));
     policies.put("default", Tuning.DEFAULT);
     compare(policies, List.of(Scenario.SLOW_SHARDS, Scenario.RACK), Trial.LOAD);
   }
@@ -71,7 +70,7 @@ class LoadStudy {
   void windows() {
     var policies = new LinkedHashMap<String, Tuning>();
     for (long micros : List.of(0, 1_000, 3_000, 10_000, 30_000)) {
-      policies.put(micros / 1_000 + " ms", Tuning.DEFAULT.withWindow(fixed(micros * MICROS)));
+      policies.put(micros / 1_000 + " ms", windowed(fixed(micros * MICROS)));
     }
     policies.put("default", Tuning.DEFAULT);
     compare(policies, List.of(Scenario.NONE), Trial.LOAD, 1);
@@ -89,6 +88,17 @@ class LoadStudy {
       }
     }
     print();
+  }
+
+  /** Routes with no regard to silence or load. */
+  private static Tuning blind(Hedging hedging) {
+    Tuning usual = Tuning.DEFAULT;
+    return new Tuning(usual.window(), hedging, new Routing(NEVER_NANOS, false), usual.relayAbove());
+  }
+
+  private static Tuning windowed(Tuning.Span window) {
+    Tuning usual = Tuning.DEFAULT;
+    return new Tuning(window, usual.hedging(), usual.routing(), usual.relayAbove());
   }
 
   private void compare(Map<String, Tuning> policies, List<Scenario> scenarios, double... loads) {
