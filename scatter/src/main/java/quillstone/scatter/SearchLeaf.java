@@ -101,10 +101,14 @@ public final class SearchLeaf implements Responder.Worker {
     return jobs;
   }
 
-  /** An order's proven shards, as the searcher's threads see them. */
+  /**
+   * An order's proven shards, as the searcher's threads see them. If the searcher takes them in
+   * pieces, the hits of the first set a floor for the rest, which then mostly find nothing.
+   */
   private final class Job implements ShardSearcher.Job {
     private final Order order;
     private final ShardSet shards;
+    private volatile float floor;
 
     Job(Order order, ShardSet shards) {
       this.order = order;
@@ -113,7 +117,10 @@ public final class SearchLeaf implements Responder.Worker {
 
     @Override
     public Task task() {
-      return order.task();
+      Task task = order.task();
+      return floor > 0 && task instanceof Task.Rank rank
+          ? rank.narrowedTo(rank.search().limit(), floor)
+          : task;
     }
 
     @Override
@@ -140,7 +147,16 @@ public final class SearchLeaf implements Responder.Worker {
 
     @Override
     public void answer(ShardSet covered, Finding finding) {
-      order.postAnswer(new Part(covered, finding, false).shortenedTo(order.shortList()));
+      // Invariant: the floor only rises, so the part names at least the one it was searched with.
+      var part = new Part(covered, finding, false, floor);
+      if (!covered.equals(shards)) {
+        raiseFloor(part.bar(order.task()));
+      }
+      order.postAnswer(part.shortenedTo(order.shortList()));
+    }
+
+    private synchronized void raiseFloor(float score) {
+      floor = Math.max(floor, score);
     }
 
     @Override

@@ -7,12 +7,15 @@ import static quillstone.testkit.world.Delay.MILLIS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
@@ -26,6 +29,7 @@ import quillstone.model.search.Query;
 import quillstone.model.search.Search;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
+import quillstone.scatter.message.Reply;
 import quillstone.scatter.message.Request;
 import quillstone.testkit.search.Findings;
 import quillstone.testkit.world.Delay;
@@ -34,6 +38,7 @@ import quillstone.testkit.world.Fabric;
 /** Whatever happens on the way, an answer is exactly the best of the shards that it names. */
 class ExactAnswersTest {
   private static final Search ALL_WITH_TEXT = Search.top(new Query.MatchAll(), 20, Fetch.SOURCE);
+  private static final Search WRIT = Search.top(new Query.Term("body", "writ"), 20, Fetch.NOTHING);
 
   static LongStream seeds() {
     return LongStream.range(0, 24);
@@ -114,29 +119,63 @@ class ExactAnswersTest {
   @Test
   void aFloorGuessedFromASampleThatHoldsTheBestHitsLosesNone() {
     var cluster = new SearchCluster(4, 120, 40);
-    // Shards 0 and 1, which are one sample in 20, have the eight shortest documents.
-    var documents = new ArrayList<Change>();
-    int[] held = new int[40];
-    for (int i = 0; documents.size() < 8 + 38; i++) {
-      Key key = Key.of("d" + i, 40);
-      if (held[key.shard()]++ < (key.shard() < 2 ? 4 : 1)) {
-        String source = "{\"body\":\"writ%s\"}".formatted(key.shard() < 2 ? "" : " of error");
-        documents.add(
-            new Change(key, new Version(false, 0, new Stamp(1, 1, i)), source.getBytes(UTF_8)));
-      }
-    }
+    List<Change> documents = bestInOneSample();
     cluster.write(documents);
-    Search search = Search.top(new Query.Term("body", "writ"), 20, Fetch.NOTHING);
     List<String> best =
-        cluster.bruteForce.search(search, documents).hits().stream().map(Hit::id).toList();
+        cluster.bruteForce.search(WRIT, documents).hits().stream().map(Hit::id).toList();
 
     for (int i = 0; i < 100; i++) {
-      Answer.Found found = cluster.search(search);
+      Answer.Found found = cluster.search(WRIT);
       assertThat(found.coverage().partial()).isFalse();
       assertThat(found.ranked().hits()).extracting(Hit::id).hasSize(20).isEqualTo(best);
       cluster.world.runFor(10 * MILLIS);
     }
     assertThat(cluster.count("repeats")).as("floors that were too high").isBetween(1L, 20L);
+  }
+
+  @Test
+  void aFloorThatIsTooHighLosesNoHitWhileAShardIsDown() {
+    var cluster = new SearchCluster(4, 120, 40);
+    List<Change> documents = bestInOneSample();
+    cluster.write(documents);
+    ShardSet down = cluster.copysetOf(39).shards();
+    Set<NodeId> silent = Set.copyOf(cluster.replicasOf(39));
+
+    for (int i = 0; i < 100; i++) {
+      // The outage starts after the survey, and is too young for the query to stop waiting.
+      Fabric.Rule pilot = cluster.world.fabric().hold(e -> asksToRank(e, _ -> true));
+      var answer = cluster.start(WRIT);
+      assertThat(cluster.world.runUntil(() -> pilot.count() > 0, 50 * MILLIS)).isTrue();
+      Fabric.Rule outage = cluster.world.fabric().drop(e -> silent.contains(e.to()));
+      pilot.lift();
+
+      var found = (Answer.Found) cluster.world.await(answer);
+      assertThat(found.coverage().missing()).isEqualTo(down);
+      assertBestOfCovered(cluster, documents, found);
+      outage.lift();
+      cluster.world.runFor(200 * MILLIS);
+    }
+    assertThat(cluster.count("repeats")).as("floors that were too high").isPositive();
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void shardsSearchedWithTheFloorOfALostPartDoNotCountAsCovered(long seed) {
+    var cluster = new SearchCluster(seed, 3, 4);
+    var documents = new ArrayList<Change>();
+    for (int i = 0; i < 200; i++) {
+      Key key = Key.of("d" + i, 4);
+      documents.add(filing(key, key.shard() == 0 ? "writ" : "writ of error"));
+    }
+    cluster.write(documents);
+    Delay search = Delay.anyScale(MILLIS, 20 * MILLIS);
+    cluster.searchers.values().forEach(searcher -> searcher.setLatency(search));
+    cluster.world.fabric().drop(ExactAnswersTest::bringsHitsOfShardZero);
+
+    Answer.Found found = cluster.search(WRIT);
+
+    assertThat(found.coverage().covered().contains(0)).isFalse();
+    assertBestOfCovered(cluster, documents, found);
   }
 
   @ParameterizedTest(name = "{0} hits change")
@@ -145,7 +184,8 @@ class ExactAnswersTest {
     var cluster = new SearchCluster(2, 60, 100);
     cluster.write(cluster.corpus.add(300));
     List<Hit> before = cluster.bruteForce.search(ALL_WITH_TEXT, cluster.corpus.documents()).hits();
-    Fabric.Rule secondRound = cluster.world.fabric().hold(ExactAnswersTest::asksForText);
+    Fabric.Rule secondRound =
+        cluster.world.fabric().hold(e -> asksToRank(e, search -> search.fetch().source()));
 
     var answer = cluster.start(ALL_WITH_TEXT);
     assertThat(cluster.world.runUntil(() -> secondRound.count() > 0, 50 * MILLIS)).isTrue();
@@ -183,10 +223,46 @@ class ExactAnswersTest {
     cluster.assertExact(ALL_WITH_TEXT, cluster.world.await(answer));
   }
 
-  private static boolean asksForText(Fabric.Envelope envelope) {
+  /** Shards 0 and 1 of 40, which are one sample in 20, have the eight shortest documents. */
+  private static List<Change> bestInOneSample() {
+    var documents = new ArrayList<Change>();
+    int[] held = new int[40];
+    for (int i = 0; documents.size() < 8 + 38; i++) {
+      Key key = Key.of("d" + i, 40);
+      if (held[key.shard()]++ < (key.shard() < 2 ? 4 : 1)) {
+        documents.add(filing(key, key.shard() < 2 ? "writ" : "writ of error"));
+      }
+    }
+    return documents;
+  }
+
+  private static Change filing(Key key, String body) {
+    byte[] source = "{\"body\":\"%s\"}".formatted(body).getBytes(UTF_8);
+    return new Change(key, new Version(false, 0, new Stamp(1, 1, 1)), source);
+  }
+
+  private static void assertBestOfCovered(
+      SearchCluster cluster, List<Change> documents, Answer.Found found) {
+    List<Change> covered =
+        documents.stream()
+            .filter(change -> found.coverage().covered().contains(change.key().shard()))
+            .toList();
+    assertThat(found.ranked().hits())
+        .extracting(Hit::id)
+        .isEqualTo(cluster.bruteForce.search(WRIT, covered).hits().stream().map(Hit::id).toList());
+  }
+
+  private static boolean bringsHitsOfShardZero(Fabric.Envelope envelope) {
+    return envelope.message() instanceof Reply reply
+        && reply.pieces().stream()
+            .map(Reply.Piece::part)
+            .anyMatch(part -> part != null && part.shards().contains(0) && !part.hits().isEmpty());
+  }
+
+  private static boolean asksToRank(Fabric.Envelope envelope, Predicate<Search> which) {
     return envelope.message() instanceof Request request
         && request.batches().stream()
             .flatMap(batch -> batch.errands().stream())
-            .anyMatch(e -> e.parcel().task() instanceof Task.Rank r && r.search().fetch().source());
+            .anyMatch(e -> e.parcel().task() instanceof Task.Rank r && which.test(r.search()));
   }
 }

@@ -299,10 +299,17 @@ public final class Dispatcher {
   }
 
   private void review(Gather gather, long nowNanos) {
-    // A relay hands stranded shards back at once, so that only the coordinator waits for them.
-    if (reviewer.review(gather, nowNanos) == Reviewer.Prospect.STRANDED
-        && (level == Level.RELAY
-            || !router.mayRecover(gather.missing(), gather::refusedForGoodBy))) {
+    boolean over =
+        switch (reviewer.review(gather, nowNanos)) {
+          case UNDER_WAY -> false;
+          // A relay hands stranded shards back at once, so that only the coordinator waits for
+          // them.
+          case STRANDED ->
+              level == Level.RELAY
+                  || !router.mayRecover(gather.missing(), gather::refusedForGoodBy);
+          case GIVEN_UP -> true;
+        };
+    if (over) {
       end(gather, true);
     }
   }

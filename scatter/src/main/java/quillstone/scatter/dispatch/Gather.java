@@ -26,6 +26,11 @@ public final class Gather {
     /** Every replica of what is missing is down or has passed it over, so no queue is to blame. */
     void stalled();
 
+    /** Whether the missing shards are still worth waiting for, once it has stalled. */
+    default boolean waitsOn() {
+      return true;
+    }
+
     /**
      * Called once, unless the gather is cancelled.
      *
@@ -157,7 +162,7 @@ public final class Gather {
   void offer(Part part, Attempt from, long nowNanos) {
     if (part.finding() instanceof Finding.Rejected && missing.intersects(part.shards())) {
       // One rejection rejects the whole task, so no other answer is waited for.
-      listener.found(new Part(missing, part.finding(), false));
+      listener.found(new Part(missing, part.finding()));
       missing = ShardSet.EMPTY;
       rejected = true;
       return;
@@ -224,8 +229,10 @@ public final class Gather {
     }
   }
 
-  void stall() {
+  /** Returns whether to go on waiting. */
+  boolean stall() {
     listener.stalled();
+    return listener.waitsOn();
   }
 
   void end(boolean wanted) {

@@ -15,7 +15,9 @@ final class Reviewer {
   enum Prospect {
     UNDER_WAY,
     /** Every missing shard has only replicas that are silent or have declined. */
-    STRANDED
+    STRANDED,
+    /** It has stalled, and its listener has a better use for the time. */
+    GIVEN_UP
   }
 
   /** An errand or its reply can be lost while its peer lives. This often, the peer is asked. */
@@ -57,7 +59,9 @@ final class Reviewer {
     gather.setUnplaced(!stranded.isEmpty());
     if (stranded.union(exhausted).equals(gather.missing())
         && gather.attempts().stream().noneMatch(Attempt::isQueued)) {
-      gather.stall();
+      if (!gather.stall()) {
+        return Prospect.GIVEN_UP;
+      }
       // If one search in 100 is slow, one query in 1,000 has a shard that is slow on all three.
       if (HedgePolicy.isSmall(exhausted.size(), gather)) {
         ask(gather, exhausted, Reason.HEDGE, gather::wornOutAt, nowNanos);

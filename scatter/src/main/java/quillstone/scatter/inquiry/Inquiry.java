@@ -90,7 +90,7 @@ final class Inquiry {
   }
 
   void reject(Finding.Rejected rejection) {
-    finish(new Part(ShardSet.EMPTY, rejection, false));
+    finish(new Part(ShardSet.EMPTY, rejection));
   }
 
   /** Ranks with a floor and short lists, and again without them if too few hits come back. */
@@ -151,7 +151,7 @@ final class Inquiry {
   }
 
   private void scatter(
-      Task.Rank task, ShardSet over, long cutoffNanos, boolean shortLists, Consumer<Round> then) {
+      Task.Rank task, ShardSet over, long cutoffNanos, boolean guessing, Consumer<Round> then) {
     var round =
         new Round(
             task,
@@ -161,10 +161,13 @@ final class Inquiry {
               noteLaggards(ended);
               then.accept(ended);
             });
+    if (guessing) {
+      round.allowRepeat();
+    }
     context
         .dispatcher
         .departures()
-        .add(new Gather(new Parcel(task), over, evidence, cutoffNanos, shortLists, round));
+        .add(new Gather(new Parcel(task), over, evidence, cutoffNanos, guessing, round));
   }
 
   private void finish(Part part) {

@@ -1,11 +1,9 @@
 package quillstone.scatter.inquiry;
 
-import java.util.List;
 import java.util.function.Consumer;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.search.Finding;
-import quillstone.model.search.Hit;
 import quillstone.model.search.Task;
 import quillstone.scatter.dispatch.Gather;
 import quillstone.scatter.message.Part;
@@ -16,6 +14,7 @@ final class Round implements Gather.Listener {
   private final Allowance memory;
   private final Runnable onStall;
   private final Consumer<Round> onEnd;
+  private boolean repeatable;
   private long heldBytes;
   private Part all;
   private Part exact;
@@ -28,6 +27,11 @@ final class Round implements Gather.Listener {
     this.onEnd = onEnd;
     all = Part.none(task);
     exact = all;
+  }
+
+  /** Notes that a wrong guess will be followed by another round, which needs time of its own. */
+  void allowRepeat() {
+    repeatable = true;
   }
 
   /** The widest result that no guess has spoilt. */
@@ -57,7 +61,8 @@ final class Round implements Gather.Listener {
     // Whatever a short list or a floor left out ranks below every hit that is here.
     boolean mayLackHits =
         task instanceof Task.Rank rank
-            && (floor() < rank.floor() || (all.cut() && all.hits().size() < rank.search().limit()));
+            && (floor() < Math.max(rank.floor(), all.floor())
+                || (all.cut() && all.hits().size() < rank.search().limit()));
     if (!mayLackHits || all.finding() instanceof Finding.Rejected) {
       exact = all;
     }
@@ -66,18 +71,17 @@ final class Round implements Gather.Listener {
   /** Invariant: it rests only on parts that are counted, and those are never taken back. */
   @Override
   public float floor() {
-    List<Hit> hits = all.hits();
-    return task instanceof Task.Rank rank
-            && rank.search().sort().isEmpty()
-            && !hits.isEmpty()
-            && hits.size() == rank.search().limit()
-        ? hits.getLast().score()
-        : 0;
+    return all.bar(task);
   }
 
   @Override
   public void stalled() {
     onStall.run();
+  }
+
+  @Override
+  public boolean waitsOn() {
+    return !(repeatable && guessedWrong());
   }
 
   @Override

@@ -70,15 +70,13 @@ final class TextRound {
     }
     ShardSet lost = shards().minus(fetched.shards());
     if (lost.isEmpty() && isUnchanged(hits)) {
-      return new Part(ranked.shards(), counts.withHits(hits), false);
+      return new Part(ranked.shards(), counts.withHits(hits));
     }
     // The first round's counts include what has since gone, and cannot be taken apart.
     return search.countUpTo() > 0 || !search.facets().isEmpty()
         ? null
         : new Part(
-            ranked.shards().minus(lost),
-            new Finding.Ranked(hits, hits.size(), false, List.of()),
-            false);
+            ranked.shards().minus(lost), new Finding.Ranked(hits, hits.size(), false, List.of()));
   }
 
   private boolean isUnchanged(List<Hit> hits) {

@@ -13,15 +13,33 @@ import quillstone.model.search.Task;
  *
  * @param cut whether the hits stop at a short list's end. They are then the very best of these
  *     shards, but nothing is known of what follows the last.
+ * @param floor hits that score below this may be left out, because another part had enough above
+ *     it. That part may never be counted, so the coordinator checks.
  */
-public record Part(ShardSet shards, Finding finding, boolean cut) {
+public record Part(ShardSet shards, Finding finding, boolean cut, float floor) {
+  /** A part that leaves out nothing that its task asked for. */
+  public Part(ShardSet shards, Finding finding) {
+    this(shards, finding, false, 0);
+  }
+
   /** The part that covers no shard. */
   public static Part none(Task task) {
-    return new Part(ShardSet.EMPTY, Finding.empty(task), false);
+    return new Part(ShardSet.EMPTY, Finding.empty(task));
   }
 
   public List<Hit> hits() {
     return finding instanceof Finding.Ranked ranked ? ranked.hits() : List.of();
+  }
+
+  /** The score that a further hit must reach to get into this part's list, or 0. */
+  public float bar(Task task) {
+    List<Hit> hits = hits();
+    return task instanceof Task.Rank rank
+            && rank.search().sort().isEmpty()
+            && !hits.isEmpty()
+            && hits.size() == rank.search().limit()
+        ? hits.getLast().score()
+        : 0;
   }
 
   /** Joins two parts of one task. */
@@ -35,7 +53,11 @@ public record Part(ShardSet shards, Finding finding, boolean cut) {
       return other;
     }
     var joined =
-        new Part(shards.union(other.shards), Finding.merge(task, finding, other.finding), false);
+        new Part(
+            shards.union(other.shards),
+            Finding.merge(task, finding, other.finding),
+            false,
+            Math.max(floor, other.floor));
     return task instanceof Task.Rank rank
         ? joined.knownAfter(this, rank).knownAfter(other, rank)
         : joined;
@@ -44,7 +66,7 @@ public record Part(ShardSet shards, Finding finding, boolean cut) {
   /** Keeps at most this many hits. A length of 0 keeps all. */
   public Part shortenedTo(int length) {
     return length > 0 && finding instanceof Finding.Ranked ranked && hits().size() >= length
-        ? new Part(shards, ranked.withHits(hits().subList(0, length)), true)
+        ? new Part(shards, ranked.withHits(hits().subList(0, length)), true, floor)
         : this;
   }
 
@@ -52,7 +74,7 @@ public record Part(ShardSet shards, Finding finding, boolean cut) {
   public Part withinTextLimit() {
     return finding.textBytes() <= Finding.MAX_TEXT_BYTES
         ? this
-        : new Part(shards, Finding.Rejected.TOO_MUCH_TEXT, false);
+        : new Part(shards, Finding.Rejected.TOO_MUCH_TEXT);
   }
 
   /** Drops the hits that an unseen hit of a cut list could beat. */
