@@ -29,7 +29,7 @@ public final class RankingWarmUp {
   private static final Duration LONGEST = Duration.ofSeconds(2);
   private static final int DOCUMENTS = 3000;
   private static final int SEARCHES = 20_000;
-  private static final int SHARDS = 8;
+  private static final int SHARDS = 32;
   private static final int VOCABULARY = 20_000;
 
   private final SplittableRandom random = new SplittableRandom(1);
@@ -61,8 +61,11 @@ public final class RankingWarmUp {
     for (int i = 0; i < SEARCHES && (i == 0 || System.nanoTime() - deadlineNanos < 0); i++) {
       frequencies.clear();
       var search = Search.top(query(), 20, Fetch.NOTHING);
-      var task = new Task.Rank(search, new Statistics(fields, frequencies), 0);
-      ShardSet shards = i % 8 == 7 ? ShardSet.of(1, 4) : all;
+      // Hedges come with a floor, and for a few shards that another search has left out.
+      float floor = i % 3 == 2 ? random.nextFloat(8) : 0;
+      var task = new Task.Rank(search, new Statistics(fields, frequencies), floor);
+      var few = ShardSet.of(random.ints(3, 0, SHARDS).toArray());
+      ShardSet shards = i % 8 == 7 ? few : i % 8 == 3 ? all.minus(few) : all;
       var matches = postings.snapshot().rank(task, shards, () -> false);
       hits += matches == null ? 0 : matches.size();
       if (i % 5 == 0) {

@@ -3,6 +3,7 @@ package quillstone.postings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.postings.Node.ALL;
 
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Random;
@@ -98,13 +99,37 @@ class RankingTest {
       node.apply(corpus.churn(600));
       for (int i = 0; i < 20; i++) {
         ShardSet shards = someShards();
-        var expected =
-            node.bruteForce.statistics(anyQuery(), node.documents(shards)).documentFrequencies();
-        var terms = List.copyOf(expected.keySet());
-        assertThat(node.postings.snapshot().documentFrequencies(terms, shards))
-            .containsExactly(terms.stream().mapToLong(expected::get).toArray());
+        checkFrequencies(node, anyQuery(), shards);
       }
     }
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void longListsLeapOverTheShardsThatAreNotAsked(long seed) {
+    random = new Random(seed);
+    corpus = new RandomCorpus(random, RandomCorpus.RICH_MAPPING, Node.SHARDS);
+    queries = new RandomQueries(random, corpus);
+    var oneLargeSegment = new PostingsSettings(2048, 4096, 0, Long.MAX_VALUE, Duration.ZERO);
+    try (var node = new Node(RandomCorpus.RICH_MAPPING, oneLargeSegment)) {
+      node.apply(corpus.add(2100));
+      node.runBackground(Integer.MAX_VALUE);
+      node.apply(corpus.churn(100));
+      for (ShardSet some : List.of(ShardSet.of(3), ShardSet.of(0, 6), ShardSet.of(1, 3, 5))) {
+        for (ShardSet shards : List.of(some, ALL.minus(some))) {
+          Query query = acceptedQuery(node);
+          node.check(node.task(query, 400), shards);
+          checkFrequencies(node, query, shards);
+        }
+      }
+    }
+  }
+
+  private static void checkFrequencies(Node node, Query query, ShardSet shards) {
+    var expected = node.bruteForce.statistics(query, node.documents(shards)).documentFrequencies();
+    var terms = List.copyOf(expected.keySet());
+    assertThat(node.postings.snapshot().documentFrequencies(terms, shards))
+        .containsExactly(terms.stream().mapToLong(expected::get).toArray());
   }
 
   private Node start(long seed, int maxDocuments) {

@@ -83,7 +83,7 @@ final class Pass {
 
   private void scan(int segment, Postings postings) {
     Wave wave = workspace.wave;
-    postings.rewind(scope.from(segment));
+    scope.rewind(segment, postings);
     for (boolean more = true; more && mayReachBar(segment); ) {
       Batch batch = wave.next();
       int minImpact = driver.impactFor(verifier.bar() - additions[segment], segment);

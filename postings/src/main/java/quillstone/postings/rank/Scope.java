@@ -13,6 +13,9 @@ import quillstone.postings.segment.Word;
 
 /** The documents that one search is over: the live ones of some shards in some segments. */
 public final class Scope {
+  /** A scan costs several times more for each entry than a count of the whole list does. */
+  private static final int FEW_ONE_IN = 6;
+
   private final Segment[] segments;
   private final FixedBitSet[] dead;
 
@@ -36,15 +39,14 @@ public final class Scope {
 
   /** Only these shards. A segment that has none of them then costs nothing. */
   public Scope only(ShardSet shards) {
-
     var kept = new Scope(segments.clone(), dead.clone(), masks.clone());
     int count = 0;
     for (int segment = 0; segment < segments.length; segment++) {
       ShardMask mask = segments[segment].mask(shards);
-      if (mask.from() < mask.to()) {
+      if (mask.atMost() > 0) {
         kept.segments[count] = segments[segment];
         kept.dead[count] = dead[segment];
-        kept.masks[count++] = mask.isWhole(segments[segment].size()) ? null : mask;
+        kept.masks[count++] = mask.isWhole() ? null : mask;
       }
     }
     return new Scope(Arrays.copyOf(kept.segments, count), kept.dead, kept.masks);
@@ -57,21 +59,27 @@ public final class Scope {
     Lookup.resolve(lookups, segments);
     long[] counts = new long[lookups.length];
     for (int segment = 0; segment < segments.length; segment++) {
+      ShardMask mask = masks[segment];
+      boolean few = mask != null && mask.atMost() < segments[segment].size() / FEW_ONE_IN;
+      FixedBitSet others = dead[segment];
+      if (mask != null && !few) {
+        others = others.clone();
+        mask.addOthersTo(others);
+      }
       for (int i = 0; i < counts.length; i++) {
         Postings.OfTerm postings = lookups[i].in(segment);
-        counts[i] += postings == null ? 0 : count(segment, postings);
+        if (postings != null) {
+          counts[i] += few ? countByScan(segment, postings) : postings.countExcept(others);
+        }
       }
     }
     return counts;
   }
 
-  private int count(int segment, Postings.OfTerm postings) {
-    if (masks[segment] == null) {
-      return postings.countExcept(dead[segment]);
-    }
+  private int countByScan(int segment, Postings postings) {
     Batch batch = Workspace.get().wave.next();
     int count = 0;
-    postings.rewind(from(segment));
+    rewind(segment, postings);
     for (boolean more = true; more; ) {
       more = scan(segment, postings, 1, batch);
       for (int i = 0; i < batch.size; i++) {
@@ -85,21 +93,22 @@ public final class Scope {
     return segments;
   }
 
-  /** Where a scan of the segment starts. */
-  int from(int segment) {
+  /** Starts a scan, and ends any other of the same segment. */
+  void rewind(int segment, Postings postings) {
     ShardMask mask = masks[segment];
-    return mask == null ? 0 : mask.from();
+    if (mask == null) {
+      postings.rewind(0);
+    } else {
+      mask.rewind(postings);
+    }
   }
 
   /** Like {@link Postings#scan}, for the wanted shards. Dead documents stay in. */
   boolean scan(int segment, Postings postings, int minImpact, Batch batch) {
     ShardMask mask = masks[segment];
-    if (mask == null) {
-      return postings.scan(segments[segment].size(), minImpact, batch);
-    }
-    boolean more = postings.scan(mask.to(), minImpact, batch);
-    mask.restrict(batch);
-    return more;
+    return mask == null
+        ? postings.scan(segments[segment].size(), minImpact, batch)
+        : mask.scan(postings, minImpact, batch);
   }
 
   boolean isDead(int segment, int document) {
