@@ -3,6 +3,7 @@ package quillstone.http.server;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
 
@@ -22,12 +23,19 @@ final class ArrivalClock {
     this.channel = channel;
   }
 
-  /** On {@link System#nanoTime}. Only Linux knows, and elsewhere it is now. */
+  /** On {@link System#nanoTime}. Only epoll knows, and elsewhere it is now. */
   long nanos() {
-    long waitedMillis =
-        channel instanceof EpollSocketChannel socket && socket.isActive()
-            ? socket.tcpInfo(info).lastDataRecv()
-            : 0;
-    return System.nanoTime() - MILLISECONDS.toNanos(Math.max(0, waitedMillis - TICK_MILLIS));
+    long waitedNanos = MILLISECONDS.toNanos(Math.max(0, waitedMillis() - TICK_MILLIS));
+    return System.nanoTime() - waitedNanos;
+  }
+
+  private long waitedMillis() {
+    try {
+      return channel instanceof EpollSocketChannel socket && socket.isActive()
+          ? socket.tcpInfo(info).lastDataRecv()
+          : 0;
+    } catch (ChannelException _) {
+      return 0; // A sandbox may refuse the question, which is no reason to drop the request.
+    }
   }
 }
