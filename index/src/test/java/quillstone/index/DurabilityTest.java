@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.zip.CRC32;
+import org.apache.lucene.index.CorruptIndexException;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,9 +26,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.index.state.NotHeldException;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Head;
+import quillstone.model.document.Key;
 import quillstone.model.runtime.DiskGate;
 import quillstone.model.search.Query;
 
@@ -186,6 +189,27 @@ class DurabilityTest {
     flipAByte(index.segmentFiles().getFirst());
 
     assertThat(await(heldAtLoss)).containsExactly(ShardSet.of(0), ShardSet.of(1));
+  }
+
+  /** The pages of a file that is cut short fault just as those of a bad sector do. */
+  @ParameterizedTest(name = "unreadable: {0}")
+  @ValueSource(booleans = {true, false})
+  void aTakedownFailsWhereItsRowsAreUnreadableOrZerosAndTheShardIsGivenUp(boolean unreadable)
+      throws IOException {
+    List<Change> puts = changes.puts(20, "sealed");
+    index.apply(puts);
+    index.checkpoint();
+    var lost = new CompletableFuture<ShardSet>();
+    index.store().onLoss(lost::complete);
+    Key key = puts.stream().map(Change::key).filter(k -> k.shard() == 0).findAny().orElseThrow();
+    Path file = index.segmentFiles().getFirst();
+
+    Files.write(file, new byte[unreadable ? 0 : (int) Files.size(file)]);
+
+    assertThatThrownBy(() -> index.apply(List.of(changes.takedown(key.id()))))
+        .cause()
+        .isInstanceOfAny(InternalError.class, CorruptIndexException.class, NotHeldException.class);
+    assertThat(await(lost)).isEqualTo(ShardSet.of(0));
   }
 
   @Test

@@ -5,14 +5,18 @@ import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.RandomAccessInput;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
+import quillstone.index.disk.CheckedRange.Reader;
 
 /**
- * A segment's rows, found by number, by id, or in order of id. It takes no heap. Thread-safe.
+ * A segment's rows, found by number, by id, or in order of id. Thread-safe.
  *
  * <p>The bodies come first, apart from the rest so that they stay out of the page cache. Then each
  * row: its id, its body's place and its {@link Row}. Then the directory: each row's offset, the row
  * numbers in order of id, each row's rank in that order, and an open-addressed table of (hash of
  * id, row number + 1).
+ *
+ * <p>Invariant: no id, version or absence comes from a damaged byte. A takedown that found its id
+ * absent would leave the document unmasked.
  */
 public final class RowTable {
   public static final int ABSENT = -1;
@@ -26,19 +30,22 @@ public final class RowTable {
   }
 
   private final IndexInput file;
+  private final CheckedRange checked;
   private final int size;
   private final long offsets;
   private final long order;
   private final long ranks;
   private final long slots;
 
-  RowTable(IndexInput file, int size, long directory) {
+  RowTable(IndexInput file, int size, long directory) throws IOException {
     this.file = file;
     this.size = size;
     this.offsets = directory;
     this.order = offsets + (long) size * Long.BYTES;
     this.ranks = order + (long) size * Integer.BYTES;
     this.slots = ranks + (long) size * Integer.BYTES;
+    long firstRow = size == 0 ? offsets : file.randomAccessSlice(offsets, Long.BYTES).readLong(0);
+    this.checked = new CheckedRange(file, firstRow, slots + (long) slotCount(size) * Long.BYTES);
   }
 
   public int size() {
@@ -47,7 +54,7 @@ public final class RowTable {
 
   /** The number of the row with this id, or {@link #ABSENT}. */
   public int find(BytesRef id) throws IOException {
-    IndexInput in = file.clone();
+    Reader in = checked.at(slots);
     int hash = hash(id);
     int slotCount = slotCount(size);
     int slot = firstSlot(hash, slotCount);
@@ -64,7 +71,7 @@ public final class RowTable {
 
   /** How many rows have an id that is not above this one. */
   public int countThrough(BytesRef id) throws IOException {
-    IndexInput in = file.clone();
+    Reader in = checked.at(offsets);
     int low = 0;
     int high = size;
     while (low < high) {
@@ -87,21 +94,19 @@ public final class RowTable {
 
   /** The number of the row that has {@code rank} lower ids before it. */
   public int rowAtRank(int rank) throws IOException {
-    IndexInput in = file.clone();
-    in.seek(order + (long) rank * Integer.BYTES);
-    return in.readInt();
+    return checked.at(order + (long) rank * Integer.BYTES).readInt();
   }
 
   public Held get(int row) {
     return new Held() {
       @Override
       public BytesRef id() throws IOException {
-        return readId(file.clone(), row);
+        return readId(checked.at(offsets), row);
       }
 
       @Override
       public Row row() throws IOException {
-        IndexInput in = afterId();
+        Reader in = afterId();
         in.readVLong();
         in.readVInt();
         return Row.read(in);
@@ -109,16 +114,17 @@ public final class RowTable {
 
       @Override
       public byte[] packedBody() throws IOException {
-        IndexInput in = afterId();
+        Reader in = afterId();
         long offset = in.readVLong();
         byte[] body = new byte[in.readVInt()];
-        in.seek(offset);
-        in.readBytes(body, 0, body.length);
+        IndexInput bodies = file.clone();
+        bodies.seek(offset);
+        bodies.readBytes(body, 0, body.length);
         return body;
       }
 
-      private IndexInput afterId() throws IOException {
-        IndexInput in = file.clone();
+      private Reader afterId() throws IOException {
+        Reader in = checked.at(offsets);
         seekRow(in, row);
         in.skipBytes(in.readVInt());
         return in;
@@ -126,12 +132,12 @@ public final class RowTable {
     };
   }
 
-  private BytesRef readId(IndexInput in, int row) throws IOException {
+  private BytesRef readId(Reader in, int row) throws IOException {
     seekRow(in, row);
     return new BytesRef(Row.readBytes(in));
   }
 
-  private void seekRow(IndexInput in, int row) throws IOException {
+  private void seekRow(Reader in, int row) throws IOException {
     in.seek(offsets + (long) row * Long.BYTES);
     in.seek(in.readLong());
   }
