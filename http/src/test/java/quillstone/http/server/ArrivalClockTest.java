@@ -17,7 +17,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import quillstone.transport.thread.SocketThreads;
 
-class ArrivalTest {
+class ArrivalClockTest {
   @BeforeAll
   static void onlyOnEpoll() {
     assumeTrue(Epoll.isAvailable());
@@ -42,7 +42,7 @@ class ArrivalTest {
         long askedNanos = System.nanoTime();
 
         long tickNanos = MILLISECONDS.toNanos(10);
-        assertThat(new Arrival(channel).nanos()).isBetween(sentNanos - tickNanos, askedNanos);
+        assertThat(new ArrivalClock(channel).nanos()).isBetween(sentNanos - tickNanos, askedNanos);
       }
     }
   }
@@ -57,6 +57,6 @@ class ArrivalTest {
 
     assertThat(channel.isActive()).isTrue();
     assertThatThrownBy(channel::tcpInfo).isInstanceOf(ChannelException.class);
-    assertThat(new Arrival(channel).nanos()).isGreaterThanOrEqualTo(askedNanos);
+    assertThat(new ArrivalClock(channel).nanos()).isGreaterThanOrEqualTo(askedNanos);
   }
 }
