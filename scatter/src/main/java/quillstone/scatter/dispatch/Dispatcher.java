@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardMap;
@@ -153,16 +154,24 @@ public final class Dispatcher {
   }
 
   /**
-   * The gathers share one route, and so one message to each peer. Hedges are placed first, since
-   * the route then prefers the peers that they go to.
+   * The gathers share one route, and so one message to each peer. It goes round the peers that have
+   * stragglers, so that the hedges for those can share its messages too.
    */
   private void launch(List<Gather> gathers) {
     long nowNanos = loop.nanos();
-    if (nowNanos - graceEndsNanos >= 0 && nowNanos - tickDueNanos <= OWN_PAUSE_NANOS) {
-      reviewAll(nowNanos);
-    }
     ShardSet all = ShardSet.unionOf(gathers, Gather::missing);
-    List<Router.Leg> legs = router.route(all, gathers.getLast().evidence(), _ -> ShardSet.EMPTY);
+    Set<Peer> stragglers = Reviewer.stragglers(running);
+    List<Router.Leg> legs =
+        router.route(
+            all,
+            gathers.getLast().evidence(),
+            _ -> ShardSet.EMPTY,
+            stragglers.isEmpty() ? null : peer -> !stragglers.contains(peer));
+    if (nowNanos - graceEndsNanos >= 0 && nowNanos - tickDueNanos <= OWN_PAUSE_NANOS) {
+      legs.forEach(leg -> leg.peer().outbox().setBooked(true));
+      reviewAll(nowNanos);
+      legs.forEach(leg -> leg.peer().outbox().setBooked(false));
+    }
     boolean gaps = !ShardSet.unionOf(legs, Router.Leg::shards).equals(all);
     for (Gather gather : gathers) {
       if (gather.isOver() || gather.size() == 0 || gather.remainingNanos(nowNanos) < TICK_NANOS) {

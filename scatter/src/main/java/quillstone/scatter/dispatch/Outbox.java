@@ -15,6 +15,7 @@ final class Outbox {
   private final LongArrayList cancels = new LongArrayList();
   private final LongArrayList probes = new LongArrayList();
   private boolean ping;
+  private boolean booked;
   private long openedNanos;
 
   Outbox(Target target) {
@@ -32,6 +33,16 @@ final class Outbox {
   /** Cancels and probes can wait a little for company. */
   boolean isUrgent() {
     return ping || !batches.isEmpty();
+  }
+
+  /** Whether one more errand would cost no message. */
+  boolean isLeaving() {
+    return booked || isUrgent();
+  }
+
+  /** Whether errands are about to be added. */
+  void setBooked(boolean booked) {
+    this.booked = booked;
   }
 
   void open(long nowNanos) {

@@ -4,7 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import quillstone.model.cluster.ShardSet;
 import quillstone.scatter.dispatch.Attempt.Reason;
@@ -70,6 +72,19 @@ final class Reviewer {
     return stranded.equals(gather.missing()) ? Prospect.STRANDED : Prospect.UNDER_WAY;
   }
 
+  /** The peers that have left a few shards behind, whose hedges therefore cannot go to them. */
+  static Set<Peer> stragglers(List<Gather> gathers) {
+    var peers = new HashSet<Peer>();
+    for (Gather gather : gathers) {
+      for (Attempt attempt : gather.attempts()) {
+        if (attempt.hasAnswered() && attempt.pending().intersects(gather.missing())) {
+          peers.add(attempt.peer());
+        }
+      }
+    }
+    return peers;
+  }
+
   /** Returns whether any attempt is late or lost. */
   private boolean inspectAttempts(Gather gather, long nowNanos) {
     boolean troubled = false;
@@ -109,7 +124,11 @@ final class Reviewer {
     if (shards.isEmpty()) {
       return shards;
     }
-    List<Router.Leg> legs = router.route(shards, gather.evidence(), barred);
+    // A message costs more than a search of a few shards, so those join one that is leaving anyway.
+    boolean few = reason == Reason.HEDGE && HedgePolicy.isSmall(shards.size(), gather);
+    List<Router.Leg> legs =
+        router.route(
+            shards, gather.evidence(), barred, few ? peer -> peer.outbox().isLeaving() : null);
     for (Router.Leg leg : legs) {
       if (reason == Reason.REROUTE || hedges.tryTake(leg.shards().size(), gather)) {
         errands.open(gather, leg, reason, nowNanos);

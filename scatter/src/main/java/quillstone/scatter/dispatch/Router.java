@@ -1,11 +1,13 @@
 package quillstone.scatter.dispatch;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.NodeId;
@@ -39,6 +41,9 @@ final class Router {
    * longer than this, they would use most of their time on one thread.
    */
   private static final long SPREAD_ABOVE_NANOS = MILLISECONDS.toNanos(5);
+
+  /** While an average query keeps a leaf busy for less, messages count for more than balance. */
+  private static final long CHEAP_BELOW_NANOS = MICROSECONDS.toNanos(500);
 
   private final Level level;
   private final NodeId self;
@@ -104,8 +109,14 @@ final class Router {
    * Covers as many of the shards as it can, with no silent peer.
    *
    * @param barred the shards that a peer must not be given
+   * @param preferred leaves that would save messages. Where searches are cheap, they take what they
+   *     can before any other is drawn.
    */
-  List<Leg> route(ShardSet shards, Evidence evidence, Function<Peer, ShardSet> barred) {
+  List<Leg> route(
+      ShardSet shards,
+      Evidence evidence,
+      Function<Peer, ShardSet> barred,
+      @Nullable Predicate<Peer> preferred) {
     Chart chart = chart();
     long nowNanos = loop.nanos();
     Function<Peer, ShardSet> unlikely =
@@ -122,6 +133,11 @@ final class Router {
     double shardsPerLeaf = (double) shardCount() / width();
     if (shardNanos * Math.min(left.size(), shardsPerLeaf) > SPREAD_ABOVE_NANOS) {
       left = spread(left, chart.replicas, unlikely, legs);
+    }
+    if (preferred != null && shardNanos * shardsPerLeaf < CHEAP_BELOW_NANOS) {
+      Function<Peer, ShardSet> others =
+          peer -> preferred.test(peer) ? unlikely.apply(peer) : shards;
+      left = cover(left, chart.replicas, others, legs);
     }
     left = cover(left, chart.replicas, unlikely, legs);
     cover(left, chart.replicas, barred, legs);
@@ -248,7 +264,7 @@ final class Router {
 
   private double weight(Peer peer, long nowNanos) {
     double weight = tuning.routing().byLoad() ? peer.weight(nowNanos) : 1;
-    return peer.outbox().isUrgent() ? COMPANY_FACTOR * weight : weight;
+    return peer.outbox().isLeaving() ? COMPANY_FACTOR * weight : weight;
   }
 
   private Chart chart() {
