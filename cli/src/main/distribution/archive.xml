@@ -12,6 +12,7 @@
         <include>LICENSE</include>
         <include>bin/node.options</include>
         <include>docs/**</include>
+        <include>journal/**</include>
       </includes>
     </fileSet>
     <fileSet>

@@ -8,7 +8,10 @@ import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
 import quillstone.bench.BenchCommand;
 import quillstone.cli.client.DrainCommand;
 import quillstone.cli.client.LoadCommand;
@@ -23,6 +26,8 @@ import quillstone.cli.records.BackupCommand;
 import quillstone.cli.records.ReceiptsCommand;
 import quillstone.cli.records.RestoreCommand;
 import quillstone.cli.records.TakedownCommand;
+import quillstone.cli.text.Terminal;
+import quillstone.client.NoAnswerException;
 
 /** The program's entry. */
 @Command(
@@ -52,12 +57,39 @@ public final class Quillstone {
   private Quillstone() {}
 
   public static void main(String[] args) {
+    for (String argument : args) {
+      // Java puts this in place of bytes that it cannot decode, which would make an id another.
+      if (argument.contains("\uFFFD")) {
+        System.err.println(
+            "quillstone: an argument is not text in this locale's encoding: "
+                + Terminal.safe(argument));
+        System.exit(ExitCode.USAGE);
+      }
+    }
     System.exit(
         new CommandLine(new Quillstone())
             .setExpandAtFiles(false) // An id or a query may start with @.
+            .setPosixClusteredShortOptionsAllowed(false) // Or with -h or -V, and ask for no help.
+            .setParameterExceptionHandler((misuse, _) -> reportUsage(misuse))
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setExecutionExceptionHandler((failure, command, _) -> report(failure, command))
             .execute(args));
+  }
+
+  private static int reportUsage(ParameterException misuse) {
+    CommandLine command = misuse.getCommandLine();
+    var err = command.getErr();
+    err.println("quillstone: " + Terminal.safe(String.valueOf(misuse.getMessage())));
+    if (!command.getSubcommands().isEmpty()) {
+      command.usage(err);
+      return ExitCode.USAGE;
+    }
+    if (misuse instanceof UnmatchedArgumentException
+        && !command.getCommandSpec().positionalParameters().isEmpty()) {
+      err.println("An argument that starts with - and is no option goes last, after --.");
+    }
+    err.println("See `" + command.getCommandSpec().qualifiedName() + " --help`.");
+    return ExitCode.USAGE;
   }
 
   private static int report(Throwable failure, CommandLine command) {
@@ -74,6 +106,8 @@ public final class Quillstone {
           err.println("quillstone: permission denied: " + denied.getFile());
       case FileAlreadyExistsException taken ->
           err.println("quillstone: a file is in the way: " + taken.getFile());
+      case NoAnswerException silence ->
+          err.println("quillstone: no answer from the cluster: " + silence.getMessage());
       case IOException _, IllegalArgumentException _ ->
           err.println("quillstone: " + failure.getMessage());
       default -> failure.printStackTrace(err);

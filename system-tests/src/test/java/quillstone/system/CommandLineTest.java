@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.system.harness.Http;
+import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
 
 class CommandLineTest {
@@ -91,6 +94,101 @@ class CommandLineTest {
     assertThat(result.exitCode()).isEqualTo(1);
     assertThat(result.output()).contains("line 2: the id ");
     assertThat(api.get("/archive/_takedown/spared?timeout=20s").status()).isEqualTo(404);
+  }
+
+  @Test
+  void takedownChecksEveryArgumentFirst() {
+    var result = quillstone("takedown", "--dir", cluster.folder(), "spared", "d1\r");
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.output()).contains("invisible character");
+    assertThat(api.get("/archive/_takedown/spared?timeout=20s").status()).isEqualTo(404);
+  }
+
+  @Test
+  void anIdThatStartsLikeAnOptionIsNotPassedOver() {
+    var bare = quillstone("takedown", "--dir", cluster.folder(), "-Vx7");
+    assertThat(bare.exitCode()).isEqualTo(2);
+    assertThat(bare.output()).contains("after --");
+
+    quillstone("takedown", "--dir", cluster.folder(), "--", "-Vx7").expectSuccess();
+    assertThat(api.get("/archive/_takedown/-Vx7?timeout=20s").status()).isEqualTo(200);
+  }
+
+  @Test
+  void anArgumentIsUtf8InTheCLocaleAndIsRefusedIfItIsNot() {
+    assertThat(takeDownInTheCLocale("caf\\303\\251").expectSuccess())
+        .contains("café is taken down");
+    assertThat(api.get("/archive/_takedown/caf%C3%A9?timeout=20s").status()).isEqualTo(200);
+
+    var latin1 = takeDownInTheCLocale("caf\\351");
+    assertThat(latin1.exitCode()).isEqualTo(2);
+    assertThat(latin1.output()).contains("not text in this locale");
+  }
+
+  private static Program.Result takeDownInTheCLocale(String idInOctal) {
+    return Program.run(
+        "sh",
+        "-c",
+        "LC_ALL=C \"$0\" takedown --dir \"$1\" \"$(printf \"$2\")\"",
+        Program.HOME.resolve("bin/quillstone"),
+        cluster.folder(),
+        idInOctal);
+  }
+
+  @Test
+  void loadStopsEarlyInAFileOfAnotherKind() throws IOException {
+    Path file = Files.writeString(scratch.resolve("table.csv"), "d1,Order\n".repeat(10_000));
+
+    var result = quillstone("load", "--dir", cluster.folder(), file);
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.output()).contains("line 20: no line of").doesNotContain("line 21");
+  }
+
+  @Test
+  void storedDocumentsAreClosedToOtherUsers() throws IOException {
+    Path backup = scratch.resolve("backup");
+    quillstone("backup", "--dir", cluster.folder(), backup).expectSuccess();
+
+    for (Path folder : List.of(backup, cluster.folder().resolve("n1"))) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(folder)))
+          .endsWith("---");
+    }
+  }
+
+  @Test
+  void theDemoRemovesNoFileOfTheUsers() throws IOException {
+    Files.writeString(scratch.resolve("demo-documents.ndjson"), "");
+    Path own = Files.writeString(scratch.resolve("notes.txt"), "mine");
+
+    var result = quillstone("demo", "--dir", scratch);
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.output()).contains("notes.txt is not the demo's");
+    assertThat(own).hasContent("mine");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"data=\"/srv/q\"", "data=/srv/q # fast disk", "data=~/q", "data="})
+  void aSettingThatWouldNameAnotherFolderIsRefused(String line) throws IOException {
+    Path file = Files.writeString(scratch.resolve("node.properties"), line);
+
+    var result = quillstone("node", "--config", file);
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.output()).contains("[" + line + "]: give a value");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"east,", "east\u00A0", "\"east\"", "East"})
+  void planRefusesASecondSpellingOfARack(String rack) throws IOException {
+    Path hosts = Files.writeString(scratch.resolve("hosts"), "a east\nb west\nc " + rack + "\n");
+
+    var result = quillstone("cluster", "plan", "--hosts", hosts, "--out", scratch, "--data", "/d");
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.output()).containsPattern("line 3: .* rack ");
   }
 
   @Test

@@ -21,8 +21,11 @@ import quillstone.model.schema.Json;
 @Command(
     name = "load",
     description =
-        "Loads NDJSON files, plain or gzipped: one JSON object with an id on each line. Bad lines are named and skipped, and the exit code is then 1. Running it again is safe.")
+        "Loads NDJSON files, plain or gzipped: one JSON object with an id on each line. Bad lines are named and skipped, and the exit code is then 1. Running it again puts the same documents again.")
 public final class LoadCommand implements Callable<Integer> {
+  /** A file that starts with this many bad lines is of another kind, such as CSV or UTF-16. */
+  private static final int MAX_BAD_FIRST_LINES = 20;
+
   @Mixin final Connection connection = new Connection();
 
   @Parameters(arity = "1..*", paramLabel = "FILE", description = "A file, or - for standard input.")
@@ -52,6 +55,8 @@ public final class LoadCommand implements Callable<Integer> {
 
   private void load(TextLines lines, BulkSender sender, Tally tally)
       throws IOException, InterruptedException {
+    boolean anyGood = false;
+    int bad = 0;
     while (true) {
       try {
         String line = lines.next();
@@ -68,9 +73,15 @@ public final class LoadCommand implements Callable<Integer> {
           var action = JsonNodeFactory.instance.objectNode();
           action.putObject("index").put("_id", id);
           sender.add(id, action + "\n" + line + "\n", lines.place());
+          anyGood = true;
         }
       } catch (BadLineException e) {
         tally.failed(lines.place(), String.valueOf(e.getMessage()));
+        if (!anyGood && ++bad == MAX_BAD_FIRST_LINES) {
+          throw new IOException(
+              lines.place() + ": no line of this file so far is a document, so loading stops here",
+              e);
+        }
       }
     }
   }

@@ -38,9 +38,14 @@ final class ArchiveOptions {
     if (copysets < 0) {
       throw new IllegalArgumentException("--copysets must be 0 or more");
     }
-    return new Archive(
-        collection,
-        shards,
-        mapping == null ? Mapping.DEFAULT : MappingJson.parse(Files.readAllBytes(mapping)));
+    return new Archive(collection, shards, mapping == null ? Mapping.DEFAULT : read(mapping));
+  }
+
+  private static Mapping read(Path file) throws IOException {
+    try {
+      return MappingJson.parse(Files.readAllBytes(file));
+    } catch (IllegalArgumentException e) {
+      throw new IOException(file + ": " + e.getMessage(), e);
+    }
   }
 }

@@ -46,7 +46,11 @@ public final class ClusterCommand {
       Ports.requireFree(port, 2);
       var place =
           new Layout.Place(
-              "n" + (cluster.nodes().size() + 1), rack, UpCommand.LOOPBACK, port, port + 1);
+              "n" + (cluster.nodes().size() + 1),
+              NodeOptions.requireName(rack),
+              UpCommand.LOOPBACK,
+              port,
+              port + 1);
       settings.putAll(Layout.identity(place, List.of("data", "coordinator")));
       cluster.add(place, settings);
       cluster.start(place.name());

@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
+import quillstone.cli.text.Terminal;
 import quillstone.cli.text.TextLines;
 import quillstone.model.cluster.Role;
 
@@ -25,6 +27,7 @@ record HostList(List<Layout.Place> places, Map<Layout.Place, Set<Role>> roles) {
     var places = new ArrayList<Layout.Place>();
     var roles = new HashMap<Layout.Place, Set<Role>>();
     var nodesOnHost = new HashMap<String, Integer>();
+    var racks = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
     List<String> lines = TextLines.readAll(file);
     for (int i = 0; i < lines.size(); i++) {
       String line = lines.get(i).strip();
@@ -38,10 +41,21 @@ record HostList(List<Layout.Place> places, Map<Layout.Place, Set<Role>> roles) {
             where + "expected a host and a rack, with a space between, and perhaps roles");
       }
       String host = words[0];
+      // A stray character would make two racks of one, and put two replicas of a shard in it.
+      String rack = words[1];
+      if (!rack.matches(NodeOptions.NAME_PATTERN)) {
+        throw new IOException(
+            where
+                + Terminal.safe(
+                    "a rack is up to 64 letters, digits, '_', '.' and '-', not [" + rack + "]"));
+      }
+      String earlier = racks.putIfAbsent(rack, rack);
+      if (earlier != null && !earlier.equals(rack)) {
+        throw new IOException(where + "the rack " + rack + " was spelled " + earlier + " above");
+      }
       int nth = nodesOnHost.merge(host, 1, Integer::sum);
       int port = firstPort + 2 * (nth - 1);
-      places.add(
-          new Layout.Place(nth == 1 ? host : host + "_" + nth, words[1], host, port, port + 1));
+      places.add(new Layout.Place(nth == 1 ? host : host + "_" + nth, rack, host, port, port + 1));
       if (words.length == 3) {
         roles.put(places.getLast(), parseRoles(words[2], where));
       }

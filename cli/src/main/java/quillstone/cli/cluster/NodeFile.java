@@ -7,12 +7,17 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
+import quillstone.cli.text.Terminal;
 import quillstone.cli.text.TextLines;
 
 /**
  * A node's configuration file: Java properties, in UTF-8, named as the flags of {@code node} are.
  */
 final class NodeFile {
+  /** Properties would keep quotes or a comment as part of the value, such as a folder's name. */
+  private static final Pattern MISREAD = Pattern.compile("^$|^[\"'~]|\\s[#;]");
+
   private NodeFile() {}
 
   static Map<String, String> read(Path file) throws IOException {
@@ -20,6 +25,13 @@ final class NodeFile {
     properties.load(new StringReader(String.join("\n", TextLines.readAll(file))));
     var settings = new TreeMap<String, String>();
     properties.forEach((key, value) -> settings.put(key.toString(), value.toString().strip()));
+    for (var setting : settings.entrySet()) {
+      if (MISREAD.matcher(setting.getValue()).find()) {
+        throw new IOException(
+            "%s: [%s]: give a value, with no quotes, no ~ and no comment after it"
+                .formatted(file, Terminal.safe(setting.toString())));
+      }
+    }
     return settings;
   }
 

@@ -20,6 +20,7 @@ import quillstone.transport.net.Address;
 /** A node's settings. Each is a flag, and a key of the same name in a configuration file. */
 final class NodeOptions {
   static final String NAME_PATTERN = "[A-Za-z0-9][A-Za-z0-9_.-]{0,63}";
+  private static final String COMMA = "\\s*,\\s*";
 
   @Option(
       names = "--name",
@@ -35,7 +36,8 @@ final class NodeOptions {
 
   @Option(
       names = "--roles",
-      split = ",",
+      split = COMMA,
+      splitSynopsisLabel = ",",
       paramLabel = "ROLE",
       description = "Any of data, coordinator and controller.")
   List<Role> roles = List.of(Role.DATA, Role.COORDINATOR);
@@ -63,7 +65,8 @@ final class NodeOptions {
 
   @Option(
       names = "--controllers",
-      split = ",",
+      split = COMMA,
+      splitSynopsisLabel = ",",
       paramLabel = "NAME=HOST:PORT",
       description = "The three or five controllers. Required.")
   @Nullable Map<String, String> controllers;
@@ -107,14 +110,15 @@ final class NodeOptions {
   NodeConfig config() throws IOException {
     var addresses = new LinkedHashMap<NodeId, Address>();
     required(controllers, "--controllers")
-        .forEach((id, address) -> addresses.put(new NodeId(id), Address.parse(address)));
+        .forEach(
+            (id, address) -> addresses.put(new NodeId(requireName(id)), Address.parse(address)));
     String id = requireName(required(name, "--name"));
     Address forNodes = Address.parse(listen);
     Address forClients = Address.parse(http);
     var self =
         new Member(
             new NodeId(id),
-            required(rack, "--rack"),
+            requireName(required(rack, "--rack")),
             roles,
             advertised(forNodes).toString(),
             (credentials == null ? "http://" : "https://") + advertised(forClients));

@@ -1,5 +1,8 @@
 package quillstone.cli.cluster;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -7,6 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -98,6 +102,9 @@ final class PlanCommand implements Callable<Integer> {
     }
     Files.write(out.resolve("coordinators.txt"), urls);
     System.out.printf("Wrote the files of %d nodes to %s.%n", places.size(), out);
+    System.out.println(
+        "Nodes in each rack: "
+            + places.stream().collect(groupingBy(Layout.Place::rack, TreeMap::new, counting())));
     return 0;
   }
 }

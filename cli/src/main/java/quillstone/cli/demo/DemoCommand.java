@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import org.apache.lucene.util.IOUtils;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -19,6 +21,8 @@ import picocli.CommandLine.Spec;
         "Starts a small cluster, loads sample documents, and shows a search and a takedown.")
 public final class DemoCommand implements Callable<Integer> {
   private static final String SAMPLES = "demo-documents.ndjson";
+  private static final Pattern OWN_FILE =
+      Pattern.compile(Pattern.quote(SAMPLES) + "|cluster\\..+|n\\d+(\\..+)?");
   private static final String QUERY = "harbour dredging contract";
 
   @Option(
@@ -61,19 +65,22 @@ public final class DemoCommand implements Callable<Integer> {
   /** Removes an earlier demo, and nothing else. Returns the file of samples. */
   private Path startAfresh() throws IOException {
     Path samples = dir.resolve(SAMPLES);
-    if (Files.exists(samples)) {
-      if (Files.exists(dir.resolve("cluster.json"))) {
-        run("cluster", "down", "--dir=" + dir);
-      }
-      IOUtils.rm(dir);
-    }
     Files.createDirectories(dir);
+    var earlier = new ArrayList<Path>();
     try (var present = Files.list(dir)) {
-      if (present.findAny().isPresent()) {
-        throw new IOException(
-            dir + " holds something other than a demo: choose another folder with --dir");
+      boolean wasDemo = Files.exists(samples);
+      for (Path file : present.toList()) {
+        if (!wasDemo || !OWN_FILE.matcher(String.valueOf(file.getFileName())).matches()) {
+          throw new IOException(
+              file + " is not the demo's: move it, or choose another folder with --dir");
+        }
+        earlier.add(file);
       }
     }
+    if (Files.exists(dir.resolve("cluster.json"))) {
+      run("cluster", "down", "--dir=" + dir);
+    }
+    IOUtils.rm(earlier.toArray(Path[]::new));
     try (var in = requireNonNull(DemoCommand.class.getResourceAsStream(SAMPLES))) {
       Files.copy(in, samples);
     }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Locale;
@@ -34,6 +35,11 @@ public final class ReceiptsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (out != null
+        && (Files.isDirectory(out)
+            || !Files.isDirectory(out.toAbsolutePath().resolveSibling("")))) {
+      throw new IOException("--out must name a file in a folder that exists, not " + out);
+    }
     var list = new ByteArrayOutputStream();
     long receipts = export(list);
     if (out == null) {

@@ -42,6 +42,7 @@ public final class TakedownCommand implements Callable<Integer> {
     if (file != null) {
       return takeDown(TakedownList.read(file));
     }
+    TakedownList.check(ids);
     try (var client = connection.open()) {
       for (String id : ids) {
         Connection.expectOk(client.takedown(id, reason).join());

@@ -93,17 +93,35 @@ record TakedownList(List<Entry> entries, @Nullable Seal seal) {
     return new TakedownList(entries, seal);
   }
 
+  /** Holds arguments to the rules of a file's lines, since {@code xargs} makes them of those. */
+  static void check(List<String> ids) throws IOException {
+    for (String id : ids) {
+      try {
+        var _ = bareId(id);
+      } catch (BadLineException e) {
+        throw new IOException(Terminal.safe("[" + id + "]: " + e.getMessage()), e);
+      }
+    }
+  }
+
   private static JsonNode fieldsOf(String line) throws IOException {
     if (line.stripLeading().startsWith("{")) {
       return JSON.readTree(line);
     }
+    return JSON.createObjectNode().put("_id", bareId(line));
+  }
+
+  private static String bareId(String id) throws BadLineException {
     for (Doubt doubt : DOUBTS) {
-      if (doubt.pattern.matcher(line).find()) {
+      if (doubt.pattern.matcher(id).find()) {
         throw new BadLineException(
-            "the id " + doubt.what + ": remove it, or write the line as {\"_id\": \"...\"}");
+            "the id " + doubt.what + ": remove it, or give --file the line {\"_id\": \"...\"}");
       }
     }
-    return JSON.createObjectNode().put("_id", line);
+    if (!Names.isId(id)) {
+      throw new BadLineException("expected an id of 1 to " + Names.ID_BYTES + " bytes");
+    }
+    return id;
   }
 
   private static Entry entry(JsonNode fields, String line, String place) throws BadLineException {
