@@ -57,6 +57,20 @@ class DocumentApiTest {
   }
 
   @Test
+  void aTakedownSaysWhetherItFoundADocument() throws IOException {
+    client.call("PUT /archive/_doc/1", "{}");
+    client.call("PUT /archive/_doc/2", "{}");
+
+    assertThat(client.call("POST /archive/_takedown/1").body()).contains("\"was_live\":true");
+    assertThat(client.call("POST /archive/_takedown/1").body()).contains("\"was_live\":false");
+    Reply bulk =
+        client.call(
+            "POST /archive/_bulk", "{'takedown':{'_id':'2'}}\n{'takedown':{'_id':'typo'}}\n");
+    assertThat(bulk.at("/items/0/takedown/was_live").asText()).isEqualTo("true");
+    assertThat(bulk.at("/items/1/takedown/was_live").asText()).isEqualTo("false");
+  }
+
+  @Test
   void theStatusSaysWhetherAWriteMayYetTakeEffect() throws IOException {
     served.archive.forcedOutcome = new Outcome.Unknown("no reply");
     assertThat(client.call("PUT /archive/_doc/1", "{}").status()).isEqualTo(504);

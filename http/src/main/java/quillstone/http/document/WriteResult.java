@@ -21,12 +21,12 @@ public sealed interface WriteResult {
     }
   }
 
-  record Acknowledged(int status, String result, Version version, byte[] receipt)
-      implements WriteResult {
+  record Acknowledged(int status, String result, Outcome.Written written) implements WriteResult {
     private static final int REPLICAS = 3;
     private static final int MAJORITY = 2;
 
     void writeFields(JsonGenerator json) throws IOException {
+      Version version = written.head().version();
       json.writeNumberField("_version", version.number());
       json.writeStringField("result", result);
       json.writeObjectFieldStart("_shards");
@@ -35,8 +35,10 @@ public sealed interface WriteResult {
       json.writeNumberField("failed", 0);
       json.writeEndObject();
       writeStamp(json, version);
-      if (receipt.length > 0) {
-        Response.writeRawField(json, "receipt", receipt);
+      if (written.receipt().length > 0) {
+        // An id may be taken down before it is loaded, so only this shows a mistyped one.
+        json.writeBooleanField("was_live", written.wasLive());
+        Response.writeRawField(json, "receipt", written.receipt());
       }
     }
   }
@@ -46,8 +48,7 @@ public sealed interface WriteResult {
       return new Failed(errorOf(outcome));
     }
     BiFunction<Integer, String, WriteResult> done =
-        (status, result) ->
-            new Acknowledged(status, result, written.head().version(), written.receipt());
+        (status, result) -> new Acknowledged(status, result, written);
     return switch (action) {
       case PUT -> written.wasLive() ? done.apply(200, "updated") : done.apply(201, "created");
       case DELETE -> written.wasLive() ? done.apply(200, "deleted") : done.apply(404, "not_found");
