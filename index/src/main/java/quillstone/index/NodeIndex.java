@@ -17,8 +17,8 @@ import quillstone.index.search.Searcher;
 import quillstone.index.state.Derived;
 import quillstone.index.state.Ledger;
 import quillstone.index.upkeep.Pace;
-import quillstone.index.upkeep.Recovery;
 import quillstone.index.upkeep.Saver;
+import quillstone.index.upkeep.ShardOpener;
 import quillstone.index.upkeep.Upkeep;
 import quillstone.index.upkeep.Workers;
 import quillstone.model.runtime.Disk.Space;
@@ -31,11 +31,11 @@ import quillstone.postings.NodePostings;
 
 /** The shards in one folder, and the threads that write and search them. */
 public final class NodeIndex implements Closeable {
-  private final Workers janitor = new Workers("index-remove", 1);
 
   /** Each holds a segment on the heap while it packs it. */
   private static final int MAX_LOADERS = 4;
 
+  private final Workers janitor = new Workers("index-remove", 1);
   private final Workers packers = new Workers("index-pack", NodePostings.MERGE_THREADS);
   private final Workers loaders;
   private final NodePostings postings;
@@ -81,7 +81,7 @@ public final class NodeIndex implements Closeable {
     derived = new Derived(postings, loaders, rowsFiles);
     ledger = new Ledger(archive, settings.recentBytes(), derived);
     try {
-      ledger.add(new Recovery(archive, segments).openAll(settings.searchThreads()));
+      ledger.add(new ShardOpener(archive, segments).openAll(settings.searchThreads()));
     } catch (IOException | RuntimeException e) {
       IOUtils.closeWhileHandlingException(janitor::close, folder, segments);
       throw e;

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import quillstone.index.copy.Export;
 import quillstone.index.copy.Import;
@@ -110,7 +109,9 @@ final class SegmentStore implements ShardStore, AutoCloseable {
       Workers threads = bytes > LARGE_PIECE_BYTES ? largeWriter : writers;
       List<Change> piece = List.copyOf(changes.subList(from, to));
       pieces.add(
-          watched(threads.run(() -> keep(unlessHeld(piece))), () -> shardsOf(piece, Change::key)));
+          watched(
+              threads.run(() -> keep(unlessHeld(piece))),
+              () -> ShardSet.of(piece, change -> change.key().shard())));
     }
     return CompletableFuture.allOf(pieces.toArray(CompletableFuture<?>[]::new));
   }
@@ -118,7 +119,7 @@ final class SegmentStore implements ShardStore, AutoCloseable {
   @Override
   public CompletableFuture<List<Head>> heads(List<Key> keys) {
     return reading(
-        () -> shardsOf(keys, key -> key),
+        () -> ShardSet.of(keys, Key::shard),
         snapshot -> {
           var heads = new ArrayList<Head>(keys.size());
           for (Key key : keys) {
@@ -132,7 +133,7 @@ final class SegmentStore implements ShardStore, AutoCloseable {
   @Override
   public CompletableFuture<List<Change>> read(List<Key> keys, long enoughBytes) {
     return reading(
-        () -> shardsOf(keys, key -> key),
+        () -> ShardSet.of(keys, Key::shard),
         snapshot -> {
           var changes = new ArrayList<Change>();
           for (long bytes = 0; changes.size() < keys.size() && bytes < enoughBytes; ) {
@@ -250,10 +251,6 @@ final class SegmentStore implements ShardStore, AutoCloseable {
             upkeep.scrubber().suspect(shards.get());
           }
         });
-  }
-
-  private static <T> ShardSet shardsOf(List<T> items, Function<T, Key> key) {
-    return ShardSet.of(items.stream().map(key).mapToInt(Key::shard).toArray());
   }
 
   private static Change change(Key key, Held held) throws IOException {

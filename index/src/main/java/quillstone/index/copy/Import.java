@@ -15,7 +15,7 @@ import quillstone.index.disk.Manifest;
 import quillstone.index.disk.Segments;
 import quillstone.index.state.Opened;
 import quillstone.index.upkeep.Commits;
-import quillstone.index.upkeep.Recovery;
+import quillstone.index.upkeep.ShardOpener;
 import quillstone.index.upkeep.Workers;
 import quillstone.model.schema.Archive;
 import quillstone.model.store.ShardImport;
@@ -106,7 +106,7 @@ public final class Import implements ShardImport {
       }
       entries.add(new Manifest.Entry(out.getName(), entry.checksum(), entry.superseded()));
     }
-    Opened opened = new Recovery(archive, segments).open(shard, entries);
+    Opened opened = new ShardOpener(archive, segments).open(shard, entries);
     sent.forEach(entry -> outputs.remove(entry.file()));
     return opened;
   }

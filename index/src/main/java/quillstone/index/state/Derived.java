@@ -51,7 +51,7 @@ public final class Derived {
    * @param onLoaded publishes a snapshot
    */
   void hold(List<Shard> shards, Runnable onLoaded) {
-    var numbers = ShardSet.of(shards.stream().mapToInt(Shard::number).toArray());
+    var numbers = ShardSet.of(shards, Shard::number);
     List<Segment> files = shards.stream().flatMap(shard -> shard.files().stream()).toList();
     var claims = new Claims(shards);
     List<SavedRows> saved =

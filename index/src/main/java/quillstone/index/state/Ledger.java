@@ -268,7 +268,7 @@ public final class Ledger {
       totals = totals.with(each.shard().number(), each.totals());
     }
     List<Shard> added = opened.stream().map(Opened::shard).toList();
-    held = held.union(ShardSet.of(added.stream().mapToInt(Shard::number).toArray()));
+    held = held.union(ShardSet.of(added, Shard::number));
     derived.hold(added, this::publish);
   }
 

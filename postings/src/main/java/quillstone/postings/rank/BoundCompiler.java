@@ -71,7 +71,7 @@ final class BoundCompiler {
           driver(constant(segment -> segments[segment].range(field, min, max), share * boost));
       case Scorer.Constant(Scorer inner, float boost) when boost == 0 -> compile(inner, 0);
       case Scorer.Constant(Scorer inner, float boost) -> {
-        // The survey lets only a term or a set of terms get here.
+        // The outline lets only a term or a set of terms get here.
         var terms = new ArrayList<Leaf>();
         collectTerms(inner, share * boost, terms);
         drivers.addAll(terms);

@@ -21,14 +21,14 @@ public final class Ranker {
   public static @Nullable List<Match> rank(
       FieldNumbers fields, Scope scope, Task.Rank task, BooleanSupplier abandoned) {
     Segment[] segments = scope.segments();
-    var survey = new Survey(fields, segments.length);
-    if (task.search().limit() == 0 || !survey.accepts(task.search().query())) {
+    var outline = new QueryOutline(fields, segments.length);
+    if (task.search().limit() == 0 || !outline.accepts(task.search().query())) {
       return null;
     }
 
-    Lookup.resolve(survey.lookups(), segments);
+    Lookup.resolve(outline.lookups(), segments);
     Scorer scorer =
-        new ScorerCompiler(fields, task.statistics(), survey).compile(task.search().query(), 1);
+        new ScorerCompiler(fields, task.statistics(), outline).compile(task.search().query(), 1);
     var bounds = new BoundCompiler(scorer, segments);
     var top = new TopMatches(task.search().limit(), task.floor());
     var verifier = new Verifier(scope, scorer, bounds, top, abandoned);

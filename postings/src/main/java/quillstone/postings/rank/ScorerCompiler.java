@@ -5,8 +5,8 @@ import quillstone.model.search.Query;
 import quillstone.model.search.Statistics;
 import quillstone.postings.row.FieldNumbers;
 
-/** Makes the scorer of a query that the survey has accepted. Boosts multiply on the way down. */
-record ScorerCompiler(FieldNumbers fields, Statistics statistics, Survey survey) {
+/** Makes the scorer of a query that the outline has accepted. Boosts multiply on the way down. */
+record ScorerCompiler(FieldNumbers fields, Statistics statistics, QueryOutline outline) {
   Scorer compile(Query query, float boost) {
     return switch (query) {
       case Query.Term(String field, String text) -> term(field, text, boost);
@@ -24,7 +24,7 @@ record ScorerCompiler(FieldNumbers fields, Statistics statistics, Survey survey)
       case Query.ConstantScore(Query inner) -> new Scorer.Constant(compile(inner, 0), boost);
       case Query.MatchNone _ -> new Scorer.DisMax(new Scorer[0], 0);
       case Query.TermRange _, Query.Wildcard _, Query.Ids _, Query.Exists _, Query.MatchAll _ ->
-          throw new IllegalArgumentException("the survey declines " + query);
+          throw new IllegalArgumentException("the outline declines " + query);
     };
   }
 
@@ -61,7 +61,7 @@ record ScorerCompiler(FieldNumbers fields, Statistics statistics, Survey survey)
     var words = new Lookup[texts.size()];
     double idf = 0;
     for (int i = 0; i < words.length; i++) {
-      words[i] = survey.lookup(field, texts.get(i));
+      words[i] = outline.lookup(field, texts.get(i));
       distances[i] = positions.get(i) - positions.getFirst();
       idf += statistics.idf(new Query.Term(field, texts.get(i)));
     }

@@ -20,7 +20,7 @@ final class Wave {
   private final int[] remaining = new int[MAX_BATCHES];
 
   /** One column for each level of a bound, whose groups nest up to twice as deep as the query. */
-  private final int[][] columns = new int[2 * Survey.MAX_DEPTH + 4][Batch.CAPACITY];
+  private final int[][] columns = new int[2 * QueryOutline.MAX_DEPTH + 4][Batch.CAPACITY];
 
   private final Workspace workspace;
   private int size;

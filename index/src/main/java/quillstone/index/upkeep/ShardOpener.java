@@ -24,8 +24,8 @@ import quillstone.model.schema.Archive;
  * Opens the shards of the last commit. A damaged one is left out, to be copied again from its
  * peers. Any other failure, such as too few file handles, stops the node and removes nothing.
  */
-public record Recovery(Archive archive, Segments segments) {
-  private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+public record ShardOpener(Archive archive, Segments segments) {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardOpener.class);
 
   public List<Opened> openAll(int threads) throws IOException {
     Map<Integer, List<Manifest.Entry>> committed = readManifest();

@@ -8,7 +8,7 @@ import quillstone.postings.row.FieldNumbers;
 import quillstone.postings.segment.Word;
 
 /** A first walk over a query, which decides whether it is ranked here and lists its words. */
-final class Survey {
+final class QueryOutline {
   static final int MAX_DEPTH = 8;
 
   /** Each leaf's pass may probe every other, so a very long query is better left to Lucene. */
@@ -20,7 +20,7 @@ final class Survey {
   private int leaves;
   private boolean scoresText;
 
-  Survey(FieldNumbers fields, int segments) {
+  QueryOutline(FieldNumbers fields, int segments) {
     this.fields = fields;
     this.segments = segments;
   }
