@@ -55,7 +55,11 @@ final class Trial {
    * @param folders its nodes' data, or none if that is out of reach
    */
   record Subject(
-      String collection, Supplier<List<Endpoint>> coordinators, Supplier<List<Path>> folders) {}
+      String collection, Supplier<List<Endpoint>> coordinators, Supplier<List<Path>> folders) {
+    boolean isLocal() {
+      return !folders.get().isEmpty();
+    }
+  }
 
   Path createDir() throws IOException {
     return dir == null
@@ -90,7 +94,9 @@ final class Trial {
             + Math.floorMod(seed, Character.MAX_RADIX);
     String tag = "q" + Long.toString(unique, Character.MAX_RADIX);
     int allKeys = Math.ceilDiv(keys, Search.WIDE) * Search.WIDE;
-    history.accept(new Header(Header.FORMAT, tag, allKeys, status.placement().size(), seed));
+    history.accept(
+        new Header(
+            Header.FORMAT, tag, allKeys, status.placement().size(), seed, subject.isLocal()));
     var clients = new Clients(subject.collection(), tag, history);
     var mix = new Mix(seed, allKeys);
     var sweep = new Sweep(clients, mix, subject.coordinators(), history);
@@ -115,7 +121,7 @@ final class Trial {
     sweep.searchAll();
     sweep.listTakedownsUntil("whole", _ -> true);
 
-    if (!subject.folders().get().isEmpty()) {
+    if (subject.isLocal()) {
       // The newest takedowns wait for a pass on each replica, which also clears restored disks.
       sweep.listTakedownsUntil("all erased", Receipt::erased);
       var remains = new Remains(allKeys);

@@ -1,5 +1,6 @@
 package quillstone.checker.fault;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -7,9 +8,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
+import java.util.stream.Stream;
+import quillstone.checker.fault.Status.StuckException;
 
-/** The ways in which a node can lose data. All but {@link #copy} need the node to be dead. */
+/** The ways in which a node can lose data. Those that change its folder need it to be dead. */
 record Disks(LocalCluster cluster, Random random) {
   /** Copies a running node's folder as it is at one moment. */
   void copy(String name) throws IOException, InterruptedException {
@@ -25,6 +29,19 @@ record Disks(LocalCluster cluster, Random random) {
 
   boolean hasCopy(String name) {
     return Files.exists(oldCopy(name));
+  }
+
+  boolean hasCopyWithRows(String name) {
+    return !rowsIn(oldCopy(name)).isEmpty();
+  }
+
+  /** A node saves rows only now and then, and without any a fault on them would do nothing. */
+  void awaitRows(String name) throws InterruptedException, StuckException {
+    Status.awaitEndOf(
+        () ->
+            rowsIn(folder(name)).isEmpty()
+                ? Optional.of(name + " has saved no rows")
+                : Optional.empty());
   }
 
   void restoreCopy(String name) throws IOException, InterruptedException {
@@ -76,12 +93,13 @@ record Disks(LocalCluster cluster, Random random) {
     return rowsIn(folder(name)).size();
   }
 
-  private static List<Path> rowsIn(Path folder) throws IOException {
-    try (var all = Files.walk(folder)) {
-      return all.filter(file -> file.toString().endsWith(".rows") && file.toFile().length() > 0)
-          .sorted()
-          .toList();
-    }
+  private static List<Path> rowsIn(Path folder) {
+    File[] files =
+        folder
+            .resolve("index")
+            .toFile()
+            .listFiles(file -> file.getName().endsWith(".rows") && file.length() > 0);
+    return files == null ? List.of() : Stream.of(files).map(File::toPath).sorted().toList();
   }
 
   private String corrupt(Path victim) throws IOException {

@@ -63,5 +63,7 @@ public enum Fault {
   /** Twenty times the load, while one of the trio lags. */
   SURGE,
   /** A flood of costly searches. */
-  COSTLY_SEARCHES
+  COSTLY_SEARCHES,
+  /** While nothing is written, two of the trio are killed, until the third has answered alone. */
+  ONE_REPLICA_LEFT
 }

@@ -80,6 +80,13 @@ public final class LocalCluster implements AutoCloseable {
     return coordinators;
   }
 
+  /** The cluster as the coordinators on all but these nodes show it. */
+  Status statusWithout(List<String> names) {
+    var others = new ArrayList<>(coordinators);
+    names.forEach(name -> others.remove(endpoint(node(name))));
+    return new Status(() -> others);
+  }
+
   public List<Path> folders() {
     return nodes.stream().map(node -> Path.of(node.data())).toList();
   }

@@ -39,6 +39,10 @@ public final class Nemesis {
   private Map<Integer, Set<String>> placement = Map.of();
   private Strikes strikes;
 
+  private interface Strike {
+    void at(List<String> nodes) throws IOException, InterruptedException, StuckException;
+  }
+
   public Nemesis(
       LocalCluster cluster,
       Workload workload,
@@ -140,7 +144,15 @@ public final class Nemesis {
         Thread.sleep(1500 + random.nextInt(4000));
         strikes.restart(List.of(c));
       }
-      case TWO_EMPTY_DISKS -> twoEmptyDisks();
+      case TWO_EMPTY_DISKS -> strikePairAtRest(this::returnEmpty);
+      case ONE_REPLICA_LEFT ->
+          strikePairAtRest(
+              pair -> {
+                strikes.kill(pair);
+                strikes.hold();
+                cluster.statusWithout(pair).awaitCompleteSearch();
+                cluster.start(pair);
+              });
       case CORRUPT_FILE -> {
         strikes.kill(List.of(c));
         out.accept("  " + disks.corrupt(c));
@@ -154,6 +166,7 @@ public final class Nemesis {
       case ADD_NODE -> addNode(cluster.node(c).rack(), trio.getFirst());
       case OLD_ROWS -> oldRows(c, trio.getFirst());
       case DAMAGED_ROWS -> {
+        disks.awaitRows(c);
         strikes.kill(List.of(c));
         disks.corruptRows(c).forEach(damage -> out.accept("  " + damage));
         cluster.start(List.of(c));
@@ -179,10 +192,12 @@ public final class Nemesis {
     }
   }
 
-  private void oldRows(String node, String peer) throws IOException, InterruptedException {
+  private void oldRows(String node, String peer)
+      throws IOException, InterruptedException, StuckException {
     strikes.announce(List.of(node, peer));
     for (String name : List.of(node, peer)) {
-      if (!disks.hasCopy(name)) {
+      while (!disks.hasCopyWithRows(name)) {
+        disks.awaitRows(name);
         disks.copy(name);
       }
     }
@@ -227,13 +242,13 @@ public final class Nemesis {
       throws IOException, InterruptedException, StuckException {
     if (cluster.nodes().size() < maxNodes) {
       cluster.addNode(rack);
-      strikes.inject(List.of(laggard), Strikes.LAG);
+      strikes.whileReplicasMove().inject(List.of(laggard), Strikes.LAG);
       status.awaitReplicas(cluster.all().getLast(), held -> held > 0);
     }
   }
 
   private void pauseAroundStale(String stale, List<String> paused)
-      throws IOException, InterruptedException {
+      throws IOException, InterruptedException, StuckException {
     strikes.makeStale(stale);
     strikes.pause(paused);
     cluster.clearFaults(List.of(stale));
@@ -256,19 +271,20 @@ public final class Nemesis {
     cluster.signal("CONT", List.of(a));
   }
 
-  private void twoEmptyDisks() throws IOException, InterruptedException {
+  /** Strikes two replicas of a shard once the third has every write. */
+  private void strikePairAtRest(Strike strike)
+      throws IOException, InterruptedException, StuckException {
     List<List<String>> pairs =
         placement.values().stream()
             .map(trio -> shuffled(trio).subList(0, 2))
-            .filter(pair -> !pair.stream().allMatch(name -> cluster.node(name).isController()))
+            .filter(strikes::sparesControllers)
             .toList();
     if (pairs.isEmpty()) {
       return;
     }
-    // The replica that is left must have every write, or the shard rightly waits for an operator.
     workload.setWriting(false);
     Thread.sleep(8000);
-    returnEmpty(pick(pairs));
+    strike.at(pick(pairs));
     workload.setWriting(true);
   }
 

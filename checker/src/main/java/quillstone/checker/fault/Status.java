@@ -1,5 +1,7 @@
 package quillstone.checker.fault;
 
+import static java.util.stream.Collectors.joining;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -16,16 +18,17 @@ import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import quillstone.checker.load.Endpoint;
 
-/** What the status endpoints of a cluster say. */
+/** What some nodes say of their cluster, and whether they serve. */
 public record Status(Supplier<List<Endpoint>> nodes) {
   /** Generous, since it judges progress and not speed. */
   private static final Duration TIME_TO_HEAL = Duration.ofMinutes(4);
 
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  /** The cluster did not heal. */
+  /** The cluster did not heal, or did not serve when it should. */
   public static final class StuckException extends Exception {
     StuckException(String message) {
       super(message);
@@ -59,12 +62,43 @@ public record Status(Supplier<List<Endpoint>> nodes) {
                 .map(shard -> "a shard is in fewer than three racks: " + shard));
   }
 
-  private static void awaitEndOf(Supplier<Optional<String>> trouble)
+  /** Returns once one search has covered every shard. */
+  void awaitCompleteSearch() throws InterruptedException, StuckException {
+    var search = new Endpoint.Call("GET", "/archive/_search?q=probe&timeout=2s", "");
+    awaitEndOf(
+        () -> {
+          JsonNode coverage = askAny(search).path("coverage");
+          return coverage.path("partial").asBoolean(true)
+              ? Optional.of("no search is complete: " + coverage)
+              : Optional.empty();
+        });
+  }
+
+  /** Returns once one bulk is acknowledged that has writes for nearly every shard. */
+  void awaitAcknowledgedWrites(int shards) throws InterruptedException, StuckException {
+    // A delete of an absent id is a full write.
+    String deletes =
+        IntStream.range(0, 4 * shards)
+            .mapToObj("{\"delete\":{\"_id\":\"probe-%d\"}}\n"::formatted)
+            .collect(joining());
+    var bulk = new Endpoint.Call("POST", "/archive/_bulk", deletes);
+    awaitEndOf(
+        () -> {
+          JsonNode items = askAny(bulk).path("items");
+          return !items.isEmpty()
+                  && items.valueStream().allMatch(item -> item.at("/delete/status").asInt() == 404)
+              ? Optional.empty()
+              : Optional.of("no bulk is acknowledged whole");
+        });
+  }
+
+  static void awaitEndOf(Supplier<Optional<String>> trouble)
       throws InterruptedException, StuckException {
     Instant deadline = Instant.now().plus(TIME_TO_HEAL);
     for (var ailment = trouble.get(); ailment.isPresent(); ailment = trouble.get()) {
       if (Instant.now().isAfter(deadline)) {
-        throw new StuckException("Long after the faults ended, " + ailment.get());
+        throw new StuckException(
+            "After %d minutes, %s".formatted(TIME_TO_HEAL.toMinutes(), ailment.get()));
       }
       Thread.sleep(200);
     }
@@ -100,15 +134,23 @@ public record Status(Supplier<List<Endpoint>> nodes) {
   }
 
   private JsonNode getFromAny(String path) {
+    return askAny(new Endpoint.Call("GET", path, ""));
+  }
+
+  private JsonNode askAny(Endpoint.Call call) {
     return nodes.get().stream()
-        .map(node -> get(node, path))
+        .map(node -> ask(node, call))
         .filter(answer -> !answer.isMissingNode())
         .findFirst()
         .orElse(MissingNode.getInstance());
   }
 
   private static JsonNode get(Endpoint node, String path) {
-    var reply = node.send(new Endpoint.Call("GET", path, ""), Duration.ofSeconds(5));
+    return ask(node, new Endpoint.Call("GET", path, ""));
+  }
+
+  private static JsonNode ask(Endpoint node, Endpoint.Call call) {
+    var reply = node.send(call, Duration.ofSeconds(5));
     try {
       return reply.status() == 200 ? JSON.readTree(reply.body()) : MissingNode.getInstance();
     } catch (JsonProcessingException e) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
+import quillstone.checker.fault.Status.StuckException;
 import quillstone.checker.history.Event;
 import quillstone.checker.history.Event.Phase;
 
@@ -39,23 +40,25 @@ record Strikes(
     Thread.sleep(2000);
   }
 
-  void inject(List<String> nodes, Map<String, ?> fault) throws IOException, InterruptedException {
-    announce(nodes.equals(cluster.all()) ? List.of() : nodes);
+  void inject(List<String> nodes, Map<String, ?> fault)
+      throws IOException, InterruptedException, StuckException {
+    List<String> struck = nodes.equals(cluster.all()) ? List.of() : nodes;
+    announce(struck);
     for (String node : nodes) {
       cluster.inject(node, fault);
     }
-    hold();
+    holdUntilServed(struck);
     cluster.clearFaults(nodes);
   }
 
-  void pause(List<String> nodes) throws IOException, InterruptedException {
+  void pause(List<String> nodes) throws IOException, InterruptedException, StuckException {
     announce(nodes);
     cluster.signal("STOP", nodes);
     holdDown(nodes);
     cluster.signal("CONT", nodes);
   }
 
-  void restart(List<String> nodes) throws IOException, InterruptedException {
+  void restart(List<String> nodes) throws IOException, InterruptedException, StuckException {
     kill(nodes);
     holdDown(nodes);
     cluster.start(nodes);
@@ -76,20 +79,37 @@ record Strikes(
   }
 
   /** Waits, and tells the judge which shards lack a majority for that time. */
-  private void holdDown(List<String> down) throws InterruptedException {
-    List<Integer> withoutMajority =
-        placement.entrySet().stream()
-            .filter(shard -> shard.getValue().stream().filter(not(down::contains)).count() < 2)
-            .map(Map.Entry::getKey)
-            .toList();
+  private void holdDown(List<String> down) throws InterruptedException, StuckException {
+    List<Integer> withoutMajority = withoutMajority(down);
     if (withoutMajority.isEmpty()) {
-      hold();
+      holdUntilServed(down);
       return;
     }
     Thread.sleep(200); // A signal takes a moment to reach every thread.
     announce(down, withoutMajority);
     hold();
     announce(down);
+  }
+
+  private List<Integer> withoutMajority(List<String> struck) {
+    return placement.entrySet().stream()
+        .filter(shard -> shard.getValue().stream().filter(not(struck::contains)).count() < 2)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** If the fault spares every majority, it lasts until the others have served all shards. */
+  private void holdUntilServed(List<String> struck) throws InterruptedException, StuckException {
+    hold();
+    if (!placement.isEmpty() && withoutMajority(struck).isEmpty() && sparesControllers(struck)) {
+      Status others = cluster.statusWithout(struck);
+      others.awaitCompleteSearch();
+      others.awaitAcknowledgedWrites(placement.size());
+    }
+  }
+
+  boolean sparesControllers(List<String> struck) {
+    return struck.stream().filter(name -> cluster.node(name).isController()).count() < 2;
   }
 
   void hold() throws InterruptedException {

@@ -1,6 +1,7 @@
 package quillstone.checker.history;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.time.Duration;
 import java.util.List;
 
 /** One line of a history. */
@@ -12,9 +13,18 @@ public sealed interface Event {
   /** In place of an HTTP status: no connection could be made. */
   int NOT_SENT = 1;
 
-  /** The first event. {@code tag} starts every id and word of this run. */
-  record Header(int format, String tag, int keys, int shards, long seed) implements Event {
-    public static final int FORMAT = 1;
+  /** Long enough to outlast a pause, since a write with no reply weakens the checks of its key. */
+  Duration PATIENCE = Duration.ofSeconds(30);
+
+  /**
+   * The first event.
+   *
+   * @param tag starts every id and word of this run
+   * @param local whether the faults are the checker's, which stop no node for {@link #PATIENCE}
+   */
+  record Header(int format, String tag, int keys, int shards, long seed, boolean local)
+      implements Event {
+    public static final int FORMAT = 2;
   }
 
   /** A request, with one or more items, that is about to go to the coordinator {@code via}. */

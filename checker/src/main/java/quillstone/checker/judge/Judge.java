@@ -1,5 +1,7 @@
 package quillstone.checker.judge;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -43,6 +45,7 @@ public final class Judge implements Consumer<Event> {
   private final Map<Integer, Long> searchesByStatus = new TreeMap<>();
   private Register[] registers = new Register[0];
   private int shards;
+  private boolean local;
   private Stretch stretch;
   private long now;
   private long searches;
@@ -91,6 +94,7 @@ public final class Judge implements Consumer<Event> {
               .formatted(header.format(), Header.FORMAT));
     }
     shards = header.shards();
+    local = header.local();
     registers = new Register[header.keys()];
     for (int key = 0; key < registers.length; key++) {
       registers[key] = new Register(key, violations);
@@ -132,6 +136,12 @@ public final class Judge implements Consumer<Event> {
 
   private void answered(Open asked, Answer answer) {
     violations.about(() -> where(asked));
+    // A list is many requests, each with patience of its own.
+    if (local
+        && !(answer instanceof Listed)
+        && answer.micros() >= MICROSECONDS.convert(Event.PATIENCE)) {
+      violations.add(Promise.NO_REQUEST_HANGS, () -> asked.request() + " got no answer");
+    }
     switch (answer) {
       case Written written -> written(asked, written);
       case Got got -> got(asked, ((Getting) asked.request()).keys(), got.reads());

@@ -28,6 +28,8 @@ record Answers(Documents documents) {
 
   Result result(int status, JsonNode answer) {
     if (status != 200) {
+      require(
+          !answer.has("coverage") || coverage(answer).partial(), "a complete answer is an error");
       return new Result(status, null);
     }
     int took = answer.path("took").asInt();

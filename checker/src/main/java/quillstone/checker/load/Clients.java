@@ -1,11 +1,12 @@
 package quillstone.checker.load;
 
+import static quillstone.checker.history.Event.PATIENCE;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.TextNode;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -25,9 +26,6 @@ import quillstone.checker.load.Endpoint.Call;
 
 /** Sends each request once, and records it before and its answer after. Thread-safe. */
 public final class Clients {
-  /** Long enough to outlast a pause, since a write with no reply weakens the checks of its key. */
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
-
   /** All else would mean that a valid request was taken for a bad one. */
   private static final Set<Integer> EXPECTED = Set.of(200, 201, 404, 409, 410, 429, 500, 503, 504);
 
@@ -158,6 +156,7 @@ public final class Clients {
     try {
       if (status > Event.NOT_SENT) {
         Answers.require(EXPECTED.contains(status), "a valid request got " + status);
+        Answers.require(status <= 404 || !reason(reply).isBlank(), "an error lacks its fields");
         JsonNode body = JSON.readTree(reply.body());
         if (count == 1) {
           return new Items<>(micros, List.of(reader.read(0, status, body)));

@@ -45,8 +45,8 @@ class HistoryTest {
   @Test
   void aJudgeThatFailsEndsTheRun() {
     var recorder = new Recorder(List.of(judge));
-    recorder.accept(new Event.Header(Event.Header.FORMAT + 1, "q", 64, 2, 1));
-    assertThatThrownBy(recorder::close).hasMessageContaining("format 2");
+    recorder.accept(new Event.Header(Event.Header.FORMAT + 1, "q", 64, 2, 1, /* local= */ true));
+    assertThatThrownBy(recorder::close).hasMessageContaining("format 3");
   }
 
   @Test
@@ -57,6 +57,15 @@ class HistoryTest {
   @Test
   void aGarbledAnswerBreaksAPromise() {
     story.breaks(Promise.WELL_FORMED, () -> story.events.add(new Event.Garbled(1, "not JSON", "")));
+  }
+
+  @Test
+  void aRequestMayLoseItsConnectionButNotHang() {
+    story.write(put(1), Event.NO_REPLY);
+    long id = story.send(put(2));
+    story.breaks(
+        Promise.NO_REQUEST_HANGS,
+        () -> story.events.add(new Event.Written(id, 30_000_000, List.of(Event.NO_REPLY))));
   }
 
   @Test

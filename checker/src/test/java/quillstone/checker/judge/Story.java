@@ -25,7 +25,8 @@ final class Story {
   static final Coverage WITHOUT_SHARD_0 = new Coverage(true, true, "1", "0", 2, 1, 1);
   static final Search MATCH = search(Shape.MATCH, Search.ANY_COLOUR, 20);
 
-  final List<Event> events = new ArrayList<>(List.of(new Header(Header.FORMAT, "q", 64, 2, 1)));
+  final List<Event> events =
+      new ArrayList<>(List.of(new Header(Header.FORMAT, "q", 64, 2, 1, /* local= */ true)));
 
   static Write put(long number) {
     return put(number, 0);
