@@ -20,7 +20,8 @@ public sealed interface Event {
    * The first event.
    *
    * @param tag starts every id and word of this run
-   * @param local whether the faults are the checker's, which stop no node for {@link #PATIENCE}
+   * @param local whether the faults are the checker's own, so that each {@link Phase} names its
+   *     victims
    */
   record Header(int format, String tag, int keys, int shards, long seed, boolean local)
       implements Event {

@@ -39,6 +39,7 @@ public final class Judge implements Consumer<Event> {
   private final Violations violations;
   private final LinkedHashMap<Long, Open> open = new LinkedHashMap<>();
   private final Map<String, Service> serviceByPhase = new TreeMap<>();
+  private final Map<String, Long> struckUntil = new TreeMap<>();
   private final Receipts receipts = new Receipts();
   private final BadInput badInput = new BadInput();
   private final Map<Integer, Long> writesByStatus = new TreeMap<>();
@@ -115,6 +116,8 @@ public final class Judge implements Consumer<Event> {
     } else {
       out.accept(began + " " + stretch.service().row(stretch.phase().name()));
     }
+    stretch.phase().struck().forEach(via -> struckUntil.put(via, now));
+    phase.struck().forEach(via -> struckUntil.put(via, Long.MAX_VALUE));
     stretch = stretchOf(phase);
   }
 
@@ -136,10 +139,7 @@ public final class Judge implements Consumer<Event> {
 
   private void answered(Open asked, Answer answer) {
     violations.about(() -> where(asked));
-    // A list is many requests, each with patience of its own.
-    if (local
-        && !(answer instanceof Listed)
-        && answer.micros() >= MICROSECONDS.convert(Event.PATIENCE)) {
+    if (hung(asked, answer)) {
       violations.add(Promise.NO_REQUEST_HANGS, () -> asked.request() + " got no answer");
     }
     switch (answer) {
@@ -156,6 +156,16 @@ public final class Judge implements Consumer<Event> {
         }
       }
     }
+  }
+
+  /**
+   * Only a local run says which nodes were struck. A list is many requests, and may take longer.
+   */
+  private boolean hung(Open asked, Answer answer) {
+    return local
+        && answer.micros() >= MICROSECONDS.convert(Event.PATIENCE)
+        && !(answer instanceof Listed)
+        && struckUntil.getOrDefault(asked.request().via(), 0L) < asked.start();
   }
 
   private void written(Open asked, Written written) {

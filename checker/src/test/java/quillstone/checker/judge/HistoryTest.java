@@ -60,9 +60,13 @@ class HistoryTest {
   }
 
   @Test
-  void aRequestMayLoseItsConnectionButNotHang() {
-    story.write(put(1), Event.NO_REPLY);
-    long id = story.send(put(2));
+  void aRequestMayHangOnlyAtANodeThatIsStruckMeanwhile() {
+    long excused = story.send(put(1));
+    story.events.add(new Event.Phase("pause", 0, List.of("n1"), List.of()));
+    story.events.add(Event.Phase.of("healing"));
+    story.events.add(new Event.Written(excused, 30_000_000, List.of(Event.NO_REPLY)));
+    story.write(put(2), Event.NO_REPLY);
+    long id = story.send(put(3));
     story.breaks(
         Promise.NO_REQUEST_HANGS,
         () -> story.events.add(new Event.Written(id, 30_000_000, List.of(Event.NO_REPLY))));
