@@ -44,6 +44,17 @@ record Disks(LocalCluster cluster, Random random) {
                 : Optional.empty());
   }
 
+  /** Rows count as old only once the store has later writes, and not just the log. */
+  void awaitNewerStore(String name) throws InterruptedException, StuckException {
+    long dueMillis = System.currentTimeMillis() + 10_000;
+    File manifest = folder(name).resolve("index/manifest").toFile();
+    Status.awaitEndOf(
+        () ->
+            manifest.lastModified() < dueMillis
+                ? Optional.of(name + " has not written its manifest")
+                : Optional.empty());
+  }
+
   void restoreCopy(String name) throws IOException, InterruptedException {
     cluster.shell().run(List.of("rm", "-rf", folder(name)));
     cluster.shell().run(List.of("cp", "-a", oldCopy(name), folder(name)));

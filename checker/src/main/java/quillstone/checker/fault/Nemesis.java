@@ -201,7 +201,8 @@ public final class Nemesis {
         disks.copy(name);
       }
     }
-    strikes.hold();
+    strikes.announce(List.of());
+    disks.awaitNewerStore(node);
     strikes.kill(List.of(node));
     int files = disks.replaceRows(node, List.of(node, peer));
     out.accept("  gave %s %d old files of saved rows".formatted(node, files));
