@@ -97,6 +97,18 @@ class CommandLineTest {
   }
 
   @Test
+  void takedownNamesTheIdsThatNoDocumentHad() throws IOException {
+    List.of("e1", "e2", "e3").forEach(id -> api.put(id, "tapir"));
+    Path file = Files.writeString(scratch.resolve("ids.csv"), "e1\ne2,Sealed\n");
+
+    assertThat(quillstone("takedown", "--dir", cluster.folder(), "--file", file).expectSuccess())
+        .contains("line 2: no document had the id [e2,Sealed]", "2 taken down, of which 1 had no")
+        .doesNotContain("line 1");
+    assertThat(quillstone("takedown", "--dir", cluster.folder(), "e3", "E2").expectSuccess())
+        .contains("e3 is taken down.\n", "E2 is taken down. No document had that id.");
+  }
+
+  @Test
   void takedownChecksEveryArgumentFirst() {
     var result = quillstone("takedown", "--dir", cluster.folder(), "spared", "d1\r");
 

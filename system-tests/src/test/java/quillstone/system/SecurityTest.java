@@ -61,6 +61,24 @@ class SecurityTest {
   }
 
   @Test
+  void aKeyFileMayComeFromAWindowsEditor(@TempDir Path scratch) throws IOException {
+    Path file = Files.writeString(scratch.resolve("key"), "\uFEFF" + key("read") + "\r\n");
+
+    String output =
+        quillstone(
+                "status",
+                "--url",
+                cluster.http("n1").url(),
+                "--ca",
+                credentials.resolve("ca.pem"),
+                "--api-key-file",
+                file)
+            .expectSuccess();
+
+    assertThat(output).contains("3 nodes up");
+  }
+
+  @Test
   void plainHttpGetsNoAnswer() {
     var plain = new Http(cluster.http("n1").url().replace("https:", "http:"));
 

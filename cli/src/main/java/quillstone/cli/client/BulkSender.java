@@ -120,6 +120,9 @@ public final class BulkSender implements AutoCloseable {
         tally.failed(items.get(i).place, Connection.reason(status, result));
       } else {
         tally.done(1);
+        if (!result.path("was_live").asBoolean(true)) {
+          tally.hadNoDocument(items.get(i).place, result.path("_id").asText());
+        }
       }
     }
     return again;

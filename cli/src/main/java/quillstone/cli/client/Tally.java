@@ -8,11 +8,14 @@ import quillstone.cli.text.Terminal;
 public final class Tally {
   private static final long PROGRESS_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  private static final int MAX_NAMED_WITHOUT_DOCUMENT = 20;
+
   private final String verb;
   private final long startNanos = System.nanoTime();
   private long shownNanos = startNanos;
   private long done;
   private long takenDown;
+  private long withoutDocument;
   private long failed;
 
   /** The verb says what happens to a document, such as "loaded". */
@@ -33,6 +36,13 @@ public final class Tally {
     takenDown += count;
   }
 
+  /** Any id can be taken down, so this is the only sign of one that was mistyped. */
+  synchronized void hadNoDocument(String place, String id) {
+    if (++withoutDocument <= MAX_NAMED_WITHOUT_DOCUMENT) {
+      System.err.println(place + ": no document had the id [" + Terminal.safe(id) + "]");
+    }
+  }
+
   synchronized void failed(String place, String reason) {
     failed++;
     System.err.println(place + ": " + Terminal.safe(reason));
@@ -44,6 +54,9 @@ public final class Tally {
 
   public synchronized String summary() {
     return String.format(Locale.ROOT, "%,d %s", done, verb)
+        + (withoutDocument > 0
+            ? String.format(Locale.ROOT, ", of which %,d had no document", withoutDocument)
+            : "")
         + (takenDown > 0
             ? String.format(Locale.ROOT, ", %,d skipped as taken down", takenDown)
             : "")

@@ -49,6 +49,9 @@ public final class CredentialsCommand implements Callable<Integer> {
     keys.keySet().forEach(NodeOptions::requireName);
     var keyring = new Keyring(out);
     boolean existed = keyring.exists();
+    if (!existed && !revoked.isEmpty()) {
+      throw new IOException("there are no credentials in " + out);
+    }
     keyring.createIfAbsent();
     for (String name : revoked) {
       keyring.revokeKey(name);

@@ -55,6 +55,9 @@ record HostList(List<Layout.Place> places, Map<Layout.Place, Set<Role>> roles) {
       }
       int nth = nodesOnHost.merge(host, 1, Integer::sum);
       int port = firstPort + 2 * (nth - 1);
+      if (port < 1 || port >= 65_535) {
+        throw new IOException(where + "its two ports, from --port on, must lie from 1 to 65535");
+      }
       places.add(new Layout.Place(nth == 1 ? host : host + "_" + nth, rack, host, port, port + 1));
       if (words.length == 3) {
         roles.put(places.getLast(), parseRoles(words[2], where));

@@ -1,5 +1,6 @@
 package quillstone.cli.records;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -45,8 +46,11 @@ public final class TakedownCommand implements Callable<Integer> {
     TakedownList.check(ids);
     try (var client = connection.open()) {
       for (String id : ids) {
-        Connection.expectOk(client.takedown(id, reason).join());
-        System.out.println(Terminal.safe(id) + " is taken down.");
+        JsonNode answer = Connection.expectOk(client.takedown(id, reason).join());
+        System.out.println(
+            Terminal.safe(id)
+                + " is taken down."
+                + (answer.path("was_live").asBoolean() ? "" : " No document had that id."));
       }
     }
     return 0;
