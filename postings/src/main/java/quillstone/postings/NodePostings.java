@@ -85,7 +85,11 @@ public final class NodePostings implements AutoCloseable {
             new DocumentAnalyzer(fields.mapping()),
             PostingsSettings.tokensFor(capacity),
             settings.segmentTerms());
-    return forEach(load, saved, rows -> restore(load, rows), threads)
+    return forEach(
+            load,
+            saved,
+            rows -> rows.restore(settings.segmentDocuments(), draft -> add(load, draft)),
+            threads)
         .thenApplyAsync(_ -> Portion.groups(stored, capacity), threads)
         .thenCompose(
             groups ->
@@ -270,13 +274,6 @@ public final class NodePostings implements AutoCloseable {
       work.accept(part);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
-    }
-  }
-
-  private void restore(Holdings.Load load, SavedRows rows) throws IOException {
-    Draft draft = rows.read(settings.segmentDocuments());
-    if (draft != null) {
-      rows.packedAs(add(load, draft));
     }
   }
 

@@ -50,7 +50,7 @@ public final class DecodedFiles {
     var file =
         new ByteBuffersIndexInput(new ByteBuffersDataInput(List.of(ByteBuffer.wrap(bytes))), name);
     if (name.endsWith(RowsFile.SUFFIX) && isComplete(file)) {
-      TermList terms = RowsFile.read(file, Integer.MAX_VALUE).terms();
+      TermList terms = new RowsFile(file).terms();
       for (int term = 0; term < terms.size(); term++) {
         text.add(terms.textOf(term, new BytesRef()).utf8ToString());
       }

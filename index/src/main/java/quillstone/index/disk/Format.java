@@ -9,7 +9,7 @@ import org.apache.lucene.store.IndexOutput;
 /** The frame of every file: a name and a version in front, and a CRC-32 of it all behind. */
 enum Format {
   SEGMENT("QuillstoneSegment", 1),
-  ROWS("QuillstoneRows", 1),
+  ROWS("QuillstoneRows", 2),
   MANIFEST("QuillstoneManifest", 1);
 
   private final String magic;

@@ -1,36 +1,30 @@
 package quillstone.index.disk;
 
+import java.io.Closeable;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
+import java.io.UncheckedIOException;
 import org.apache.lucene.codecs.CodecUtil;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.DataInput;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.util.BytesRef;
-import org.jspecify.annotations.Nullable;
+import org.apache.lucene.util.IOConsumer;
 import quillstone.model.schema.Archive;
 import quillstone.model.wire.Codec;
 import quillstone.postings.row.TermDictionary;
 import quillstone.postings.row.TermList;
+import quillstone.postings.segment.Draft;
 import quillstone.postings.segment.SavedPostings;
 
 /**
  * The rows of one segment of the derived index, and perhaps its postings, as {@link RowsWriter}
  * saved them. It says what a version's terms are, and never that the node holds that version.
  *
- * <p>After the archive and two counts come the terms, the documents and any postings, in compressed
- * blocks. A run of documents is three: their names, and their rows' high and low bytes, which
- * compress better apart.
- *
- * @param documents null where one was dead already
+ * <p>After the archive and a few counts come the terms, the documents and any postings, in
+ * compressed blocks. A run of documents is three: their names, and their rows' high and low bytes,
+ * which compress better apart.
  */
-public record RowsFile(
-    Archive archive,
-    TermList terms,
-    List<@Nullable Document> documents,
-    @Nullable SavedPostings postings) {
+public final class RowsFile implements Closeable {
   public static final String SUFFIX = ".rows";
 
   static final Codec<Archive> ARCHIVE = Codec.of(Archive.class);
@@ -41,21 +35,75 @@ public record RowsFile(
   /** One version, named by its {@link Row#fingerprint}. */
   public record Document(int shard, BytesRef id, long fingerprint, short[] row) {}
 
-  /** Verifies every byte, and then reads them, unless there are too many documents. */
-  public static RowsFile read(IndexInput in, int maxDocuments) throws IOException {
+  private final IndexInput in;
+  private final Archive archive;
+  private final int size;
+  private final long rowBytes;
+  private final boolean hasPostings;
+  private final TermList terms;
+
+  /** Verifies every byte, and reads up to the documents. Only the calling thread may go on. */
+  RowsFile(IndexInput in) throws IOException {
+    this.in = in;
     try {
       CodecUtil.checksumEntireFile(in);
-      Format.ROWS.readHeader(in);
-      Archive archive = ARCHIVE.decode(Row.readBytes(in));
-      int documents = in.readVInt();
-      if (documents > maxDocuments) {
-        throw new IOException("its " + documents + " documents need a larger heap");
-      }
-      return new RowsFile(
-          archive, readTerms(in, in.readVInt()), readDocuments(in, documents), readPostings(in));
     } catch (InternalError e) {
       throw Segment.unreadable(in.toString(), e);
     }
+    Format.ROWS.readHeader(in);
+    archive = ARCHIVE.decode(Row.readBytes(in));
+    size = in.readVInt();
+    rowBytes = in.readVLong();
+    hasPostings = in.readByte() != 0;
+    terms = readTerms(in, in.readVInt());
+  }
+
+  public boolean hasPostings() {
+    return hasPostings;
+  }
+
+  /** An empty draft. Packing it reads the rest of the file, so the documents must come first. */
+  public Draft draft() {
+    return new Draft(terms, hasPostings ? new SavedPostings(this::nextBlock) : null, rowBytes);
+  }
+
+  /** Reads the documents in order. */
+  public void read(IOConsumer<Document> onDocument, Runnable onBlank) throws IOException {
+    for (int done = 0; done < size; ) {
+      var names = new ByteArrayDataInput(readBlock(in));
+      byte[] high = readBlock(in);
+      byte[] low = readBlock(in);
+      for (int at = 0; !names.eof(); done++) {
+        int length = names.readZInt();
+        if (length == BLANK) {
+          onBlank.run();
+        } else {
+          short[] row = join(high, low, at, length);
+          at += length;
+          onDocument.accept(
+              new Document(
+                  names.readVInt(), new BytesRef(Row.readBytes(names)), names.readLong(), row));
+        }
+      }
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    in.close();
+  }
+
+  Archive archive() {
+    return archive;
+  }
+
+  /** Blanks included. */
+  int size() {
+    return size;
+  }
+
+  TermList terms() {
+    return terms;
   }
 
   private static TermList readTerms(DataInput in, int count) throws IOException {
@@ -73,29 +121,6 @@ public record RowsFile(
     return terms;
   }
 
-  private static List<@Nullable Document> readDocuments(DataInput in, int count)
-      throws IOException {
-    var documents = new ArrayList<@Nullable Document>(count);
-    while (documents.size() < count) {
-      var names = new ByteArrayDataInput(readBlock(in));
-      byte[] high = readBlock(in);
-      byte[] low = readBlock(in);
-      for (int at = 0; !names.eof(); ) {
-        int length = names.readZInt();
-        if (length == BLANK) {
-          documents.add(null);
-        } else {
-          short[] row = join(high, low, at, length);
-          documents.add(
-              new Document(
-                  names.readVInt(), new BytesRef(Row.readBytes(names)), names.readLong(), row));
-          at += row.length;
-        }
-      }
-    }
-    return documents;
-  }
-
   private static short[] join(byte[] high, byte[] low, int from, int length) {
     short[] row = new short[length];
     for (int i = 0; i < length; i++) {
@@ -104,12 +129,12 @@ public record RowsFile(
     return row;
   }
 
-  private static @Nullable SavedPostings readPostings(IndexInput in) throws IOException {
-    var blocks = new ArrayDeque<byte[]>();
-    while (in.getFilePointer() < in.length() - CodecUtil.footerLength()) {
-      blocks.add(Row.readBytes(in));
+  private byte[] nextBlock() {
+    try {
+      return readBlock(in);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    return blocks.isEmpty() ? null : new SavedPostings(() -> Bodies.unpack(blocks.remove()));
   }
 
   private static byte[] readBlock(DataInput in) throws IOException {

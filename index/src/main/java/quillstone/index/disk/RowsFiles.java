@@ -12,6 +12,7 @@ import java.util.stream.Collectors;
 import org.apache.lucene.store.IOContext;
 import org.apache.lucene.store.IndexInput;
 import org.apache.lucene.store.IndexOutput;
+import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,15 +47,21 @@ public final class RowsFiles {
     return Arrays.stream(folder.listAll()).filter(name -> name.endsWith(RowsFile.SUFFIX)).toList();
   }
 
-  /** The file's contents, or null if it is of no use, for whatever reason. */
-  public @Nullable RowsFile read(String name, int maxDocuments) {
-    try (IndexInput in = folder.openInput(name, IOContext.READONCE)) {
-      RowsFile file = RowsFile.read(in, maxDocuments);
+  /** The verified file, or null if it is of no use, for whatever reason. */
+  public @Nullable RowsFile open(String name, int maxDocuments) {
+    IndexInput in = null;
+    try {
+      in = folder.openInput(name, IOContext.READONCE);
+      var file = new RowsFile(in);
       if (!file.archive().equals(archive)) {
         throw new IOException("it was made for another collection");
       }
+      if (file.size() > maxDocuments) {
+        throw new IOException("its " + file.size() + " documents need a larger heap");
+      }
       return file;
     } catch (IOException | RuntimeException e) {
+      IOUtils.closeWhileHandlingException(in);
       LOG.warn("Ignoring {}, which only makes this start slower: {}", name, e.toString());
       return null;
     }

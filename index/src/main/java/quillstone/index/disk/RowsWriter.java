@@ -24,6 +24,8 @@ record RowsWriter(LiveRows rows, IndexOutput out) {
     Format.ROWS.writeHeader(out);
     writeBytes(RowsFile.ARCHIVE.encode(archive));
     out.writeVInt(rows.segment().size());
+    out.writeVLong(rows.segment().rowBytes());
+    out.writeByte((byte) (withPostings ? 1 : 0));
     writeTerms(rows.segment(), postings::isUsed);
     writeDocuments(rows.segment());
     if (withPostings) {

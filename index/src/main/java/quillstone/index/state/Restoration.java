@@ -1,7 +1,7 @@
 package quillstone.index.state;
 
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 import quillstone.index.disk.RowsFile;
 import quillstone.index.disk.RowsFiles;
 import quillstone.postings.load.SavedRows;
@@ -15,8 +15,6 @@ final class Restoration implements SavedRows {
   private final String name;
   private final Claims claims;
   private int documents;
-  private int restored;
-  private boolean hasPostings;
 
   Restoration(RowsFiles files, String name, Claims claims) {
     this.files = files;
@@ -25,28 +23,28 @@ final class Restoration implements SavedRows {
   }
 
   @Override
-  public @Nullable Draft read(int maxDocuments) throws IOException {
-    RowsFile file = files.read(name, maxDocuments);
+  public void restore(int maxDocuments, Function<Draft, PackedSegment> pack) throws IOException {
+    RowsFile file = files.open(name, maxDocuments);
     if (file == null) {
-      return null;
+      return;
     }
-    hasPostings = file.postings() != null;
-    var draft = new Draft(file.terms(), file.postings());
-    for (RowsFile.Document document : file.documents()) {
-      Label label = document == null ? null : claims.claim(document);
-      documents += document == null ? 0 : 1;
-      if (document != null && label != null) {
-        draft.add(label, document.row());
-      } else {
-        draft.skip();
+    try (file;
+        Draft draft = file.draft()) {
+      file.read(document -> offer(document, draft), draft::skip);
+      if (draft.documents() > 0) {
+        var saved = new RowsFiles.Saved(name, documents, file.hasPostings());
+        files.adopt(pack.apply(draft), saved, draft.documents());
       }
     }
-    restored = draft.documents();
-    return restored == 0 ? null : draft;
   }
 
-  @Override
-  public void packedAs(PackedSegment segment) {
-    files.adopt(segment, new RowsFiles.Saved(name, documents, hasPostings), restored);
+  private void offer(RowsFile.Document document, Draft draft) throws IOException {
+    documents++;
+    Label label = claims.claim(document);
+    if (label == null) {
+      draft.skip();
+    } else {
+      draft.add(label, document.row());
+    }
   }
 }

@@ -1,6 +1,8 @@
 package quillstone.postings.load;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import quillstone.postings.analysis.AnalyzedDocument;
@@ -13,34 +15,42 @@ import quillstone.postings.segment.Draft;
 /** Analyzes stored documents into drafts, each of which ends at so many tokens or terms. */
 public record Drafter(DocumentAnalyzer analyzer, long maxTokens, long maxTerms) {
   private static final int EXPECTED_TERMS = 1 << 14;
+  private static final int EXPECTED_BYTES = 1 << 20;
 
+  /** The listener must pack a draft before it returns. */
   public void draft(List<Portion> group, Consumer<Draft> onDraft) throws IOException {
-    var cursor = new Row();
-    var writer = new RowWriter();
-    var terms = new TermDictionary(EXPECTED_TERMS);
-    var draft = new Draft(terms.list(), null);
-    long tokens = 0;
-    for (Portion portion : group) {
-      StoredDocuments stored = portion.stored();
-      for (int document = portion.from(); document < portion.to(); document++) {
-        if (!stored.isWanted(document)) {
-          continue;
-        }
-        AnalyzedDocument analyzed = analyzer.analyze(stored.source(document));
-        int[] numbers = terms.addAll(analyzed.terms());
-        writer.renumber(cursor.wrap(analyzed.row()), term -> numbers[term]);
-        draft.add(stored.label(document), writer.finish());
-        tokens += analyzed.row().length;
-        if (tokens >= maxTokens || terms.size() >= maxTerms) {
+    var left = new ArrayDeque<>(group);
+    while (!left.isEmpty()) {
+      var terms = new TermDictionary(EXPECTED_TERMS);
+      try (var draft = new Draft(terms.list(), null, EXPECTED_BYTES)) {
+        fill(draft, terms, left);
+        if (draft.documents() > 0) {
           onDraft.accept(draft);
-          terms = new TermDictionary(EXPECTED_TERMS);
-          draft = new Draft(terms.list(), null);
-          tokens = 0;
         }
       }
     }
-    if (draft.documents() > 0) {
-      onDraft.accept(draft);
+  }
+
+  private void fill(Draft draft, TermDictionary terms, Deque<Portion> left) throws IOException {
+    var cursor = new Row();
+    var writer = new RowWriter();
+    long tokens = 0;
+    while (!left.isEmpty()) {
+      Portion portion = left.removeFirst();
+      StoredDocuments stored = portion.stored();
+      for (int document = portion.from(); document < portion.to(); document++) {
+        if (tokens >= maxTokens || terms.size() >= maxTerms) {
+          left.addFirst(new Portion(stored, document, portion.to()));
+          return;
+        }
+        if (stored.isWanted(document)) {
+          AnalyzedDocument analyzed = analyzer.analyze(stored.source(document));
+          int[] numbers = terms.addAll(analyzed.terms());
+          writer.renumber(cursor.wrap(analyzed.row()), term -> numbers[term]);
+          draft.add(stored.label(document), writer.finish());
+          tokens += analyzed.row().length;
+        }
+      }
     }
   }
 }

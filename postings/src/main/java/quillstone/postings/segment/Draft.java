@@ -1,31 +1,32 @@
 package quillstone.postings.segment;
 
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.postings.row.FieldNumbers;
 import quillstone.postings.row.TermList;
 
-/** A segment's rows on the heap, before it is packed. Owned by one thread. */
-public final class Draft {
+/** A segment's rows, before it is packed. Owned by one thread. */
+public final class Draft implements AutoCloseable {
   private static final short[] NO_ROW = {};
 
   private final TermList terms;
   private final @Nullable SavedPostings postings;
-  private final List<Label> labels = new ArrayList<>();
-  private final List<short[]> rows = new ArrayList<>();
+  private final PackedRows rows;
   private final BitSet vacant = new BitSet();
   private int shard;
+  private boolean packed;
 
   /**
    * @param terms may have some that no row holds
    * @param postings those of the very documents that will be added or skipped, or null to work them
    *     out from the rows
+   * @param expectedBytes of the labels and rows. Too much costs only addresses, and too little a
+   *     copy.
    */
-  public Draft(TermList terms, @Nullable SavedPostings postings) {
+  public Draft(TermList terms, @Nullable SavedPostings postings, long expectedBytes) {
+    rows = new PackedRows(expectedBytes);
     this.terms = terms;
     this.postings = postings;
   }
@@ -39,8 +40,7 @@ public final class Draft {
       throw new IllegalArgumentException("shard " + label.shard() + " is out of order");
     }
     shard = label.shard();
-    labels.add(label);
-    rows.add(row);
+    rows.add(label, row);
   }
 
   /** Leaves a document out. Saved postings go by its number, so with them its place stays. */
@@ -62,27 +62,32 @@ public final class Draft {
   }
 
   /**
-   * Builds the segment.
+   * Builds the segment, which takes the rows over.
    *
    * @param others the totals of the node's other documents
    */
   public PackedSegment pack(FieldNumbers fields, Totals others) {
-    var keys = new Keys(labels.size());
-    for (int document = 0; document < labels.size(); document++) {
+    var keys = new Keys(rows.size());
+    for (int document = 0; document < rows.size(); document++) {
       if (vacant.get(document)) {
-        keys.skip(labels.get(document).shard());
+        keys.skip(rows.label(document).shard());
       } else {
-        keys.add(labels.get(document));
+        keys.add(rows.label(document));
       }
     }
-    short[][] units = rows.toArray(short[][]::new);
-    return new PackedSegment(
-        fields,
-        keys,
-        labels.toArray(Label[]::new),
-        units,
+    Inversion inversion =
         postings == null
-            ? new Inverter(fields, terms, units, others)
-            : postings.of(fields, terms, units.length));
+            ? new Inverter(fields, terms, rows, others)
+            : postings.of(fields, terms, rows.size());
+    var segment = new PackedSegment(fields, keys, rows, inversion);
+    packed = true;
+    return segment;
+  }
+
+  @Override
+  public void close() {
+    if (!packed) {
+      rows.close();
+    }
   }
 }

@@ -32,7 +32,7 @@ final class Inverter implements Inversion {
 
   private final FieldNumbers fields;
   private final TermList dictionary;
-  private final short[][] rows;
+  private final PackedRows rows;
   private final Totals totals;
   private final Impacts[] impacts;
   private final Pairs pairs;
@@ -49,7 +49,7 @@ final class Inverter implements Inversion {
   private int[] seen = new int[0];
   private int seenCount;
 
-  Inverter(FieldNumbers fields, TermList dictionary, short[][] rows, Totals others) {
+  Inverter(FieldNumbers fields, TermList dictionary, PackedRows rows, Totals others) {
     this.fields = fields;
     this.dictionary = dictionary;
     this.rows = rows;
@@ -77,11 +77,11 @@ final class Inverter implements Inversion {
   public PackedTerms pack(Arena arena) {
     forEachField(this::countTerms);
     for (int term = 0; term < traits.length; term++) {
-      int dense = counts[term] >= Math.max(MIN_DENSE_COUNT, rows.length / DENSE_SHARE) ? DENSE : 0;
-      traits[term] = (byte) (dense | (Entries.signs(counts[term], rows.length) ? SIGNS : 0));
+      int dense = counts[term] >= Math.max(MIN_DENSE_COUNT, rows.size() / DENSE_SHARE) ? DENSE : 0;
+      traits[term] = (byte) (dense | (Entries.signs(counts[term], rows.size()) ? SIGNS : 0));
     }
     forEachField(this::countPairs);
-    var packed = new PackedTerms(dictionary, counts, this::isDense, rows.length, arena);
+    var packed = new PackedTerms(dictionary, counts, this::isDense, rows.size(), arena);
     for (int key = 0; key < counts.length; key++) {
       state[key * STRIDE + NEXT_PLACE] = packed.postingsOf(key);
     }
@@ -106,9 +106,9 @@ final class Inverter implements Inversion {
   }
 
   private void forEachField(FieldVisitor visitor) {
-    for (int document = 0; document < rows.length; document++) {
-      row.wrap(rows[document]);
-      tokens = ArrayUtil.growNoCopy(tokens, rows[document].length + 1);
+    for (int document = 0; document < rows.size(); document++) {
+      rows.read(document, row);
+      tokens = ArrayUtil.growNoCopy(tokens, row.size() + 1);
       while (row.nextField()) {
         if (!row.isNumeric()) {
           visitor.visit(document, row.readTokens(tokens, 1));

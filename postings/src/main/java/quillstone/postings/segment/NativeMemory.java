@@ -28,9 +28,20 @@ final class NativeMemory {
 
   static MemorySegment allocate(long bytes, Arena arena) {
     long size = bytes + PADDING;
-    return Constants.LINUX && size >= HUGE_PAGE
+    return isMapped(size)
         ? Linux.map(Math.ceilDiv(size, HUGE_PAGE) * HUGE_PAGE, arena)
         : arena.allocate(size, Long.BYTES);
+  }
+
+  /** What it takes if only so many bytes at its start have been touched. */
+  static long resident(MemorySegment memory, long touched) {
+    return isMapped(memory.byteSize())
+        ? Math.ceilDiv(touched, HUGE_PAGE) * HUGE_PAGE
+        : memory.byteSize();
+  }
+
+  private static boolean isMapped(long size) {
+    return Constants.LINUX && size >= HUGE_PAGE;
   }
 
   private static final class Linux {

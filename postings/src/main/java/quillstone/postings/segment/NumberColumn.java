@@ -27,15 +27,15 @@ final class NumberColumn {
   private final long least;
   private final long greatest;
 
-  NumberColumn(int field, short[][] rows) {
-    size = rows.length;
+  NumberColumn(int field, PackedRows rows) {
+    size = rows.size();
     steps = new short[size + SHORTS.length()];
     long[] values = new long[size];
     long low = Long.MAX_VALUE;
     long high = Long.MIN_VALUE;
     var row = new Row();
     for (int document = 0; document < size; document++) {
-      if (row.wrap(rows[document]).seek(field)) {
+      if (rows.read(document, row).seek(field)) {
         steps[document] = row.length() > 1 ? SEVERAL_VALUES : 1;
         values[document] = row.number(0);
         low = Math.min(low, row.number(0));

@@ -6,36 +6,49 @@ import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import org.apache.lucene.util.ArrayUtil;
 import quillstone.postings.row.Row;
 
-/** A segment's documents, end to end off the heap: the size of the label, the label, the row. */
-final class PackedRows {
+/**
+ * A segment's documents, end to end off the heap: the size of the label, the label, the row. One
+ * thread adds them all before any other reads. On the heap, each collection meanwhile would copy
+ * them.
+ */
+final class PackedRows implements AutoCloseable {
   private static final int LINE_BYTES = 64;
 
   /** The hardware prefetcher takes over in a longer row. */
   private static final int MAX_TOUCHED_BYTES = 16 * LINE_BYTES;
 
   /** Where each document starts, in a row's units of two bytes. */
-  private final int[] starts;
+  private int[] starts = new int[1];
 
-  private final MemorySegment memory;
+  private int size;
+  private Arena arena = Arena.ofShared();
+  private MemorySegment memory;
+  private long capacity;
 
-  PackedRows(short[][] rows, Label[] labels, Arena arena) {
-    starts = new int[rows.length + 1];
-    for (int document = 0; document < rows.length; document++) {
-      int units = unitsBeforeRow(labels[document].bytes().length) + rows[document].length;
-      starts[document + 1] = Math.addExact(starts[document], units);
+  PackedRows(long expectedBytes) {
+    capacity = expectedBytes;
+    memory = NativeMemory.allocate(capacity, arena);
+  }
+
+  void add(Label label, short[] row) {
+    byte[] bytes = label.bytes();
+    starts = ArrayUtil.grow(starts, size + 2);
+    starts[size + 1] = Math.addExact(starts[size], unitsBeforeRow(bytes.length) + row.length);
+    long end = start(size + 1);
+    if (end > capacity) {
+      grow(2 * end);
     }
-    memory = NativeMemory.allocate(start(rows.length), arena);
-    for (int document = 0; document < rows.length; document++) {
-      byte[] label = labels[document].bytes();
-      short[] row = rows[document];
-      memory.set(JAVA_INT_UNALIGNED, start(document), label.length);
-      MemorySegment.copy(
-          label, 0, memory, JAVA_BYTE, start(document) + Integer.BYTES, label.length);
-      MemorySegment.copy(
-          row, 0, memory, JAVA_SHORT, start(document + 1) - 2L * row.length, row.length);
-    }
+    memory.set(JAVA_INT_UNALIGNED, start(size), bytes.length);
+    MemorySegment.copy(bytes, 0, memory, JAVA_BYTE, start(size) + Integer.BYTES, bytes.length);
+    MemorySegment.copy(row, 0, memory, JAVA_SHORT, end - 2L * row.length, row.length);
+    size++;
+  }
+
+  int size() {
+    return size;
   }
 
   Row read(int document, Row row) {
@@ -63,7 +76,20 @@ final class PackedRows {
   }
 
   long bytesUsed() {
-    return memory.byteSize() + 4L * starts.length;
+    return NativeMemory.resident(memory, start(size)) + 4L * starts.length;
+  }
+
+  @Override
+  public void close() {
+    arena.close();
+  }
+
+  private void grow(long bytes) {
+    var next = Arena.ofShared();
+    memory = NativeMemory.allocate(bytes, next).copyFrom(memory.asSlice(0, start(size)));
+    capacity = bytes;
+    arena.close();
+    arena = next;
   }
 
   private long start(int document) {

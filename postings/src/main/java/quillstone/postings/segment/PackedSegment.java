@@ -24,13 +24,13 @@ public final class PackedSegment implements Segment, AutoCloseable {
   private final PackedRows rows;
   private final PackedTerms terms;
 
-  PackedSegment(
-      FieldNumbers fields, Keys keys, Label[] labels, short[][] rows, Inversion inversion) {
-    size = rows.length;
+  PackedSegment(FieldNumbers fields, Keys keys, PackedRows rows, Inversion inversion) {
+    this.rows = rows;
+    size = rows.size();
     this.keys = keys;
-    firstShard = rows.length == 0 ? 0 : keys.shard(0);
-    shardStarts = new int[rows.length == 0 ? 1 : keys.shard(rows.length - 1) - firstShard + 2];
-    for (int document = 0; document < rows.length; document++) {
+    firstShard = size == 0 ? 0 : keys.shard(0);
+    shardStarts = new int[size == 0 ? 1 : keys.shard(size - 1) - firstShard + 2];
+    for (int document = 0; document < size; document++) {
       shardStarts[keys.shard(document) - firstShard + 1]++;
     }
     for (int i = 1; i < shardStarts.length; i++) {
@@ -44,7 +44,6 @@ public final class PackedSegment implements Segment, AutoCloseable {
       columns[field] = fields.isNumeric(field) ? new NumberColumn(field, rows) : null;
     }
     try {
-      this.rows = new PackedRows(rows, labels, arena);
       terms = inversion.pack(arena);
     } catch (RuntimeException | OutOfMemoryError e) {
       arena.close();
@@ -146,7 +145,14 @@ public final class PackedSegment implements Segment, AutoCloseable {
 
   @Override
   public void close() {
+    // In this order, so that whoever finds the rows gone also finds the segment closed.
     arena.close();
+    rows.close();
+  }
+
+  /** What a {@link Draft} of all its documents would take. */
+  public long rowBytes() {
+    return rows.bytesUsed();
   }
 
   PackedTerms terms() {

@@ -14,6 +14,11 @@ import quillstone.postings.row.TermDictionary;
 public final class Packing {
   private static final int MAX_EXPECTED_TERMS = 500_000;
 
+  /** Some terms will take two units where they took one. */
+  private static final long BYTES_PER_UNIT = 3;
+
+  private static final int LABEL_BYTES = 128;
+
   private final FieldNumbers fields;
   private final Row row = new Row();
   private final List<Renumbering> renumberings = new ArrayList<>();
@@ -21,6 +26,8 @@ public final class Packing {
 
   /** Shard, source and document, so that sorting them puts the documents in order of shard. */
   private final LongArrayList chosen = new LongArrayList();
+
+  private long expectedBytes;
 
   public Packing(FieldNumbers fields) {
     this.fields = fields;
@@ -32,6 +39,7 @@ public final class Packing {
     for (int document = 0; document < source.size(); document++) {
       if (wanted.test(document)) {
         renumbering.keep(document, row);
+        expectedBytes += BYTES_PER_UNIT * row.size() + LABEL_BYTES;
         chosen.add((long) source.shard(document) << 48 | (long) sources.size() << 32 | document);
       }
     }
@@ -55,15 +63,16 @@ public final class Packing {
     renumberings.forEach(renumbering -> renumbering.copyCommonTerms(terms));
     renumberings.forEach(renumbering -> renumbering.copyOtherTerms(terms));
 
-    var draft = new Draft(terms.list(), null);
-    var writer = new RowWriter();
-    for (int document = 0; document < chosen.size(); document++) {
-      Rows source = sources.get(sourceOf(document));
-      writer.renumber(
-          source.read(oldNumberOf(document), row), renumberings.get(sourceOf(document)));
-      draft.add(source.label(oldNumberOf(document)), writer.finish());
+    try (var draft = new Draft(terms.list(), null, expectedBytes)) {
+      var writer = new RowWriter();
+      for (int document = 0; document < chosen.size(); document++) {
+        Rows source = sources.get(sourceOf(document));
+        writer.renumber(
+            source.read(oldNumberOf(document), row), renumberings.get(sourceOf(document)));
+        draft.add(source.label(oldNumberOf(document)), writer.finish());
+      }
+      return draft.pack(fields, others);
     }
-    return draft.pack(fields, others);
   }
 
   /** Which source, in the order of {@link #add}, a document of the packed segment came from. */

@@ -9,11 +9,11 @@ public record Totals(long[] documents, long[] tokens) {
     return new Totals(new long[fields], new long[fields]);
   }
 
-  static Totals of(short[][] rows, int fields) {
+  static Totals of(PackedRows rows, int fields) {
     Totals totals = none(fields);
     var row = new Row();
-    for (short[] units : rows) {
-      row.wrap(units);
+    for (int document = 0; document < rows.size(); document++) {
+      rows.read(document, row);
       while (row.nextField()) {
         totals.documents[row.field()] += Integer.signum(row.length());
         totals.tokens[row.field()] += row.length();
