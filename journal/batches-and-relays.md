@@ -42,12 +42,7 @@ falls behind its messages, takes all its peers for silent, and pings them, which
 On real machines flat worked at 99 nodes, with a goodput of 7,000. Relays at 300 did far worse than
 simulated. With the flat rule's 7.8 ms between batches, a node sent 2,400 messages a second and no
 rate was met. Three times that gap cut the messages and gave a goodput of 2,000, with most nodes
-about 60% idle. Above it, bad seconds had 400 to 800 declarations of silence where good ones had under
-100, and about five shards went unanswered past the deadline.
-
-**A wrong guess.** Neighbouring machines were replicas of those shards, so we suspected a shared host,
-and drew the racks again to keep neighbours together. It did not help. We have not found the cause,
-nor tried 300 machines without relays.
+about 60% idle. [wide-clusters.md](wide-clusters.md) has the causes, and how that became 10,000.
 
 ## Copysets against spread placement
 

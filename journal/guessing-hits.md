@@ -3,7 +3,7 @@
 The design called for a guessed and verified score floor, because plain Lucene ran up to twice as
 fast with one. But a node ranks all its shards in one pass under one rising bar, and there a perfect
 floor saved only 6 to 10% of a search. A first wave of shards would cost a round trip, and a cache of
-floors helps only repeats. Neither was built, and the coordinator always sends a floor of 0.
+floors helps only repeats. Neither was built then. Wide clusters later got [that first wave](pilot.md).
 
 What does grow with the cluster is the hits: 333 nodes would send 6,660 titles for a top 20. Ids are
 hashed, so a node's share of the top 20 is binomial. It is asked for as many as Chernoff's bound
