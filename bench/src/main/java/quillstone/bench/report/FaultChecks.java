@@ -74,8 +74,8 @@ final class FaultChecks {
     double usual = sum(before, "shard_searches") / before.size();
     double most =
         judged.stream().mapToDouble(each -> each.counted("shard_searches")).max().orElse(0);
-    return new Check(
-        format("shard searches at most %.0f%% of before", 100 * most / usual), most <= 1.1 * usual);
+    double percent = 100 * most / usual;
+    return new Check(format("shard searches at most %.0f%% of before", percent), percent <= 110);
   }
 
   private static Check recovery(Step step) {

@@ -47,6 +47,13 @@ class FaultChecksTest {
   }
 
   @Test
+  void aStoppedRackDoesNotHoldWithoutTheServersCounters() {
+    var uncounted = new Second(second(1_000, 0).queries(), new Tally(), 1, 0, Map.of(), List.of());
+
+    assertThat(held(Row.RACK, nCopies(3, uncounted))).isFalse();
+  }
+
+  @Test
   void overloadIsJudgedAgainstGoodputAndMustEndWithinTwoSeconds() {
     assertThat(held(Row.OVERLOAD, surge(800, 2))).isTrue();
     assertThat(held(Row.OVERLOAD, surge(799, 2))).isFalse();
