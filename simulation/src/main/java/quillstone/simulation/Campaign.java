@@ -6,6 +6,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
+import quillstone.simulation.cluster.Scale;
 
 /** Runs a range of seeds in order, on several threads. */
 public final class Campaign {
@@ -27,6 +28,7 @@ public final class Campaign {
    */
   public record Result(long seeds, long steps, long simulatedNanos, List<Failure> failures) {}
 
+  private final Scale scale;
   private final AtomicLong nextSeed;
   private final long endSeed;
   private final int maxFailures;
@@ -36,7 +38,8 @@ public final class Campaign {
   private final LongAdder simulatedNanos = new LongAdder();
 
   /** It starts no more seeds once {@code maxFailures} have failed. */
-  public Campaign(long firstSeed, long count, int maxFailures) {
+  public Campaign(Scale scale, long firstSeed, long count, int maxFailures) {
+    this.scale = scale;
     this.nextSeed = new AtomicLong(firstSeed);
     this.endSeed = firstSeed + count;
     this.maxFailures = maxFailures;
@@ -55,7 +58,7 @@ public final class Campaign {
   private void work() {
     for (long seed;
         failures.size() < maxFailures && (seed = nextSeed.getAndIncrement()) < endSeed; ) {
-      var simulation = new Simulation(seed);
+      var simulation = new Simulation(seed, scale);
       try {
         simulation.run();
       } catch (RuntimeException | Error failure) {

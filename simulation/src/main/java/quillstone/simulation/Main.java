@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import quillstone.simulation.cluster.Scale;
 
 /** The command line of the simulation. */
 @Command(
@@ -18,6 +19,9 @@ public final class Main implements Callable<Integer> {
 
   @Option(names = "--from", description = "The first seed.")
   private long from;
+
+  @Option(names = "--scale", description = "The size of each seed's cluster: SMALL or WIDE.")
+  private Scale scale = Scale.SMALL;
 
   @Option(names = "--threads", description = "How many seeds run at once.")
   private int threads = Runtime.getRuntime().availableProcessors();
@@ -35,11 +39,11 @@ public final class Main implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     if (trace != null) {
-      new Simulation(trace).tracedTo(line -> System.out.println(Trace.shorten(line))).run();
+      new Simulation(trace, scale).tracedTo(line -> System.out.println(Trace.shorten(line))).run();
       return 0;
     }
     long began = System.nanoTime();
-    Campaign.Result result = new Campaign(from, seeds, failures).run(threads);
+    Campaign.Result result = new Campaign(scale, from, seeds, failures).run(threads);
     for (Campaign.Failure failure : result.failures()) {
       System.out.println("seed " + failure.seed() + " " + Trace.shorten(failure.summary()));
     }

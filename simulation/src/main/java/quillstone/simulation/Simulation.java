@@ -7,6 +7,7 @@ import static quillstone.testkit.world.Delay.MILLIS;
 import java.util.function.Consumer;
 import quillstone.simulation.client.Client;
 import quillstone.simulation.client.Workload;
+import quillstone.simulation.cluster.Scale;
 import quillstone.simulation.cluster.Shape;
 import quillstone.simulation.cluster.SimCluster;
 import quillstone.simulation.fault.Nemesis;
@@ -20,10 +21,12 @@ public final class Simulation {
   private static final long SERVICE_PATIENCE_NANOS = 1_800 * MILLIS;
   private static final long RETRY_NANOS = 200 * MILLIS;
 
+  private final Scale scale;
   private final World world;
   private final Dice dice;
 
-  public Simulation(long seed) {
+  public Simulation(long seed, Scale scale) {
+    this.scale = scale;
     world = new World(seed);
     dice = new Dice(world.random());
   }
@@ -40,7 +43,8 @@ public final class Simulation {
   /** Throws if a promise is broken, or if a core throws. */
   public void run() {
     Weather weather = drawWeather();
-    Shape shape = Shape.random(dice, weather == Weather.ONE_BAD_NODE);
+    Shape small = Shape.random(dice, weather == Weather.ONE_BAD_NODE);
+    Shape shape = scale == Scale.WIDE ? small.widened(dice) : small;
     world.trace(shape::toString);
     world.fabric().setThroughCodecs(dice.oneIn(10));
     var cluster = new SimCluster(world, shape);
@@ -48,7 +52,11 @@ public final class Simulation {
     cluster.setAudited(!dice.oneIn(3));
     var convalescence = new Convalescence(cluster);
     var nemesis = new Nemesis(cluster, dice, weather);
-    var workload = new Workload(cluster, dice, nemesis::spares);
+    var workload = new Workload(cluster, dice, scale, nemesis::spares);
+    if (scale == Scale.WIDE) {
+      convalescence.awaitRest();
+      workload.putEveryId();
+    }
     if (weather == Weather.ONE_BAD_NODE || !dice.oneIn(20)) {
       convalescence.awaitRest();
     }

@@ -5,23 +5,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quillstone.simulation.cluster.Scale;
 
 class SeedsTest {
-  @Test
-  void threeThousandSeedsKeepEveryPromise() throws InterruptedException {
-    Campaign.Result result = new Campaign(0, 3_000, 3).run(2);
+  @ParameterizedTest(name = "{1} {0} seeds")
+  @CsvSource({"SMALL, 3000", "WIDE, 100"})
+  void theFirstSeedsKeepEveryPromise(Scale scale, int seeds) throws InterruptedException {
+    Campaign.Result result = new Campaign(scale, 0, seeds, 3).run(2);
 
     assertThat(result.failures())
         .extracting(
-            failure -> "simulation/simulate --trace " + failure.seed() + ": " + failure.summary())
+            failure ->
+                "simulation/simulate --scale %s --trace %d: %s"
+                    .formatted(scale, failure.seed(), failure.summary()))
         .isEmpty();
-    assertThat(result.seeds()).isEqualTo(3_000);
+    assertThat(result.seeds()).isEqualTo(seeds);
   }
 
   @Test
   void aSeedReplaysIdenticallyWhetherOrNotItIsTraced() {
     for (long seed = 0; seed < 40; seed++) {
-      var untraced = new Simulation(seed);
+      var untraced = new Simulation(seed, Scale.SMALL);
       untraced.run();
       var first = new ArrayList<String>();
       var second = new ArrayList<String>();
@@ -33,7 +39,8 @@ class SeedsTest {
   }
 
   private static long traced(long seed, List<String> lines) {
-    var simulation = new Simulation(seed).tracedTo(line -> lines.add(Trace.shorten(line)));
+    var simulation =
+        new Simulation(seed, Scale.SMALL).tracedTo(line -> lines.add(Trace.shorten(line)));
     simulation.run();
     return simulation.world().fingerprint();
   }

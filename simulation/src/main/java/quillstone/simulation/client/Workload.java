@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Action;
+import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.model.search.Answer;
@@ -20,6 +21,7 @@ import quillstone.model.search.Fetch;
 import quillstone.model.search.Query;
 import quillstone.model.search.Search;
 import quillstone.simulation.Dice;
+import quillstone.simulation.cluster.Scale;
 import quillstone.simulation.cluster.SimCluster;
 import quillstone.simulation.oracle.Filing;
 import quillstone.simulation.oracle.Promise;
@@ -38,7 +40,14 @@ public final class Workload {
           List.of(),
           Collections.nCopies(8, new Fetch.Highlight("body", 100, 1, "<", ">", false)));
 
+  /** About ten to a shard, which is enough for a sample of one shard to give a floor. */
+  private static final int WIDE_IDS = 200;
+
+  /** The best documents of a wide cluster crowd into these shards, so that guesses go wrong. */
+  private static final int RICH_SHARDS = 2;
+
   private final SimCluster cluster;
+  private final Scale scale;
   private final Dice dice;
   private final List<String> ids;
   private final int externalPercent;
@@ -47,14 +56,24 @@ public final class Workload {
   private final Predicate<NodeId> mustServe;
   private int serial;
 
-  public Workload(SimCluster cluster, Dice dice, Predicate<NodeId> mustServe) {
+  public Workload(SimCluster cluster, Dice dice, Scale scale, Predicate<NodeId> mustServe) {
+    this.scale = scale;
     this.mustServe = mustServe;
     this.cluster = cluster;
     this.dice = dice;
-    ids = IntStream.range(0, dice.oneOf(1, 2, 4, 8, 12)).mapToObj(i -> "doc" + i).toList();
+    int count = scale == Scale.WIDE ? WIDE_IDS : dice.oneOf(1, 2, 4, 8, 12);
+    ids = IntStream.range(0, count).mapToObj(i -> "doc" + i).toList();
     externalPercent = dice.oneOf(0, 0, 20, 60);
-    takedownPercent = dice.oneOf(0, 1, 2) * ids.size();
+    takedownPercent = dice.oneOf(0, 1, 2) * Math.min(count, 12);
     timeout = dice.oneOf(Delay.fixed(FULL_TIMEOUT_NANOS), Delay.anyScale(2 * MILLIS, 500 * MILLIS));
+  }
+
+  /** One at a time, since some seeds have queues too small for more. */
+  public void putEveryId() {
+    Client client = dice.among(Client.all(cluster));
+    for (String id : ids) {
+      cluster.world().await(client.write(List.of(put(id, 0)), FULL_TIMEOUT_NANOS));
+    }
   }
 
   /** Reads every id, writes one and searches. Gives whether all three were served. */
@@ -88,8 +107,15 @@ public final class Workload {
 
   /** A put that no other write can be mistaken for. */
   private Write put(String id, long external) {
-    return new Write(
-        Action.PUT, id, external, Filing.source(++serial, dice.below(Filing.WORDS + 1)));
+    return new Write(Action.PUT, id, external, Filing.source(++serial, occurrencesIn(id)));
+  }
+
+  private int occurrencesIn(String id) {
+    if (scale == Scale.SMALL) {
+      return dice.below(Filing.WORDS + 1);
+    }
+    boolean rich = Key.of(id, cluster.shape().shards()).shard() < RICH_SHARDS;
+    return rich && !dice.oneIn(4) ? Filing.WORDS : dice.below(Filing.WORDS);
   }
 
   private Search search() {
@@ -111,7 +137,8 @@ public final class Workload {
   }
 
   private void read(Client client) {
-    switch (dice.below(5)) {
+    // Wide seeds are there for their searches.
+    switch (scale == Scale.WIDE && !dice.oneIn(4) ? 1 : dice.below(5)) {
       case 0 ->
           demand(
               client, client.get(List.of(dice.among(ids)), timeoutNanos(client)), Workload::served);

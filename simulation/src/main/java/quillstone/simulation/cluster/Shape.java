@@ -26,6 +26,11 @@ public record Shape(
     ControlSettings control,
     Tuning tuning) {
 
+  /** The fewest data nodes over which a search guesses its floor. */
+  private static final int WIDE_NODES = 60;
+
+  private static final int WIDE_SHARDS = 20;
+
   /** Data nodes a, b, c and so on, coordinators x and y, and controller k. Three are founders. */
   public static Shape withDefaults(int dataNodes, int shards) {
     return new Shape(
@@ -72,6 +77,17 @@ public record Shape(
             /* repairAfterNanos= */ dice.oneOf(600 * MILLIS, 600 * SECONDS),
             /* shardsPerMove= */ dice.oneOf(1, 32)),
         Tuning.DEFAULT.withRelayAbove(dice.oneIn(4) ? 1 : Tuning.DEFAULT.relayAbove()));
+  }
+
+  /** The same limits over many nodes, with each shard on three of its own. */
+  public Shape widened(Dice dice) {
+    var all = new ArrayList<>(members(0, /* mixedRoles= */ false));
+    for (int i = 0; i < WIDE_NODES; i++) {
+      all.add(member("n" + i, Role.DATA));
+    }
+    int relayAbove = dice.oneOf(1, Tuning.DEFAULT.relayAbove());
+    return new Shape(
+        all, WIDE_NODES, WIDE_SHARDS, replication, control, tuning.withRelayAbove(relayAbove));
   }
 
   public List<NodeId> withRole(Role role) {
