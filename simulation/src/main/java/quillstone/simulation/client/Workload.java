@@ -40,11 +40,11 @@ public final class Workload {
           List.of(),
           Collections.nCopies(8, new Fetch.Highlight("body", 100, 1, "<", ">", false)));
 
-  /** About ten to a shard, which is enough for a sample of one shard to give a floor. */
+  /** A twentieth of these is enough to guess a floor from. */
   private static final int WIDE_IDS = 200;
 
-  /** The best documents of a wide cluster crowd into these shards, so that guesses go wrong. */
-  private static final int RICH_SHARDS = 2;
+  /** The best documents of a wide cluster crowd into one shard in so many, to spoil guesses. */
+  private static final int RICH_ONE_IN = 10;
 
   private final SimCluster cluster;
   private final Scale scale;
@@ -114,7 +114,8 @@ public final class Workload {
     if (scale == Scale.SMALL) {
       return dice.below(Filing.WORDS + 1);
     }
-    boolean rich = Key.of(id, cluster.shape().shards()).shard() < RICH_SHARDS;
+    int shards = cluster.shape().shards();
+    boolean rich = Key.of(id, shards).shard() < shards / RICH_ONE_IN;
     return rich && !dice.oneIn(4) ? Filing.WORDS : dice.below(Filing.WORDS);
   }
 

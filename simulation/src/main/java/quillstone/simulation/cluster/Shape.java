@@ -29,8 +29,6 @@ public record Shape(
   /** The fewest data nodes over which a search guesses its floor. */
   private static final int WIDE_NODES = 60;
 
-  private static final int WIDE_SHARDS = 20;
-
   /** Data nodes a, b, c and so on, coordinators x and y, and controller k. Three are founders. */
   public static Shape withDefaults(int dataNodes, int shards) {
     return new Shape(
@@ -79,7 +77,7 @@ public record Shape(
         Tuning.DEFAULT.withRelayAbove(dice.oneIn(4) ? 1 : Tuning.DEFAULT.relayAbove()));
   }
 
-  /** The same limits over many nodes, with each shard on three of its own. */
+  /** The same limits over many nodes, each with one replica or three. */
   public Shape widened(Dice dice) {
     var all = new ArrayList<>(members(0, /* mixedRoles= */ false));
     for (int i = 0; i < WIDE_NODES; i++) {
@@ -87,7 +85,12 @@ public record Shape(
     }
     int relayAbove = dice.oneOf(1, Tuning.DEFAULT.relayAbove());
     return new Shape(
-        all, WIDE_NODES, WIDE_SHARDS, replication, control, tuning.withRelayAbove(relayAbove));
+        all,
+        WIDE_NODES,
+        dice.oneOf(20, 60),
+        replication,
+        control,
+        tuning.withRelayAbove(relayAbove));
   }
 
   public List<NodeId> withRole(Role role) {
