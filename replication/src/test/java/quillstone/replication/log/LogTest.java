@@ -109,6 +109,19 @@ class LogTest {
   }
 
   @Test
+  void damageCountsOnlyUntilTheLogHasGoneOnFromBeforeIt() {
+    append(1, LogFormat.encode(frame(1, 10)));
+    append(1, new byte[100]);
+    Opened first = open();
+    assertThat(first.damaged()).isTrue();
+
+    write(first.writer(), frame(2, 10));
+
+    assertThat(open().damaged()).as("or peers would compare every shard at each start").isFalse();
+    assertThat(replayed).containsExactly(1L, 2L);
+  }
+
+  @Test
   void aTrimThatIsCutShortLeavesNoSegmentOfZerosAtTheHead() {
     append(1, LogFormat.encode(frame(1, 10)));
     append(2, new byte[100]);
