@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.system.harness.FreePorts;
 import quillstone.system.harness.Http;
 import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
@@ -156,6 +157,17 @@ class CommandLineTest {
 
     assertThat(result.exitCode()).isEqualTo(1);
     assertThat(result.output()).contains("line 20: no line of").doesNotContain("line 21");
+  }
+
+  @Test
+  void loadSaysWhatToDoWhenABulkGetsNoAnswer() throws IOException {
+    // A repeated id starts a new bulk, so the failure is met in the middle of the file.
+    Path file = Files.writeString(scratch.resolve("same.ndjson"), "{\"id\": \"f1\"}\n".repeat(3));
+
+    var result = quillstone("load", "--url", "http://127.0.0.1:" + FreePorts.block(), file);
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.output()).contains("0 loaded", "a bulk got no answer, so run this again");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package quillstone.cli.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import quillstone.client.Client;
+import quillstone.client.NoAnswerException;
 import quillstone.client.Request;
 import quillstone.client.Response;
 
@@ -51,7 +53,7 @@ public final class BulkSender implements AutoCloseable {
   }
 
   /** Queues an action's lines. The place names it in a message. */
-  public void add(String id, String lines, String place) {
+  public void add(String id, String lines, String place) throws IOException {
     Lane lane = lanes.get(Math.floorMod(id.hashCode(), LANES));
     if (lane.waiting.containsKey(id)
         || lane.waiting.size() == BULK_ACTIONS
@@ -64,15 +66,30 @@ public final class BulkSender implements AutoCloseable {
 
   /** Sends the rest, and waits for every answer. */
   @Override
-  public void close() {
+  public void close() throws IOException {
     if (lanes.stream().noneMatch(lane -> lane.sending.isCompletedExceptionally())) {
-      lanes.forEach(this::flush);
+      for (Lane lane : lanes) {
+        flush(lane);
+      }
     }
-    lanes.forEach(lane -> lane.sending.join());
+    for (Lane lane : lanes) {
+      await(lane);
+    }
   }
 
-  private void flush(Lane lane) {
-    lane.sending.join();
+  private static void await(Lane lane) throws IOException {
+    try {
+      lane.sending.join();
+    } catch (CompletionException e) {
+      // A new exception each time, since close() meets a failure that add() has thrown already.
+      throw e.getCause() instanceof NoAnswerException silence
+          ? new IOException("a bulk got no answer, so run this again: " + silence.getMessage(), e)
+          : new IOException(requireNonNullElse(e.getCause(), e).getMessage(), e);
+    }
+  }
+
+  private void flush(Lane lane) throws IOException {
+    await(lane);
     List<Item> items = List.copyOf(lane.waiting.values());
     lane.waiting.clear();
     lane.chars = 0;
