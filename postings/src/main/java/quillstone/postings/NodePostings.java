@@ -2,14 +2,11 @@ package quillstone.postings;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,9 +14,6 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Key;
 import quillstone.model.schema.Mapping;
 import quillstone.postings.analysis.AnalyzedDocument;
-import quillstone.postings.analysis.DocumentAnalyzer;
-import quillstone.postings.load.Drafter;
-import quillstone.postings.load.Portion;
 import quillstone.postings.load.SavedRows;
 import quillstone.postings.load.StoredDocuments;
 import quillstone.postings.row.FieldNumbers;
@@ -48,7 +42,7 @@ public final class NodePostings implements AutoCloseable {
   private final FieldNumbers fields;
   private final PostingsSettings settings;
   private final Executor mergeThreads;
-  private final Holdings holdings;
+  private final Inventory inventory;
   private int merges;
   private boolean closed;
 
@@ -56,12 +50,12 @@ public final class NodePostings implements AutoCloseable {
     this.settings = settings;
     this.mergeThreads = mergeThreads;
     fields = new FieldNumbers(mapping);
-    holdings = new Holdings(fields, settings, this::noteSearch);
+    inventory = new Inventory(fields, settings, this::noteSearch);
   }
 
   /** Starts to hold these shards, empty. */
   public synchronized void create(ShardSet shards) {
-    holdings.endLoad(holdings.beginLoad(shards), !closed);
+    inventory.endLoad(inventory.beginLoad(shards), !closed);
   }
 
   /**
@@ -78,31 +72,15 @@ public final class NodePostings implements AutoCloseable {
     if (closed) {
       return CompletableFuture.completedFuture(null);
     }
-    Holdings.Load load = holdings.beginLoad(shards);
-    int capacity = settings.capacity(stored.stream().mapToLong(StoredDocuments::size).sum());
-    var drafter =
-        new Drafter(
-            new DocumentAnalyzer(fields.mapping()),
-            PostingsSettings.tokensFor(capacity),
-            settings.segmentTerms());
-    return forEach(
-            load,
-            saved,
-            rows -> rows.restore(settings.segmentDocuments(), draft -> add(load, draft)),
-            threads)
-        .thenApplyAsync(_ -> Portion.groups(stored, capacity), threads)
-        .thenCompose(
-            groups ->
-                forEach(
-                    load,
-                    groups,
-                    group -> drafter.draft(group, draft -> add(load, draft)),
-                    threads))
+    Inventory.Load load = inventory.beginLoad(shards);
+    return new Loading(
+            fields.mapping(), settings, threads, () -> isWanted(load), draft -> add(load, draft))
+        .start(saved, stored)
         .whenComplete((_, failure) -> endLoad(load, failure == null));
   }
 
   public synchronized void drop(ShardSet shards) {
-    holdings.drop(shards);
+    inventory.drop(shards);
     startMerges();
   }
 
@@ -116,16 +94,16 @@ public final class NodePostings implements AutoCloseable {
   public synchronized void put(
       Key key, AnalyzedDocument document, boolean replaces, byte[] payload) {
     if (replaces) {
-      holdings.kill(key);
+      inventory.kill(key);
     }
-    if (holdings.add(key, document, payload)) {
+    if (inventory.add(key, document, payload)) {
       searches.set(0);
       startMerges();
     }
   }
 
   public synchronized void remove(Key key) {
-    holdings.kill(key);
+    inventory.kill(key);
   }
 
   /** Waits while packing is far behind. Call it before a batch of puts, holding no other lock. */
@@ -145,13 +123,13 @@ public final class NodePostings implements AutoCloseable {
   }
 
   public synchronized PostingsSnapshot snapshot() {
-    return holdings.snapshot();
+    return inventory.snapshot();
   }
 
   /** The packed segments that have live documents. Those of tails are not among them. */
   public synchronized List<LiveRows> packed() {
     var packed = new ArrayList<LiveRows>();
-    for (HeldSegment held : holdings.segments()) {
+    for (HeldSegment held : inventory.segments()) {
       if (held.segment() instanceof PackedSegment segment && held.live() > 0) {
         packed.add(new LiveRows(segment, held.dead().share()));
       }
@@ -160,24 +138,24 @@ public final class NodePostings implements AutoCloseable {
   }
 
   public synchronized int segmentCount() {
-    return holdings.segments().size();
+    return inventory.segments().size();
   }
 
   /** Nearly all of it is off the heap. */
   public synchronized long bytesUsed() {
-    return HeldSegment.bytes(holdings.segments());
+    return HeldSegment.bytes(inventory.segments());
   }
 
   /** Frees the memory. Merges and loads that are running free theirs when they end. */
   @Override
   public synchronized void close() {
     closed = true;
-    holdings.evict(holdings.shards());
+    inventory.evict(inventory.shards());
     startMerges();
   }
 
   private List<HeldSegment> tails() {
-    return holdings.segments().stream().filter(HeldSegment::isTail).toList();
+    return inventory.segments().stream().filter(HeldSegment::isTail).toList();
   }
 
   /** Takes no lock, and nearly always only reads. */
@@ -189,22 +167,24 @@ public final class NodePostings implements AutoCloseable {
 
   private synchronized void startMerges() {
     retire(
-        holdings.segments().stream().filter(held -> held.live() == 0 && !held.isMerging()).toList(),
+        inventory.segments().stream()
+            .filter(held -> held.live() == 0 && !held.isMerging())
+            .toList(),
         null);
-    long documents = holdings.segments().stream().mapToLong(HeldSegment::live).sum();
+    long documents = inventory.segments().stream().mapToLong(HeldSegment::live).sum();
     var policy =
         new MergePolicy(
             settings.capacity(documents), settings.segmentTerms(), settings.idleTailBytes());
     while (!closed && merges < MERGE_THREADS) {
       List<HeldSegment> sources =
           policy.choose(
-              holdings.segments(),
-              holdings.totalsWithout(List.of()),
+              inventory.segments(),
+              inventory.totalsWithout(List.of()),
               searches.get() >= SEARCHES_PER_TAIL);
       if (sources.isEmpty()) {
         return;
       }
-      var merge = new Merge(fields, sources, holdings.totalsWithout(sources));
+      var merge = new Merge(fields, sources, inventory.totalsWithout(sources));
       merges++;
       var _ =
           CompletableFuture.supplyAsync(merge::pack, mergeThreads)
@@ -218,7 +198,7 @@ public final class NodePostings implements AutoCloseable {
     notifyAll();
     if (failure != null) {
       LOG.error("Packing failed. Until a restart, searches take the slower path.", failure);
-      holdings.evict(holdings.shards());
+      inventory.evict(inventory.shards());
     }
     retire(merge.sources(), packed == null ? null : merge.catchUp(packed));
     keepToBudget();
@@ -229,7 +209,7 @@ public final class NodePostings implements AutoCloseable {
     if (old.isEmpty()) {
       return;
     }
-    holdings.replace(old, successor);
+    inventory.replace(old, successor);
     Executor later = CompletableFuture.delayedExecutor(settings.grace().toNanos(), NANOSECONDS);
     for (HeldSegment held : old) {
       if (held.segment() instanceof PackedSegment packed) {
@@ -243,56 +223,38 @@ public final class NodePostings implements AutoCloseable {
    * that has been done the bytes in use stay high, so the live ones must be high as well.
    */
   private void keepToBudget() {
-    long live = holdings.segments().stream().mapToLong(HeldSegment::liveBytes).sum();
+    long live = inventory.segments().stream().mapToLong(HeldSegment::liveBytes).sum();
     if (bytesUsed() > settings.maxBytes() && live > settings.maxBytes() / 3 * 2) {
-      ShardSet held = holdings.shards();
+      ShardSet held = inventory.shards();
       ShardSet evicted = ShardSet.of(held.stream().skip(held.size() * 2L / 5).toArray());
       LOG.warn(
           "Fast search has outgrown its {} MB of memory. Shards {} take the slower path.",
           settings.maxBytes() >> 20,
           evicted);
-      holdings.evict(evicted);
+      inventory.evict(evicted);
     }
   }
 
-  /** Works on the parts side by side, for as long as any of the load's shards is wanted. */
-  private <T> CompletableFuture<Void> forEach(
-      Holdings.Load load, List<T> parts, IOConsumer<T> work, Executor threads) {
-    return CompletableFuture.allOf(
-        parts.stream()
-            .map(part -> CompletableFuture.runAsync(() -> ifWanted(load, part, work), threads))
-            .toArray(CompletableFuture<?>[]::new));
+  private synchronized boolean isWanted(Inventory.Load load) {
+    return inventory.isWanted(load);
   }
 
-  private <T> void ifWanted(Holdings.Load load, T part, IOConsumer<T> work) {
-    synchronized (this) {
-      if (!holdings.isWanted(load)) {
-        return;
-      }
-    }
-    try {
-      work.accept(part);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private PackedSegment add(Holdings.Load load, Draft draft) {
+  private PackedSegment add(Inventory.Load load, Draft draft) {
     Totals others;
     synchronized (this) {
-      others = holdings.totalsWithout(List.of());
+      others = inventory.totalsWithout(List.of());
     }
     PackedSegment packed = draft.pack(fields, others);
     synchronized (this) {
-      holdings.addLoaded(load, packed, draft.vacancies());
+      inventory.addLoaded(load, packed, draft.vacancies());
       keepToBudget();
       startMerges();
     }
     return packed;
   }
 
-  private synchronized void endLoad(Holdings.Load load, boolean succeeded) {
-    holdings.endLoad(load, succeeded);
+  private synchronized void endLoad(Inventory.Load load, boolean succeeded) {
+    inventory.endLoad(load, succeeded);
     startMerges();
   }
 }

@@ -22,7 +22,7 @@ import quillstone.postings.segment.Totals;
  * <p>Invariant: a key has at most one live document, and only if its shard is complete or loading.
  * Segments are packed outside the lock, so each is told on arrival of the deaths that it missed.
  */
-final class Holdings {
+final class Inventory {
   /** Shards on their way in, and those of their keys that have changed since they were read. */
   static final class Load {
     private final Set<Key> superseded = new HashSet<>();
@@ -47,7 +47,7 @@ final class Holdings {
   /** The last snapshot, for as long as it shows the current documents. */
   private @Nullable PostingsSnapshot current;
 
-  Holdings(FieldNumbers fields, PostingsSettings settings, Runnable onSearch) {
+  Inventory(FieldNumbers fields, PostingsSettings settings, Runnable onSearch) {
     this.onSearch = onSearch;
     this.fields = fields;
     this.settings = settings;
