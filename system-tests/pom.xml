@@ -21,6 +21,13 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>quillstone</groupId>
+      <artifactId>quillstone-index</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.seleniumhq.selenium</groupId>
       <artifactId>selenium-chrome-driver</artifactId>
       <version>4.53.0</version>
