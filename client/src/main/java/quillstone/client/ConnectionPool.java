@@ -204,7 +204,12 @@ final class ConnectionPool {
       fail(cause);
     }
 
-    void fail(Throwable cause) {
+    /** TLS wraps the reason, such as an untrusted certificate, in a message that says nothing. */
+    void fail(Throwable failure) {
+      Throwable cause = failure;
+      while (failure instanceof SSLException && cause.getCause() != null) {
+        cause = cause.getCause();
+      }
       fail(Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
     }
 
