@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardMap;
@@ -161,12 +162,14 @@ public final class Dispatcher {
     long nowNanos = loop.nanos();
     ShardSet all = ShardSet.unionOf(gathers, Gather::missing);
     Set<Peer> stragglers = Reviewer.stragglers(running);
+    // A peer that has answered nothing has no stragglers either, and must not draw the batch.
+    Predicate<Peer> clear = peer -> peer.owesOnlyParked() && !stragglers.contains(peer);
     List<Router.Leg> legs =
         router.route(
             all,
             gathers.getLast().evidence(),
             _ -> ShardSet.EMPTY,
-            stragglers.isEmpty() ? null : peer -> !stragglers.contains(peer));
+            stragglers.isEmpty() ? null : clear);
     if (nowNanos - graceEndsNanos >= 0 && nowNanos - tickDueNanos <= OWN_PAUSE_NANOS) {
       legs.forEach(leg -> leg.peer().outbox().setBooked(true));
       reviewAll(nowNanos);

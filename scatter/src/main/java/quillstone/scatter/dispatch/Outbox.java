@@ -35,9 +35,9 @@ final class Outbox {
     return ping || !batches.isEmpty();
   }
 
-  /** Whether one more errand would cost no message. */
+  /** Whether other errands go to it now, so that one more would cost no message. */
   boolean isLeaving() {
-    return booked || isUrgent();
+    return booked || !batches.isEmpty();
   }
 
   /** Whether errands are about to be added. */

@@ -1,7 +1,10 @@
 package quillstone.scatter.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.testkit.world.Delay.MILLIS;
+import static quillstone.testkit.world.Delay.SECONDS;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import quillstone.scatter.Tuning;
 
@@ -16,5 +19,25 @@ class HedgeCostTest {
 
     assertThat(slow.good()).isGreaterThanOrEqualTo(Scenario.SLOW_SHARDS.mustBeGood);
     assertThat(slow.messagesPerQuery()).isLessThan(1.5 * clean.messagesPerQuery());
+  }
+
+  @Test
+  void aNodeThatStallsDoesNotDrawTheBatchesThatAvoidStragglers() {
+    assertThat(medianNanos(30 * MILLIS)).isLessThan(medianNanos(MILLIS) * 5 / 4);
+  }
+
+  /** Under slow shards, while one of six nodes stalls in every 50 ms. */
+  private static long medianNanos(long stallNanos) {
+    var cluster = new ModelCluster(new Shape(6, 3, 6, 2, 300, 1, Tuning.DEFAULT), 1);
+    var clients = new Clients(cluster, 3_000);
+    var nodes = List.copyOf(cluster.dataNodes.keySet());
+    cluster.dataNodes.values().forEach(node -> node.setSlowShare(0.01));
+    for (int i = 0; i < 70; i++) {
+      cluster.world.machine(nodes.get(cluster.world.random().nextInt(6))).pauseFor(stallNanos);
+      cluster.world.runFor(50 * MILLIS);
+    }
+    long[] waits =
+        clients.dueBetween(SECONDS, 3 * SECONDS).mapToLong(c -> c.tookNanos).sorted().toArray();
+    return waits[waits.length / 2];
   }
 }
