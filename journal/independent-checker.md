@@ -68,6 +68,17 @@ The simulation found stale replicas in the same period that the checker did not 
 each about once in a million seeds). Real processes get through a few dozen faults in a run, so the
 checker shows that the parts fit together, and not that rare interleavings are safe.
 
+## Gaps in the checker itself
+
+Reading the promises again, and running mutants, showed four ways to pass without having been tested.
+
+| gap | how we knew | remedy |
+| --- | --- | --- |
+| Nothing demanded service during a fault that spares every majority. | The list of promises | The fault is held until the other nodes have served all shards. A bound on the share of good answers would fail on a busy machine. |
+| The faults on saved rows could do nothing. | One run gave a node "0 old files". In another `any-saved-row-will-do` was not caught. | They wait until rows are saved, and until the store has been written since. |
+| With the real margins, a small cluster would seldom have a floor or guess it wrong. | Arithmetic: the sample needed 13 hits, and held about 10. | The patch `wide` takes the 4th best of a fifth of the shards. Without the check of the guess, 18,193 violations follow in 20 s. |
+| A request that was never answered only counted as failed. | The list of promises | 30 s without an answer, at a node that is not faulted, is a violation. |
+
 ## Is the power loss real?
 
 The same 12 machines ran the `no-fsync` patch, and all lost power at once. All 3,000 replicas came back
