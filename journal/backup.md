@@ -20,8 +20,19 @@ Only the first was built.
 | new shard count or index format | works | no |
 
 Files would restore faster, but need a second way into a replica, outside the quorum. Writes need no
-new rule: a takedown goes in first, and the ordinary 410 does the rest. The export of receipts and the
+new rule for takedowns: one goes in first, and the ordinary 410 does the rest. The export of receipts and the
 search for unerased takedowns are the same listing with a filter.
+
+## Yielding to clients
+
+At first a restored write was an ordinary one, so it replaced whatever a client had written to the new
+cluster. Now it is refused if the id has a version, unless both are external and the backup's is higher.
+Like any 409, the refusal first settles the version that it read.
+
+That alone misses a client's write that has its stamp but is not yet stored. So a restored write is
+stamped in view 0, below every client's. One overlap is left: a plain write that read nothing has
+external version 0, and the external version is compared before the stamp. Closing it would take a new
+order of versions, or a second round for every plain write. We built neither.
 
 ## How many shards at once
 

@@ -10,6 +10,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -144,6 +148,65 @@ class RecordsTest {
       assertThat(api.get("/archive/_doc/v").text()).contains("\"_version\":7", pretty);
       assertThat(api.send("PUT", versioned("gone", 8), "{}").status()).isEqualTo(409);
     }
+  }
+
+  @Test
+  void aRestoreKeepsWhatClientsWriteBeforeAndWhileItRuns() throws IOException {
+    Path backup = folder.resolve("backup");
+    try (var cluster = new RunningCluster(folder.resolve("from"), 3, 4)) {
+      Path documents = folder.resolve("documents.ndjson");
+      Files.write(documents, IntStream.range(0, DOCUMENTS).mapToObj(RecordsTest::source).toList());
+      run(cluster, "load", documents).expectSuccess();
+      Http api = cluster.http("n1");
+      for (String id : List.of("behind", "plain")) {
+        assertThat(api.send("PUT", versioned(id, 7), "{}").status()).isEqualTo(201);
+      }
+      assertThat(api.send("DELETE", plain("gone"), "").status()).isEqualTo(404);
+      run(cluster, "backup", backup).expectSuccess();
+    }
+
+    try (var cluster = new RunningCluster(folder.resolve("to"), 3, 7);
+        var threads = Executors.newCachedThreadPool()) {
+      Http api = cluster.http("n1");
+      assertThat(api.send("PUT", versioned("behind", 6), "{}").status()).isEqualTo(201);
+      assertThat(api.put("plain", "kept").status()).isEqualTo(201);
+      assertThat(api.put("gone", "kept").status()).isEqualTo(201);
+      var restore =
+          CompletableFuture.supplyAsync(
+              () -> run(cluster, "restore", backup, "--no-takedowns-since-backup", "--resume"),
+              threads);
+      var next = new AtomicInteger();
+      var statuses = new ConcurrentHashMap<Integer, Integer>();
+      Runnable client =
+          () -> {
+            for (int i; !restore.isDone() && (i = next.getAndIncrement()) < DOCUMENTS / 2; ) {
+              Http.Reply reply =
+                  i % 2 == 0 ? api.put("d" + i, "kept") : api.send("DELETE", plain("d" + i), "");
+              statuses.put(i, reply.status());
+            }
+          };
+      var clients =
+          IntStream.range(0, 8).mapToObj(_ -> CompletableFuture.runAsync(client, threads)).toList();
+      cluster.kill("n3");
+      clients.forEach(CompletableFuture::join);
+      restore.join().expectSuccess();
+
+      assertThat(statuses.values()).contains(201, 404).isSubsetOf(200, 201, 404);
+      assertThat(api.match("kept", "20s").ids())
+          .containsExactlyInAnyOrderElementsOf(
+              Stream.concat(
+                      Stream.of("plain", "gone"),
+                      statuses.keySet().stream().filter(i -> i % 2 == 0).map(i -> "d" + i))
+                  .toList());
+      assertThat(api.match("opinion", "20s").ids())
+          .containsExactlyInAnyOrderElementsOf(
+              IntStream.range(statuses.size(), DOCUMENTS).mapToObj(i -> "d" + i).toList());
+      assertThat(api.get(plain("behind")).text()).contains("\"_version\":7");
+    }
+  }
+
+  private static String plain(String id) {
+    return "/archive/_doc/" + id + "?timeout=20s";
   }
 
   private static String source(int number) {

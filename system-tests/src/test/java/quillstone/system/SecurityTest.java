@@ -79,6 +79,20 @@ class SecurityTest {
   }
 
   @Test
+  void anUntrustedCertificateIsNamedAsTheCause(@TempDir Path scratch) {
+    Path other = scratch.resolve("other");
+    quillstone("credentials", "--out", other).expectSuccess();
+
+    var result =
+        quillstone("status", "--url", cluster.http("n1").url(), "--ca", other.resolve("ca.pem"));
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.output())
+        .containsPattern("certification path|trust anchor|[Ss]ignature")
+        .doesNotContain("OpenSslEngine");
+  }
+
+  @Test
   void plainHttpGetsNoAnswer() {
     var plain = new Http(cluster.http("n1").url().replace("https:", "http:"));
 

@@ -128,7 +128,7 @@ public final class RestoreCommand implements Callable<Integer> {
     String any = "/_search?size=1&_source=false&timeout=20s&allow_partial_search_results=false";
     if (!resume && !session.get(any).json().required("hits").required("hits").isEmpty()) {
       throw new IOException(
-          "this cluster already has documents, which the backup's older ones would replace. If they are from a restore that was cut short, give --resume");
+          "this cluster already has documents, which the backup's would be mixed with. To keep them and add the rest, as after a restore that was cut short, give --resume");
     }
   }
 }

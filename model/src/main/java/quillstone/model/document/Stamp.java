@@ -12,6 +12,11 @@ public record Stamp(long view, long clock, long unique) implements Comparable<St
           .thenComparingLong(Stamp::clock)
           .thenComparingLong(Stamp::unique);
 
+  /** This stamp, moved below every one that a client's write can get: views begin at 1. */
+  public Stamp beforeAllViews() {
+    return new Stamp(0, clock, unique);
+  }
+
   @Override
   public int compareTo(Stamp other) {
     return ORDER.compare(this, other);

@@ -6,5 +6,21 @@ package quillstone.model.document;
  * @param externalVersion the caller's own version, which must exceed the stored one, or 0 for none.
  *     A takedown with one replaces the receipt of a takedown with a lower one.
  * @param body as in {@link Change}
+ * @param restored whether this is a backup's put or deletion record, which yields to what clients
+ *     have written
  */
-public record Write(Action action, String id, long externalVersion, byte[] body) {}
+public record Write(Action action, String id, long externalVersion, byte[] body, boolean restored) {
+  public Write {
+    if (restored && action == Action.TAKEDOWN) {
+      throw new IllegalArgumentException("a takedown yields to nothing");
+    }
+  }
+
+  public Write(Action action, String id, long externalVersion, byte[] body) {
+    this(action, id, externalVersion, body, false);
+  }
+
+  public Write asRestored() {
+    return new Write(action, id, externalVersion, body, true);
+  }
+}

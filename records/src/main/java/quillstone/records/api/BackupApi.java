@@ -91,7 +91,7 @@ public final class BackupApi {
       // That another cluster erased the text says nothing of this one's disks.
       return write.action() == Action.TAKEDOWN
           ? Receipt.parse(write.body()).withErased(null).takedown(id)
-          : write;
+          : write.asRestored();
     } catch (InvalidValueException e) {
       throw ApiException.badRequest("[" + id + "]: " + e.getMessage());
     }

@@ -16,8 +16,21 @@ import quillstone.records.listing.Page;
  */
 public record Bundle(List<Write> writes, boolean last) {
   private static final int FORMAT = 1;
-  private static final Codec<Bundle> FIELDS = Codec.of(Bundle.class);
+  private static final Codec<Fields> FIELDS = Codec.of(Fields.class);
   private static final Codec<Bundle> VERSIONED = Codec.of(Bundle::write, Bundle::read);
+
+  private record Fields(List<Entry> entries, boolean last) {}
+
+  /** What a backup keeps of a write. */
+  private record Entry(Action action, String id, long externalVersion, byte[] body) {
+    static Entry of(Write write) {
+      return new Entry(write.action(), write.id(), write.externalVersion(), write.body());
+    }
+
+    Write toWrite() {
+      return new Write(action, id, externalVersion, body);
+    }
+  }
 
   public static Bundle of(Page page) {
     return new Bundle(
@@ -42,7 +55,7 @@ public record Bundle(List<Write> writes, boolean last) {
 
   private static void write(WireWriter out, Bundle bundle) {
     out.number(FORMAT);
-    FIELDS.write(out, bundle);
+    FIELDS.write(out, new Fields(bundle.writes.stream().map(Entry::of).toList(), bundle.last));
   }
 
   private static Bundle read(WireReader in) {
@@ -51,6 +64,7 @@ public record Bundle(List<Write> writes, boolean last) {
       throw new MalformedException(
           "it is in format " + format + ", and this program reads only format " + FORMAT);
     }
-    return FIELDS.read(in);
+    Fields fields = FIELDS.read(in);
+    return new Bundle(fields.entries.stream().map(Entry::toWrite).toList(), fields.last);
   }
 }

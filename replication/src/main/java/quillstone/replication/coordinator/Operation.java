@@ -133,6 +133,12 @@ final class Operation {
     if (read.takenDown()) {
       return new Refused(Reason.TAKEN_DOWN, "[" + key.id() + "] was taken down");
     }
+    // Only external versions can show that a backup's copy is the later one.
+    if (write.restored()
+        && !read.equals(Version.NONE)
+        && (read.external() == 0 || write.externalVersion() == 0)) {
+      return new Refused(Reason.VERSION_CONFLICT, "[" + key.id() + "] has been written already");
+    }
     if (write.externalVersion() != 0 && write.externalVersion() <= read.external()) {
       return new Refused(
           Reason.VERSION_CONFLICT,
@@ -147,6 +153,11 @@ final class Operation {
     Write write = requireNonNull(last.write);
     if (write.action() == Action.TAKEDOWN) {
       return new Change(key, new Version(true, write.externalVersion(), stamp), write.body());
+    }
+    if (write.restored()) {
+      // A client's write may be under way that the survey did not see, and with an earlier stamp.
+      var version = new Version(false, write.externalVersion(), stamp.beforeAllViews());
+      return new Change(key, version, write.body());
     }
     long external = isPlain(write) ? read.external() : write.externalVersion();
     return new Change(key, new Version(false, external, stamp), write.body());
@@ -211,6 +222,6 @@ final class Operation {
   }
 
   private static boolean isPlain(Write write) {
-    return write.action() != Action.TAKEDOWN && write.externalVersion() == 0;
+    return write.action() != Action.TAKEDOWN && write.externalVersion() == 0 && !write.restored();
   }
 }
