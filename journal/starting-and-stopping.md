@@ -2,14 +2,14 @@
 
 ## Starting
 
-A restarted node has its Lucene files at once, and its derived index only after a rebuild. Over 500
+A restarted node has its Lucene files at once, and its derived index only some seconds later. Over 500
 small shards a search took 16,000 µs through Lucene and 134 µs through the derived index.
 
 | option | outcome |
 | --- | --- |
 | Search through Lucene meanwhile | The first behaviour. It is right, but the node takes its share of queries at a hundred times the cost. It was not timed under load. |
 | Take writes, and ignore queries until the rebuild ends | Chosen. Coordinators already route around a silent node. If it holds the last live replica, that shard is missing until then. |
-| Store the derived index | Not built. It is the only option whose start does not grow with the documents. |
+| Store the derived index | [Added later](saved-rows.md), in part. It shortens the wait. |
 
 With the second, a node of 250,000 documents under load searched again after 12.6 s, against an aim of
 10 (`91bed8c`). Its log showed 3.6 s before the replay began, most of it warm-up, and the rebuild had two
