@@ -61,6 +61,49 @@ from the start. The row rose from 94.7% to 98.1% and 97.0% with it, but the same
 28,000 queries a second without the fault, which they had met. Other changes went with it and the host
 was noisy, so it proves little either way, and the flags are not set.
 
+## Making them cheaper
+
+Three changes cut the work. **They did not move the row on one machine,** and the figures for 15
+machines above are from before them.
+
+| change | why |
+| --- | --- |
+| A job's later pieces get the floor of its first (`e401b0b`) | A slow piece found, fetched and held a whole list of losing hits. It now holds 5 on average. A piece that starts on another thread before the first ends still gets no floor. |
+| Scans leap over unwanted shards (`f29ce18`) | Surveys of all but a few shards scanned each list, which was 22% of the searching. |
+| A batch goes round stragglers, and hedges go with it (`c392a0c`, `967322f`) | Each hedge raised its node's backlog and so sent the next elsewhere, until every batch cost a message to every node. |
+
+Simulated, on 15 nodes at 16,800 queries a second. A query takes 1.0 messages with no fault.
+
+| | messages a query | p99 ms | p50 and p99 if a node also stalls for 30 ms in every 50 |
+| --- | --- | --- | --- |
+| before | 3.4 | 53 | 41, 72 |
+| `c392a0c` | 1.8 | 54 | 50, 92 |
+| `967322f`. Kept, as a message costs real nodes four times what it does here. | 1.8 | 55 | 45, 88 |
+
+Measured on six nodes that share ten cores of a busy machine, with 200,000 documents in 1,000
+shards. Each run is a restart, 70 s without the fault, and 25 s of `bench run --rate 3000 --writes 8
+--fault slow-shards`. The two builds took turns. Cores are those that the fault added, in all nodes.
+
+| | complete in time | p99 ms | cores, searching | cores, sockets and leaf loops |
+| --- | --- | --- | --- | --- |
+| `967322f` without the three | 99.875%, 99.957%, 100% | 164, 140, 68 | 0.73, 0.67, 0.57 | 0.60, 0.54, 0.53 |
+| `967322f` | 99.973%, 99.960%, 99.966% | 144, 144, 145 | 0.62, 0.69, 0.50 | 0.37, 0.41, 0.26 |
+
+Wrong guesses:
+
+- **A floor makes a small pass nearly free.** On three nodes with 200 shards, searching took 2.0 to
+  2.2 cores with the changes or without, against 1.1 with no fault. Look-ups, compiling the query
+  and first cache misses are what a small pass costs.
+- **A node with no stragglers is a good one.** So is one that has answered nothing. On those three
+  nodes `c392a0c` gave 98.9%, 98.6% and 99.1%, against 100%, 100% and 97.4% before it, with all
+  misses in the first five seconds. The simulation then showed stalled nodes drawing the batches.
+  The three nodes were not measured again with `967322f`.
+- **Rehearsing hedges at start-up would mend the first seconds.** Hedging does throw compiled code
+  away, but so does the injector: its empty list of faults is compiled into every send, receive and
+  log write, and its jobs are a second class in every search. The same methods would be compiled
+  again anyway, so we built no rehearsal. The ranker's warm-up does now use floors and scattered
+  shards.
+
 ## Few nodes with costly shards
 
 With 48 nodes and 160 µs a shard, the dearest queries needed 195 ms of one thread, and simulated
