@@ -101,6 +101,10 @@ final class ConnectionPool {
     }
   }
 
+  private void later(Runnable task) {
+    sockets.config().group().execute(task);
+  }
+
   private FullHttpRequest encode(Request request) {
     var message =
         new DefaultFullHttpRequest(
@@ -146,7 +150,8 @@ final class ConnectionPool {
       connecting.addListener(
           done -> {
             if (!done.isSuccess()) {
-              fail(done.cause());
+              // If no socket could be made, as when files run out, this is not the client's thread.
+              later(() -> fail(done.cause()));
             } else if (tls == null) {
               write();
             }
@@ -225,7 +230,7 @@ final class ConnectionPool {
         lost.failed(reason, sent);
         // Not called directly: a long queue to a dead address would fail in one deep recursion.
         if (!waiting.isEmpty()) {
-          sockets.config().group().execute(ConnectionPool.this::sendNextWaiting);
+          later(ConnectionPool.this::sendNextWaiting);
         }
       }
     }

@@ -1,0 +1,63 @@
+package quillstone.client;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import java.net.URI;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class ConnectionPoolTest {
+  private static final URI ADDRESS = URI.create("http://127.0.0.1:9400");
+  private static final ChannelFactory<Channel> NO_FILES_LEFT =
+      () -> {
+        throw new ChannelException("Too many open files");
+      };
+
+  private final EventLoop loop =
+      new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory()).next();
+
+  private record Failure(String reason, boolean sent, boolean onTheClientsThread) {}
+
+  @AfterEach
+  void stop() {
+    var _ = loop.parent().shutdownGracefully(0, 1, SECONDS);
+  }
+
+  @Test
+  void aSocketThatCannotBeMadeFailsItsRequestUnsentOnTheClientsThread() throws Exception {
+    Bootstrap sockets = new Bootstrap().group(loop).channelFactory(NO_FILES_LEFT);
+    var pool = new ConnectionPool(sockets, ADDRESS, ClientOptions.of(List.of(ADDRESS)));
+    var failure = new CompletableFuture<Failure>();
+    var exchange =
+        new Exchange() {
+          @Override
+          public Request request() {
+            return Request.read("/");
+          }
+
+          @Override
+          public void answered(Response response) {
+            failure.completeExceptionally(new AssertionError("answered with no socket"));
+          }
+
+          @Override
+          public void failed(String reason, boolean sent) {
+            failure.complete(new Failure(reason, sent, loop.inEventLoop()));
+          }
+        };
+
+    loop.execute(() -> pool.send(exchange));
+
+    assertThat(failure.get(30, SECONDS)).isEqualTo(new Failure("Too many open files", false, true));
+  }
+}
