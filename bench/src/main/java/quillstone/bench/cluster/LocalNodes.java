@@ -54,10 +54,11 @@ public record LocalNodes(List<Node> nodes, List<URI> coordinators) {
         nodes, coordinators.isEmpty() ? nodes.stream().map(Node::http).toList() : coordinators);
   }
 
+  /** Not a number once a node has exited, since its time is then unknown. */
   public double cpuSeconds() {
     return nodes.stream()
-        .flatMap(node -> node.process().stream())
-        .mapToDouble(LocalNodes::cpuSeconds)
+        .map(node -> node.process().filter(ProcessHandle::isAlive))
+        .mapToDouble(process -> process.map(LocalNodes::cpuSeconds).orElse(Double.NaN))
         .sum();
   }
 
