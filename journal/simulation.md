@@ -22,7 +22,7 @@ bug that way, and the run stops at the step that broke the promise.
 
 **Ask every replica for a proof, and look in its store.** Routing avoids marked replicas, so a
 workload of real searches seldom tests a proof. `ONLY_FRESH_REPLICAS_ANSWER` is what catches
-27 of the 44 patches that seeds catch.
+25 of the 47 patches that seeds catch.
 
 **Give all documents one length.** Then the ranking of a one-word search does not depend on
 statistics, and the oracle can check an exact top k while writes are in flight. Scores are checked
@@ -52,6 +52,12 @@ of its own (`CONFIRMED_MEANS_DURABLE`), which then caught it in 1,228 seeds.
 The sixth survivor was a bad patch. It let the controllers take a mark from an old view, but the
 coordinator also drops that view's replies by itself. With both guards removed it fell in 1,904.
 
+**Add wide seeds, and leave the small ones alone.** Searches guess a floor only over 60 nodes or more,
+and with 12 ids hardly any list is cut. So no seed ran that code. A wide seed costs about 60 times as
+much as a small one, and its faults seldom meet on one shard, so it is a scale of its own and not a
+share of every run. Three patches that pass 100,000 small seeds fall to 3, 3 and 170 wide ones. A
+fourth, which trusts the floor of a part that was lost, passes 1,000 and falls only to its script.
+
 ## What did not work
 
 Two of the design's rules are still out of the generator's reach, and only their scripts catch them.
@@ -69,6 +75,11 @@ them. They stay, as they are cheap and within the promises.
 Three more patches outlast 91,666 seeds and fall only to their scripts. Two undo fixes of bugs that
 took hundreds of thousands of seeds to find. The third lets a second move start early: the first
 generator caught it in 345 seeds, before moves learnt to wait for incomplete members.
+
+The rules on the fence, on the disk's reserve and on restores also fall only to scripts. A seed's full
+disk ends before service is demanded, and no seed restores. One patch, which counts old damage to a
+log at every start, passed every script as well: since the fence it costs only needless comparisons.
+It got a test of its own.
 
 Four patches at first seemed to be caught by one and the same seed. That seed failed without any
 patch: it was a new bug. `mutate` now checks for that.
@@ -104,7 +115,9 @@ change to the code reshuffled seeds that had passed twice. So one clean million 
 of this kind show up about once in a million seeds, and more may be left.
 
 At `529e9b9`, four million seeds had no wrong answer, and three stuck shards of one cause.
-[damaged-logs.md](damaged-logs.md) has that.
+[damaged-logs.md](damaged-logs.md) has that. With it fixed, a million seeds at `682b779` had no
+failure, nor had 300,000 others and 6,000 wide ones at `ebda108`.
+[The manual](../docs/simulation.md#results) has the latest run.
 
 ## Where the harness was wrong
 
