@@ -14,6 +14,8 @@ class DeadlineUnderFaultsTest {
   private static final double FLAT_GOODPUT = Trial.goodput(FLAT, 2, SEED);
   private static final Shape RELAYED = Shape.of(48, 160).with(Tuning.DEFAULT.withRelayAbove(0));
   private static final double RELAYED_GOODPUT = Trial.goodput(RELAYED, 2, SEED);
+  private static final Shape CHEAP = Shape.of(48, 50).with(Tuning.DEFAULT.withRelayAbove(0));
+  private static final double CHEAP_GOODPUT = Trial.goodput(CHEAP, 2, SEED);
 
   @ParameterizedTest
   @EnumSource(Scenario.class)
@@ -25,6 +27,12 @@ class DeadlineUnderFaultsTest {
   @EnumSource(Scenario.class)
   void aClusterWithRelaysHoldsTheDeadline(Scenario scenario) {
     check(RELAYED, RELAYED_GOODPUT, scenario);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Scenario.class)
+  void relaysHoldTheDeadlineAtTheHigherRateOfCheapSearches(Scenario scenario) {
+    check(CHEAP, CHEAP_GOODPUT, scenario);
   }
 
   @Test
