@@ -53,13 +53,14 @@ machine at e752ac1.
   Nearly all misses were refusals, and not partial or late answers. The three controllers had
   been placed as a copyset of their own with 250 shards, so the loss of one fell wholly on two nodes.
 
-## The repeat, after the last fixes
+## The second round
 
-By then the checker also held receipts, erasure and restores. It found no violation at fe222b5. A run
-between the two rounds (07b7854, seed 2, seven nodes, 0.96 million answers) found none either.
+By then the checker also held receipts, erasure and restores. It found no violation in 14.3 million
+answers on 12 machines of 8 cores at fe222b5, or on one machine at 07b7854 (0.96 million) and 682b779
+(1.1 million).
 
-Service was no better on machines twice as large at twice the rate, and searches were refused between
-faults too. In one such stretch a node's search threads took 5 of its 8 cores, against 2.4 a minute
+Service was no better on machines twice as large at twice the rate. Of 12,200 searches a second, 79.5%
+were complete and on time, and searches were refused between faults too. In one such stretch a node's search threads took 5 of its 8 cores, against 2.4 a minute
 later at the same offered rate, while merges and folds took under half a core. The cause was not
 found. Erasure passes every minute, the lists of takedowns and nodes that had restarted two minutes
 before are all candidates, and none was ruled out.
@@ -67,6 +68,30 @@ before are all candidates, and none was ruled out.
 The simulation found stale replicas in the same period that the checker did not (07b7854 and 2646925,
 each about once in a million seeds). Real processes get through a few dozen faults in a run, so the
 checker shows that the parts fit together, and not that rare interleavings are safe.
+
+## The last round
+
+At 20af8d2 it found no violation on 30 machines or on one. The rate was fixed beforehand at 72 searches a
+second for each core, against 127 in the second round, and `bench`'s documents were left out. No
+search was refused for load between faults, but with less to do, that does not show that the second
+round's cause is gone.
+
+The nodes' logs held one kind of exception: 105 files of saved rows were found damaged at a start, and
+ignored, as designed.
+
+The checker's 5 s rows count a search when it ends, so a row can say 100% while a paused rack holds a
+fifth of them. The windows in the manual are therefore shares of what was offered.
+
+## Writes during a restore
+
+A script restored 12,000 ids to three nodes at 20af8d2: a third plain, a third with an external
+version and a third deleted. Twelve clients wrote 4,529 of them once each, before and during the
+restore. The restore was killed and resumed, with one node killed. Then every id was read.
+
+All were right but one. A put without a version had got a 201, and the backup's copy, which had an
+external version, won. About 840 writes were of that kind, and none was timed to overlap. So the
+exception that the manual admits is not remote, and **it is an open bug**. Adding the case `0,7` to
+`RestoredWritesTest.aWriteThatWasStampedEarlierAndIsStoredLaterStillWins` shows it every time.
 
 ## Gaps in the checker itself
 
