@@ -30,9 +30,19 @@ cluster. Now it is refused if the id has a version, unless both are external and
 Like any 409, the refusal first settles the version that it read.
 
 That alone misses a client's write that has its stamp but is not yet stored. So a restored write is
-stamped in view 0, below every client's. One overlap is left: a plain write that read nothing has
-external version 0, and the external version is compared before the stamp. Closing it would take a new
-order of versions, or a second round for every plain write. We built neither.
+stamped in view 0, below every client's. One overlap was left: a plain write that read nothing has
+external version 0, and the external version is compared before the stamp. We first documented that as
+unlikely. [The independent check](independent-checker.md#writes-during-a-restore) then lost one such write in 840.
+
+| option | against it |
+| --- | --- |
+| Rank every restored copy below every client's write | An old feed that is replayed meanwhile would beat the backup's newer version. No total order suits both. |
+| Announce a restored copy first, and have stores report what they met | A second round, and new rules in the write protocol. |
+| Let `restore` shut out plain writes when it starts | Those already under way still race, and only a clock could say when they are over. |
+| Create the cluster shut, and let `restore` open it | One more flag. Kept. |
+
+The flag changes only once, so a coordinator with old news errs on the safe side. It then asks the controllers
+before it refuses. An open cluster pays one look at a field.
 
 ## How many shards at once
 

@@ -9,8 +9,9 @@ import quillstone.model.schema.Archive;
  * @param dataNodes how many must be alive before the shards are placed
  * @param copysetsPerNode about how many different pairs of peers a node shares its shards with, or
  *     {@link #AUTOMATIC}
+ * @param restoring whether it is to be filled from a backup
  */
-public record Founding(Archive archive, int dataNodes, int copysetsPerNode) {
+public record Founding(Archive archive, int dataNodes, int copysetsPerNode, boolean restoring) {
   /** One copyset a node in a small cluster, and two from nine nodes up. */
   public static final int AUTOMATIC = 0;
 
@@ -34,6 +35,6 @@ public record Founding(Archive archive, int dataNodes, int copysetsPerNode) {
   }
 
   public Founding(Archive archive, int dataNodes) {
-    this(archive, dataNodes, AUTOMATIC);
+    this(archive, dataNodes, AUTOMATIC, false);
   }
 }

@@ -30,6 +30,11 @@ public record Operator(ControlClient client) {
         .thenApply(receipt -> count(accepted(receipt).state(), node));
   }
 
+  /** Lets the cluster take every kind of write, and no more of a backup. It is safe to repeat. */
+  public CompletableFuture<Void> endRestore() {
+    return client.order(new Command.EndRestore(), PATIENCE_NANOS).thenAccept(Operator::accepted);
+  }
+
   /** How many replicas the node must keep, those that it is still handing over included. */
   public CompletableFuture<Integer> replicasOn(NodeId node) {
     return client

@@ -13,6 +13,7 @@ import quillstone.model.runtime.Loop;
 import quillstone.model.schema.Archive;
 import quillstone.records.api.BackupApi;
 import quillstone.records.api.ReceiptApi;
+import quillstone.records.backup.RestoreGate;
 import quillstone.records.erasure.Registrar;
 import quillstone.records.listing.Lister;
 import quillstone.replication.ReplicationSettings;
@@ -57,9 +58,10 @@ final class CoordinatorRole {
             InstantSource.system());
     Registrar.start(writes, network, means, eraseWithin, metrics);
     return Stream.of(
-            CollectionApi.routes(archive, documents, searches),
+            CollectionApi.routes(archive, new RestoreGate(documents, controllers), searches),
             new ReceiptApi(archive, documents, listings).routes(),
-            new BackupApi(archive, documents, listings).routes())
+            new BackupApi(archive, documents, listings, () -> controllers.state().restoring())
+                .routes())
         .flatMap(List::stream)
         .toList();
   }

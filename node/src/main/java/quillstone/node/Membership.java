@@ -42,7 +42,11 @@ final class Membership {
               controllers,
               machine.diskGate());
       var founding =
-          new Founding(config.archive(), config.foundingNodes(), config.copysetsPerNode());
+          new Founding(
+              config.archive(),
+              config.foundingNodes(),
+              config.copysetsPerNode(),
+              config.restoring());
       Controller.start(loop, machine.network(), raft, founding, settings, machine.metrics());
     }
     var disk = machine.disk(machine.folder().membership());

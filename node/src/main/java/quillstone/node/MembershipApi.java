@@ -15,7 +15,7 @@ import quillstone.http.server.Response;
 import quillstone.http.server.Route;
 import quillstone.model.cluster.NodeId;
 
-/** {@code /_cluster/drain} and {@code /_cluster/override}. */
+/** {@code /_cluster/drain}, {@code /_cluster/restoring} and {@code /_cluster/override}. */
 final class MembershipApi {
   private static final String DRAIN = "/_cluster/drain/{node}";
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -38,6 +38,11 @@ final class MembershipApi {
         Route.of(
             "DELETE", DRAIN, Access.ADMIN, asked -> replicas(operator.drain(node(asked), false))),
         Route.of("GET", DRAIN, Access.ADMIN, asked -> replicas(operator.replicasOn(node(asked)))),
+        Route.of(
+            "DELETE",
+            "/_cluster/restoring",
+            Access.ADMIN,
+            _ -> answer(operator.endRestore(), _ -> Response.acknowledged())),
         Route.of(
             "POST",
             "/_cluster/override/trust/{node}",

@@ -19,6 +19,7 @@ import quillstone.transport.net.Address;
  * @param archive the collection to create, if this is a controller of a cluster that is new
  * @param foundingNodes how many data nodes a new cluster waits for before it places its shards
  * @param copysetsPerNode how widely a new cluster spreads each node's shards
+ * @param restoring whether a new cluster is to be filled from a backup
  * @param repairAfter how long a node may stay away before its replicas are rebuilt elsewhere
  * @param eraseWithin how soon after a takedown its text must be off the disks
  * @param credentials the folder of its certificate and the API keys, or null for none
@@ -33,6 +34,7 @@ public record NodeConfig(
     Archive archive,
     int foundingNodes,
     int copysetsPerNode,
+    boolean restoring,
     Duration repairAfter,
     Duration eraseWithin,
     @Nullable Path credentials,

@@ -63,6 +63,7 @@ public final class Stage implements Controllers {
     return new ClusterState(
         Position.START,
         new Archive("archive", SHARDS.size(), Mapping.DEFAULT),
+        false,
         members,
         new Groups(group.view(), List.of(group)));
   }

@@ -54,7 +54,7 @@ final class FakeControllers implements Controllers {
 
   @Override
   public ClusterState state() {
-    return new ClusterState(Position.START, archive, List.of(), ledger.groups());
+    return new ClusterState(Position.START, archive, false, List.of(), ledger.groups());
   }
 
   @Override

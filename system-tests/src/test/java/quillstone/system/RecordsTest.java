@@ -26,6 +26,7 @@ import quillstone.system.harness.RunningCluster;
 
 /** Receipts, their export, and a backup restored with them, through the command line. */
 class RecordsTest {
+  private static final String KEPT = "{\"body\": \"kept\"}";
   private static final int DOCUMENTS = 9000;
 
   @TempDir Path folder;
@@ -110,9 +111,11 @@ class RecordsTest {
       api.post("/archive/_takedown/d1?timeout=20s", "{\"reason\": \"since\"}");
       receipt = api.get("/archive/_takedown/d1?timeout=20s").json();
       list = export(cluster, "list.ndjson");
+      expectFailure(
+          run(cluster, "restore", backup, "--takedowns", list, "--resume"), "--restoring");
     }
 
-    try (var cluster = new RunningCluster(folder.resolve("to"), 3, 7)) {
+    try (var cluster = new RunningCluster(folder.resolve("to"), 3, 7, "--restoring")) {
       Http api = cluster.http("n1");
       expectFailure(run(cluster, "restore", backup), "--no-takedowns-since-backup");
       expectFailure(run(cluster, "restore", backup, "--takedowns", early), "before the backup");
@@ -135,8 +138,7 @@ class RecordsTest {
             .as("never stored")
             .isFalse();
       }
-      expectFailure(run(cluster, "restore", backup, "--takedowns", list), "--resume");
-      run(cluster, "restore", backup, "--takedowns", list, "--resume").expectSuccess();
+      expectFailure(run(cluster, "restore", backup, "--takedowns", list, "--resume"), "has ended");
       List<JsonNode> hits = api.match("opinion", "20s").hits();
       assertThat(hits.stream().map(hit -> hit.get("_source")).collect(Collectors.toSet()))
           .isEqualTo(
@@ -165,12 +167,14 @@ class RecordsTest {
       run(cluster, "backup", backup).expectSuccess();
     }
 
-    try (var cluster = new RunningCluster(folder.resolve("to"), 3, 7);
+    try (var cluster = new RunningCluster(folder.resolve("to"), 3, 7, "--restoring");
         var threads = Executors.newCachedThreadPool()) {
       Http api = cluster.http("n1");
       assertThat(api.send("PUT", versioned("behind", 6), "{}").status()).isEqualTo(201);
-      assertThat(api.put("plain", "kept").status()).isEqualTo(201);
-      assertThat(api.put("gone", "kept").status()).isEqualTo(201);
+      assertThat(api.send("PUT", versioned("gone", 1), KEPT).status()).isEqualTo(201);
+      assertThat(api.put("plain", "refused").status()).isEqualTo(503);
+      assertThat(api.send("DELETE", plain("plain"), "").status()).isEqualTo(503);
+      expectFailure(run(cluster, "restore", backup, "--no-takedowns-since-backup"), "--resume");
       var restore =
           CompletableFuture.supplyAsync(
               () -> run(cluster, "restore", backup, "--no-takedowns-since-backup", "--resume"),
@@ -180,8 +184,9 @@ class RecordsTest {
       Runnable client =
           () -> {
             for (int i; !restore.isDone() && (i = next.getAndIncrement()) < DOCUMENTS / 2; ) {
+              String target = versioned("d" + i, 1);
               Http.Reply reply =
-                  i % 2 == 0 ? api.put("d" + i, "kept") : api.send("DELETE", plain("d" + i), "");
+                  i % 2 == 0 ? api.send("PUT", target, KEPT) : api.send("DELETE", target, "");
               statuses.put(i, reply.status());
             }
           };
@@ -191,6 +196,10 @@ class RecordsTest {
       clients.forEach(CompletableFuture::join);
       restore.join().expectSuccess();
 
+      assertThat(api.get(plain("plain")).text()).contains("\"_version\":7");
+      for (String node : List.of("n1", "n2")) {
+        assertThat(cluster.http(node).put("plain", "kept").status()).isEqualTo(200);
+      }
       assertThat(statuses.values()).contains(201, 404).isSubsetOf(200, 201, 404);
       assertThat(api.match("kept", "20s").ids())
           .containsExactlyInAnyOrderElementsOf(

@@ -55,11 +55,15 @@ public final class LocalCluster implements AutoCloseable {
     shell = new Shell(workDir.resolve("commands.log"));
   }
 
-  public void up(int nodes, int shards, String heap) throws IOException, InterruptedException {
+  public void up(int nodes, int shards, String heap, String... options)
+      throws IOException, InterruptedException {
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     int first = port == 0 ? freePorts(4 * nodes) : port;
     quillstone(
-        List.of("cluster", "up", "--faults", "--erase-within-seconds", "20"),
+        Stream.concat(
+                Stream.of("cluster", "up", "--faults", "--erase-within-seconds", "20"),
+                Stream.of(options))
+            .toList(),
         List.of("--nodes", nodes, "--shards", shards, "--port", first, "--heap", heap));
   }
 
@@ -124,7 +128,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   void upFromBackup(int shards) throws IOException, InterruptedException {
-    up(3, shards, "512m");
+    up(3, shards, "512m", "--restoring");
     quillstone(
         List.of("restore"),
         List.of(dir.resolveSibling(BACKUP), "--takedowns", dir.resolveSibling(TAKEDOWNS)));

@@ -30,6 +30,12 @@ final class ArchiveOptions {
       description = "The fields, as OpenSearch mapping JSON.")
   @Nullable Path mapping;
 
+  @Option(
+      names = "--restoring",
+      description =
+          "The cluster is for the command restore. Until that ends, it refuses puts and deletes that have no version.")
+  boolean restoring;
+
   Archive archive() throws IOException {
     if (!collection.matches("[a-z0-9][a-z0-9_.-]{0,254}")) {
       throw new IllegalArgumentException(

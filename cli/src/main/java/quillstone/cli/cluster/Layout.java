@@ -84,6 +84,7 @@ final class Layout {
             .collect(joining(",")));
     settings.put("founding-nodes", Integer.toString(with(Role.DATA).size()));
     settings.put("copysets", Integer.toString(archive.copysets));
+    settings.put("restoring", Boolean.toString(archive.restoring));
     settings.put("collection", archive.collection);
     settings.put("shards", Integer.toString(archive.shards));
     return settings;

@@ -131,6 +131,7 @@ final class NodeOptions {
         archive.archive(),
         foundingNodes,
         archive.copysets,
+        archive.restoring,
         Duration.ofSeconds(repairAfterSeconds),
         Duration.ofSeconds(eraseWithinSeconds),
         credentials,

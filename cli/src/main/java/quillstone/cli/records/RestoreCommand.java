@@ -29,7 +29,7 @@ import quillstone.records.backup.Manifest;
     name = "restore",
     sortOptions = false,
     description =
-        "Fills an empty cluster from a backup. The takedowns made since the backup go in first.")
+        "Fills a cluster that was created with --restoring from a backup. The takedowns made since the backup go in first.")
 public final class RestoreCommand implements Callable<Integer> {
   private static final int RECEIPTS_PER_BUNDLE = 1000;
 
@@ -87,6 +87,7 @@ public final class RestoreCommand implements Callable<Integer> {
                     tally.done(bundle.writes().size() - refused);
                     tally.skippedTakenDown(refused);
                   }));
+      session.endRestore();
     }
     System.out.println(tally.summary());
     return 0;
@@ -125,6 +126,8 @@ public final class RestoreCommand implements Callable<Integer> {
           "this cluster has other fields than the backup: create it with --mapping "
               + folder.mapping());
     }
+    // A cluster that was not created for a restore refuses any bundle, and says why.
+    session.restore(new Bundle(List.of(), true));
     String any = "/_search?size=1&_source=false&timeout=20s&allow_partial_search_results=false";
     if (!resume && !session.get(any).json().required("hits").required("hits").isEmpty()) {
       throw new IOException(

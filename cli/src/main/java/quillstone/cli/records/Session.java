@@ -67,6 +67,10 @@ final class Session implements AutoCloseable {
     return insist(Request.write("POST", target, bundle.encode())).json().path("taken_down").asInt();
   }
 
+  void endRestore() throws IOException, InterruptedException {
+    insist(Request.write("DELETE", "/_cluster/restoring", new byte[0]));
+  }
+
   /** Runs the job on each item, so many at a time, and stops at the first failure. */
   static void forEach(int items, int parallel, Job job) throws IOException, InterruptedException {
     if (parallel < 1 || parallel > MAX_PARALLEL) {

@@ -115,6 +115,7 @@ public final class Caretaker {
           new Command.Found(
               loop.random().nextLong(1, Long.MAX_VALUE),
               founding.archive(),
+              founding.restoring(),
               attendance.alive(),
               Layout.place(shards, dataNodes, founding.copysetsPerNode())));
     }

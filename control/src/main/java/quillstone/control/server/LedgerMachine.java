@@ -37,9 +37,9 @@ public final class LedgerMachine implements Consensus.Machine {
   private static final Logger LOG = LoggerFactory.getLogger(LedgerMachine.class);
   static final Codec<Order> ORDER = Codec.of(Order.class);
   static final StoredFormat<Batch> ENTRY =
-      new StoredFormat<>("an entry of the controllers' log", 1, Codec.of(Batch.class));
+      new StoredFormat<>("an entry of the controllers' log", 2, Codec.of(Batch.class));
   private static final StoredFormat<Snapshot> SNAPSHOT =
-      new StoredFormat<>("the controllers' snapshot", 1, Codec.of(Snapshot.class));
+      new StoredFormat<>("the controllers' snapshot", 2, Codec.of(Snapshot.class));
 
   private final Consumer<Step> onStep;
   private Position position = Position.START;

@@ -21,24 +21,28 @@ import quillstone.model.schema.Archive;
 public final class ClusterState {
   private final Position position;
   private final Archive archive;
+  private final boolean restoring;
   private final List<Member> members;
   private final Groups groups;
 
   /** Built at first use, and shared by the states that have the same map. */
   private final AtomicReference<ShardMap> shardMap;
 
-  public ClusterState(Position position, Archive archive, List<Member> members, Groups groups) {
-    this(position, archive, List.copyOf(members), groups, new AtomicReference<>());
+  public ClusterState(
+      Position position, Archive archive, boolean restoring, List<Member> members, Groups groups) {
+    this(position, archive, restoring, List.copyOf(members), groups, new AtomicReference<>());
   }
 
   private ClusterState(
       Position position,
       Archive archive,
+      boolean restoring,
       List<Member> members,
       Groups groups,
       AtomicReference<ShardMap> shardMap) {
     this.position = position;
     this.archive = archive;
+    this.restoring = restoring;
     this.members = members;
     this.groups = groups;
     this.shardMap = shardMap;
@@ -49,6 +53,7 @@ public final class ClusterState {
     return new ClusterState(
         whole.position(),
         requireNonNull(whole.archive()),
+        whole.restoring(),
         whole.members(),
         new Groups(whole.revision(), whole.groups()));
   }
@@ -59,6 +64,11 @@ public final class ClusterState {
 
   public Archive archive() {
     return archive;
+  }
+
+  /** As in {@link Ledger}. An old copy can be wrong only by saying yes. */
+  public boolean restoring() {
+    return restoring;
   }
 
   /** In order of name. */
@@ -92,6 +102,7 @@ public final class ClusterState {
     return new ClusterState(
         delta.position(),
         archive,
+        delta.restoring(),
         sameMembers ? members : membersAfter(delta),
         sameRevision && delta.groups().isEmpty()
             ? groups

@@ -10,8 +10,16 @@ import quillstone.model.schema.Archive;
 /** A change to the {@link Ledger}. */
 public sealed interface Command {
   /** Creates the cluster. Only the first counts. */
-  record Found(long cluster, Archive archive, List<Member> members, List<Copyset> copysets)
+  record Found(
+      long cluster,
+      Archive archive,
+      boolean restoring,
+      List<Member> members,
+      List<Copyset> copysets)
       implements Command {}
+
+  /** Ends the restore that the cluster was created for. Nothing starts another. */
+  record EndRestore() implements Command {}
 
   /** Adds a node, or changes its rack, roles or addresses. */
   record Register(Member member) implements Command {}

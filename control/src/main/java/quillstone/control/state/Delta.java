@@ -20,6 +20,7 @@ public record Delta(
     Position since,
     Position position,
     @Nullable Archive archive,
+    boolean restoring,
     boolean complete,
     boolean allMembers,
     List<Member> members,

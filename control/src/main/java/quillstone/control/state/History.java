@@ -81,6 +81,7 @@ public final class History {
         whole ? Position.START : known,
         position,
         whole ? ledger.archive() : null,
+        ledger.restoring(),
         whole || node.has(Role.COORDINATOR),
         rosterCutAt > seen,
         membersSince(seen),

@@ -19,10 +19,15 @@ import quillstone.model.schema.Archive;
 /**
  * All that the controllers have agreed about a cluster. Immutable.
  *
+ * @param restoring whether it was created for a restore that has not ended
  * @param roster in order of name
  */
 public record Ledger(
-    long cluster, Archive archive, Map<NodeId, Enrolment> roster, ShardLedger shards) {
+    long cluster,
+    Archive archive,
+    boolean restoring,
+    Map<NodeId, Enrolment> roster,
+    ShardLedger shards) {
   /** The outcome of a command that succeeds and touches no shard. */
   public static final ShardOutcome DONE = new ShardOutcome.Changed(ShardSet.EMPTY);
 
@@ -43,7 +48,11 @@ public record Ledger(
   public static Ledger of(Command.Found found) {
     var empty =
         new Ledger(
-            found.cluster(), found.archive(), Map.of(), ShardLedger.initial(found.copysets()));
+            found.cluster(),
+            found.archive(),
+            found.restoring(),
+            Map.of(),
+            ShardLedger.initial(found.copysets()));
     return empty.withRoster(
         roster -> found.members().forEach(m -> roster.put(m.id(), new Enrolment(m, false))));
   }
@@ -55,6 +64,8 @@ public record Ledger(
   public Applied apply(Command command) {
     return switch (command) {
       case Command.Found _ -> rejected("the cluster exists already");
+      case Command.EndRestore _ ->
+          new Applied(new Ledger(cluster, archive, false, roster, shards), DONE);
       case Command.Register(Member member) -> register(member);
       case Command.Drain(NodeId node, boolean draining) -> drain(node, draining);
       case Command.Forget(NodeId node) -> forget(node);
@@ -118,12 +129,12 @@ public record Ledger(
   }
 
   private Ledger with(ShardLedger changed) {
-    return new Ledger(cluster, archive, roster, changed);
+    return new Ledger(cluster, archive, restoring, roster, changed);
   }
 
   private Ledger withRoster(Consumer<Map<NodeId, Enrolment>> edit) {
     var edited = new TreeMap<>(roster);
     edit.accept(edited);
-    return new Ledger(cluster, archive, Collections.unmodifiableMap(edited), shards);
+    return new Ledger(cluster, archive, restoring, Collections.unmodifiableMap(edited), shards);
   }
 }

@@ -36,7 +36,8 @@ final class PlannedCluster {
     var archive = new Archive("archive", shards, Mapping.DEFAULT);
     ledger =
         Ledger.of(
-            new Command.Found(1, archive, nodes, Layout.place(shards, nodes, copysetsPerNode)));
+            new Command.Found(
+                1, archive, false, nodes, Layout.place(shards, nodes, copysetsPerNode)));
     nodes.forEach(node -> boot(node.id()));
     ledger.groups().list().forEach(this::recover);
   }

@@ -43,7 +43,7 @@ class HistoryTest {
     members.add(member(0, 1, Role.COORDINATOR));
     var archive = new Archive("archive", SHARDS, Mapping.DEFAULT);
     Ledger ledger =
-        Ledger.of(new Command.Found(1, archive, members, Layout.place(SHARDS, data, 1)));
+        Ledger.of(new Command.Found(1, archive, false, members, Layout.place(SHARDS, data, 1)));
     var history = new History(new Position(1, 1), ledger);
     Map<Member, ClusterState> copies = new LinkedHashMap<>();
     for (Member member : members) {

@@ -25,6 +25,7 @@ public sealed interface Outcome {
     TAKEN_DOWN,
     NO_MAJORITY,
     OVERLOADED,
-    DISK_FULL
+    DISK_FULL,
+    RESTORING
   }
 }

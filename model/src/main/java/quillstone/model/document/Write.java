@@ -20,6 +20,11 @@ public record Write(Action action, String id, long externalVersion, byte[] body,
     this(action, id, externalVersion, body, false);
   }
 
+  /** Whether it is a client's put or delete with no version of its own. */
+  public boolean isPlain() {
+    return action != Action.TAKEDOWN && externalVersion == 0 && !restored;
+  }
+
   public Write asRestored() {
     return new Write(action, id, externalVersion, body, true);
   }

@@ -3,6 +3,7 @@ package quillstone.records.api;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import quillstone.http.document.Receipt;
 import quillstone.http.document.Timeouts;
 import quillstone.http.document.WriteResult;
@@ -32,12 +33,15 @@ public final class BackupApi {
 
   private final Archive archive;
   private final Documents documents;
+  private final BooleanSupplier restoring;
   private final Paging paging;
   private final SourceParser sources;
 
-  public BackupApi(Archive archive, Documents documents, Listings listings) {
+  public BackupApi(
+      Archive archive, Documents documents, Listings listings, BooleanSupplier restoring) {
     this.archive = archive;
     this.documents = documents;
+    this.restoring = restoring;
     this.paging = new Paging(archive, listings);
     this.sources = new SourceParser(archive.mapping());
   }
@@ -67,6 +71,10 @@ public final class BackupApi {
   /** It is safe to repeat, and answers 200 only once every write has been dealt with. */
   private CompletableFuture<Response> restore(Request request) {
     Names.requireIndex(archive, request.parameters().text("index"));
+    if (!restoring.getAsBoolean()) {
+      throw ApiException.badRequest(
+          "this cluster takes no backup: it was not created with --restoring, or its restore has ended");
+    }
     List<Write> writes;
     try {
       writes = Bundle.decode(request.body()).writes().stream().map(this::checked).toList();

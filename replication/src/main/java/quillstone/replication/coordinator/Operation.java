@@ -43,7 +43,7 @@ final class Operation {
    * run is stored, so a bulk that repeats an id does not pay a round of messages each time.
    */
   boolean absorb(int index, Write write) {
-    boolean both = isPlain(requireNonNull(last.write)) && isPlain(write);
+    boolean both = requireNonNull(last.write).isPlain() && write.isPlain();
     if (both) {
       last = new Item(index, write, last);
     }
@@ -110,7 +110,7 @@ final class Operation {
     }
     // A plain write takes on the external version that it read. Were that then to vanish, this
     // write, though given up on, could override a later one that never saw it.
-    return isPlain(write) && read.external() != 0;
+    return write.isPlain() && read.external() != 0;
   }
 
   /**
@@ -159,7 +159,7 @@ final class Operation {
       var version = new Version(false, write.externalVersion(), stamp.beforeAllViews());
       return new Change(key, version, write.body());
     }
-    long external = isPlain(write) ? read.external() : write.externalVersion();
+    long external = write.isPlain() ? read.external() : write.externalVersion();
     return new Change(key, new Version(false, external, stamp), write.body());
   }
 
@@ -207,7 +207,8 @@ final class Operation {
         switch (obstacle) {
           case NO_MAJORITY -> " has no majority of replicas in reach";
           case DISK_FULL -> " is on disks that are nearly full; deletes still work";
-          case OVERLOADED, TAKEN_DOWN, VERSION_CONFLICT -> " has too many writes waiting";
+          case OVERLOADED, TAKEN_DOWN, VERSION_CONFLICT, RESTORING ->
+              " has too many writes waiting";
         };
     finish(new Refused(obstacle, "shard " + key.shard() + why));
   }
@@ -219,9 +220,5 @@ final class Operation {
 
   private static boolean isPut(Item item) {
     return requireNonNull(item.write).action() == Action.PUT;
-  }
-
-  private static boolean isPlain(Write write) {
-    return write.action() != Action.TAKEDOWN && write.externalVersion() == 0 && !write.restored();
   }
 }

@@ -51,7 +51,8 @@ record Shape(
 
   ShardMap map() {
     var founding =
-        new Founding(new Archive("archive", SHARDS, Mapping.DEFAULT), nodes, copysetsPerNode);
+        new Founding(
+            new Archive("archive", SHARDS, Mapping.DEFAULT), nodes, copysetsPerNode, false);
     return Maps.of(nodes, racks, coordinators, SHARDS, founding.copysetsPerNode());
   }
 

@@ -132,7 +132,7 @@ final class History {
     switch (reason) {
       case TAKEN_DOWN -> vouchFor(attempt, Version::takenDown);
       case VERSION_CONFLICT -> vouchFor(attempt, v -> external != 0 && v.external() >= external);
-      case NO_MAJORITY, OVERLOADED, DISK_FULL -> {}
+      case NO_MAJORITY, OVERLOADED, DISK_FULL, RESTORING -> {}
     }
   }
 

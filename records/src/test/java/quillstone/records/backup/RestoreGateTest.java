@@ -1,0 +1,111 @@
+package quillstone.records.backup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import quillstone.control.Controllers;
+import quillstone.control.log.Position;
+import quillstone.control.shards.Groups;
+import quillstone.control.shards.ShardCommand;
+import quillstone.control.state.ClusterState;
+import quillstone.model.document.Action;
+import quillstone.model.document.Documents;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Write;
+import quillstone.model.runtime.Loop;
+import quillstone.model.schema.Archive;
+import quillstone.model.schema.Mapping;
+
+class RestoreGateTest {
+  private static final CompletableFuture<ClusterState> SILENCE =
+      failedFuture(new TimeoutException());
+  private static final List<Write> WRITES =
+      List.of(
+          new Write(Action.PUT, "put", 0, new byte[0]),
+          new Write(Action.PUT, "versioned", 3, new byte[0]),
+          new Write(Action.DELETE, "delete", 0, new byte[0]),
+          new Write(Action.TAKEDOWN, "takedown", 0, new byte[0]));
+
+  private final List<String> passed = new ArrayList<>();
+
+  @Test
+  void onlyPlainWritesAreRefusedDuringARestoreAndEachOutcomeKeepsItsPlace() {
+    assertThat(send(true, completedFuture(state(true))))
+        .containsExactly("RESTORING", "versioned", "RESTORING", "takedown");
+    assertThat(passed).containsExactly("versioned", "takedown");
+  }
+
+  @Test
+  void aCoordinatorThatHasNotHeardOfTheEndAsks() {
+    assertThat(send(true, completedFuture(state(false))))
+        .containsExactly("put", "versioned", "delete", "takedown");
+  }
+
+  @Test
+  void theGateStaysShutWhileTheControllersAreSilent() {
+    assertThat(send(true, SILENCE))
+        .containsExactly("RESTORING", "versioned", "RESTORING", "takedown");
+  }
+
+  @Test
+  void anOpenGateNeedsNoControllers() {
+    assertThat(send(false, SILENCE)).containsExactly("put", "versioned", "delete", "takedown");
+  }
+
+  /** Gives the reason of each write that is refused, and the id of each that is passed on. */
+  private List<String> send(boolean lastHeard, CompletableFuture<ClusterState> answer) {
+    return new RestoreGate(new Echo(), new Told(state(lastHeard), answer))
+        .write(WRITES, 1_000).join().stream()
+            .map(
+                outcome ->
+                    outcome instanceof Outcome.Refused refused
+                        ? refused.reason().name()
+                        : ((Outcome.Unknown) outcome).detail())
+            .toList();
+  }
+
+  private static ClusterState state(boolean restoring) {
+    var archive = new Archive("archive", 1, Mapping.DEFAULT);
+    return new ClusterState(
+        Position.START, archive, restoring, List.of(), new Groups(0, List.of()));
+  }
+
+  private final class Echo implements Documents {
+    @Override
+    public CompletableFuture<List<Outcome>> write(List<Write> writes, long timeoutNanos) {
+      writes.forEach(write -> passed.add(write.id()));
+      return completedFuture(
+          writes.stream().<Outcome>map(write -> new Outcome.Unknown(write.id())).toList());
+    }
+
+    @Override
+    public CompletableFuture<List<Outcome>> get(List<String> ids, long timeoutNanos) {
+      throw new UnsupportedOperationException();
+    }
+  }
+
+  private record Told(ClusterState state, CompletableFuture<ClusterState> answer)
+      implements Controllers {
+    @Override
+    public CompletableFuture<ClusterState> read(long timeoutNanos) {
+      return answer;
+    }
+
+    @Override
+    public void watch(Loop loop, Consumer<ClusterState> watcher) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Receipt> submit(ShardCommand command, long timeoutNanos) {
+      throw new UnsupportedOperationException();
+    }
+  }
+}
