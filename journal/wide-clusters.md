@@ -48,3 +48,12 @@ exported. And to save machine time we had queued the release of the machines beh
 check between. So no query load was ever offered, and there was no allowance left for another try.
 
 Starting the machines was three quarters of the cost. A check before the release would have cost a fiftieth.
+
+## What ran instead
+
+27 machines of 6 cores held the target's rate on the same 20 million documents, with a sixth of the cores. At this size
+a leaf's fixed cost for each query matters more than its postings, so a few large nodes should beat many small ones.
+
+The overload row of that run hung all three drivers. Each could open 49,000 connections, and one could not even save its ledger, so we take it that they ran out of files.
+Netty reports a socket that cannot be made on a thread of its own, where the client then changed its queue of waiting
+requests. Our local runs had at most six coordinators, and never reached the limit.
