@@ -136,7 +136,10 @@ class TcpNetworkTest {
     var stranger = new NodeId("x");
     var frames = new ArrayList<ByteBuffer>();
     frames.add(
-        Frames.encode(2, Codec.of(Hello.class), new Hello(stranger, b.id, b.address, Lane.BULK)));
+        Frames.encode(
+            Hello.WIRE_VERSION + 1,
+            Codec.of(Hello.class),
+            new Hello(stranger, b.id, b.address, Lane.BULK)));
     frames.add(new Hello(stranger, new NodeId("c"), b.address, Lane.BULK).toFrame());
     var random = new Random(1);
     for (int i = 0; i < 50; i++) {
