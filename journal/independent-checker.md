@@ -90,8 +90,27 @@ restore. The restore was killed and resumed, with one node killed. Then every id
 
 All were right but one. A put without a version had got a 201, and the backup's copy, which had an
 external version, won. About 840 writes were of that kind, and none was timed to overlap. So the
-exception that the manual admits is not remote, and **it is an open bug**. Adding the case `0,7` to
-`RestoredWritesTest.aWriteThatWasStampedEarlierAndIsStoredLaterStillWins` shows it every time.
+exception that the manual then admitted was not remote. Since 184f2fc a cluster
+[refuses plain writes](backup.md) until its restore has ended.
+
+The trial was repeated at 184f2fc, with 60,000 ids that all had external version 10. Sixteen clients sent
+plain and versioned puts and deletes through all four nodes, from before the restore until after its end.
+The restore was killed three times, the controllers' leader twice and another node once, and the whole
+cluster before, during and after it. No id was written again once a plain write of it was acknowledged.
+
+| run | writes | acknowledged | refused | ids not as the manual said |
+| --- | --- | --- | --- | --- |
+| 1 | 84,538 | 21,599 | 55,759 | 553, not sorted by kind. The eight that were looked at were ties. |
+| 2 | 102,230 | 26,941 | 66,247 | 645, all ties |
+| 3, with a coordinator cut off at the end instead of the second kill of the leader | 97,574 | 26,366 | 65,181 | 792, all ties |
+
+In a tie a client wrote the very version that the backup has. Its write stood, as `RestoredWritesTest`
+expects, where the manual said that the backup's would.
+
+**Giving up lost 12,288 of 60,000 acknowledged puts, and is an open bug.** Two of three disks stalled in
+mid-restore, so some copies reached only the third node. Everything was killed, the two came back, and
+`DELETE /_cluster/restoring` ended the restore. Plain puts then found those ids absent. When the third node
+returned, its copies won by their external version. Two runs without the stall lost nothing.
 
 ## Gaps in the checker itself
 
