@@ -172,9 +172,14 @@ class RecordsTest {
       Http api = cluster.http("n1");
       assertThat(api.send("PUT", versioned("behind", 6), "{}").status()).isEqualTo(201);
       assertThat(api.send("PUT", versioned("gone", 1), KEPT).status()).isEqualTo(201);
-      assertThat(api.put("plain", "refused").status()).isEqualTo(503);
-      assertThat(api.send("DELETE", plain("plain"), "").status()).isEqualTo(503);
+      for (String node : cluster.names()) {
+        Http each = cluster.http(node);
+        assertThat(each.put("plain", "refused").status()).isEqualTo(503);
+        assertThat(each.put("absent", "refused").status()).isEqualTo(503);
+        assertThat(each.send("DELETE", plain("gone"), "").status()).isEqualTo(503);
+      }
       expectFailure(run(cluster, "restore", backup, "--no-takedowns-since-backup"), "--resume");
+      assertThat(api.put("absent", "refused").status()).as("after a failed restore").isEqualTo(503);
       var restore =
           CompletableFuture.supplyAsync(
               () -> run(cluster, "restore", backup, "--no-takedowns-since-backup", "--resume"),
@@ -196,6 +201,7 @@ class RecordsTest {
       clients.forEach(CompletableFuture::join);
       restore.join().expectSuccess();
 
+      assertThat(api.match("refused", "20s").ids()).isEmpty();
       assertThat(api.get(plain("plain")).text()).contains("\"_version\":7");
       for (String node : List.of("n1", "n2")) {
         assertThat(cluster.http(node).put("plain", "kept").status()).isEqualTo(200);
