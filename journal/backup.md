@@ -44,6 +44,11 @@ unlikely. [The independent check](independent-checker.md#writes-during-a-restore
 The flag changes only once, so a coordinator with old news errs on the safe side. It then asks the controllers
 before it refuses. An open cluster pays one look at a field.
 
+The manual at first let an operator open the cluster by hand, to give up on a restore. The independent check
+lost 12,288 acknowledged puts that way: copies that had reached one replica came back with it, and won. Only a
+finished restore has settled every id, so giving up now means discarding the cluster. The server takes the
+command's word that it has finished. It could instead wait until all replicas agree, but we did not build that.
+
 ## How many shards at once
 
 1 million standard documents, 1,000 shards, 6 nodes on one 32-core machine that was very busy (load 64
