@@ -107,7 +107,7 @@ cluster before, during and after it. No id was written again once a plain write 
 In a tie a client wrote the very version that the backup has. Its write stood, as `RestoredWritesTest`
 expects, where the manual said that the backup's would.
 
-**Giving up lost 12,288 of 60,000 acknowledged puts, and is an open bug.** Two of three disks stalled in
+**Giving up lost 12,288 of 60,000 acknowledged puts, so [the manual no longer offers it](backup.md#yielding-to-clients).** Two of three disks stalled in
 mid-restore, so some copies reached only the third node. Everything was killed, the two came back, and
 `DELETE /_cluster/restoring` ended the restore. Plain puts then found those ids absent. When the third node
 returned, its copies won by their external version. Two runs without the stall lost nothing.
