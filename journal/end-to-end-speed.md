@@ -45,10 +45,10 @@ Only the last figure of the first row had the mended driver, and the last row ra
 
 Three runs of `fe222b5` with steps of 20 s gave 11,200, 8,010 and 15,650, while the machine's cores waited for the host's 8.6%, 10.5% and 0.8% of the time. The nodes used only 15 to 17 of the 32 cores in the first two. Every query needs several nodes' single-threaded loops, so a stalled core probably delays many at once. That was not tested. It also means that the single runs above cannot prove the gain from mapping the heaps in.
 
+Two later sets of three runs, each alternating with `baseline` on a quiet host, show how much is still noise. `18f5902` gave 15,650,
+13,240 and 14,800. `184f2fc`, which adds one test of a flag to a write, gave 13,240, 16,550 and 14,000.
+
 ## Not done
 
 - **A cache for the busy mix.** It gains nothing from its repeats. Searching is 36% of the nodes' CPU, so a perfect cache of 40% of the queries would save about 14% (calculated).
 - **Bulk load.** Folding took 7.1 cores, analysis 5.3, packing 2.4 and collection 2.3. Compiling took 5.2, since the load lasts 45 s and each of six JVMs compiles the same code. Batches of 10,000 were no faster than batches of 2,000. They matter to OpenSearch with 1,000 shards, which loaded 3,800 a second with the small ones (on a host that was short of CPU) and 12,600 with the large.
-
-Two later sets of three runs, each alternating with `baseline` on a quiet host, show how much is still noise. `18f5902` gave 15,650,
-13,240 and 14,800. `184f2fc`, which adds one test of a flag to a write, gave 13,240, 16,550 and 14,000.
