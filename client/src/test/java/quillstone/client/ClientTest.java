@@ -97,9 +97,9 @@ class ClientTest {
 
   @Test
   void anUnknownOutcomeAndAnOverloadAreLeftToTheCaller() throws IOException {
-    connectToThreeThatInTurn(status(504), status(429), status(200));
+    connectToThreeThatInTurn(status(500), status(429), status(200));
 
-    assertThat(client.put("a", SOURCE).join().status()).isEqualTo(504);
+    assertThat(client.put("a", SOURCE).join().status()).isEqualTo(500);
     assertThat(client.put("a", SOURCE).join().status()).isEqualTo(429);
   }
 

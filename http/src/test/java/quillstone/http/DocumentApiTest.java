@@ -73,7 +73,7 @@ class DocumentApiTest {
   @Test
   void theStatusSaysWhetherAWriteMayYetTakeEffect() throws IOException {
     served.archive.forcedOutcome = new Outcome.Unknown("no reply");
-    assertThat(client.call("PUT /archive/_doc/1", "{}").status()).isEqualTo(504);
+    assertThat(client.call("PUT /archive/_doc/1", "{}").status()).isEqualTo(500);
     served.archive.forcedOutcome = new Outcome.Refused(Outcome.Reason.NO_MAJORITY, "shard 3");
     assertThat(client.call("DELETE /archive/_doc/1").status()).isEqualTo(503);
     assertThat(client.call("GET /archive/_doc/1").status()).isEqualTo(503);

@@ -78,7 +78,7 @@ final class MembershipApi {
           ApiException.badRequest(String.valueOf(refusal.getMessage())).toResponse();
       case TimeoutException _ ->
           new ApiException(
-                  504, "timeout_exception", "the controllers did not answer: see the status")
+                  500, "timeout_exception", "the controllers did not answer: see the status")
               .toResponse();
       case null, default -> throw new CompletionException(wrapped.getCause());
     };

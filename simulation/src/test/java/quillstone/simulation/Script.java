@@ -120,7 +120,7 @@ final class Script {
     return lag;
   }
 
-  /** Leaves the write on this node alone, with a 504. Peers cannot fetch it until the rule ends. */
+  /** Leaves the write on this node alone, with a 500. Peers cannot fetch it until the rule ends. */
   Fabric.Rule strandOn(NodeId node, Write write) {
     Fabric.Rule noCopies = fabric.drop(any(Request.Fetch.class));
     Fabric.Rule noStores = fabric.drop(carrying(write).and(to(node).negate()));

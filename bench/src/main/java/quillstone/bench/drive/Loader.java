@@ -28,7 +28,7 @@ public final class Loader {
   private static final int MAX_TRIES = 30;
   private static final long MAX_BACKOFF_MILLIS = 2000;
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
-  private static final Set<Integer> PASSING_TROUBLE = Set.of(429, 503, 504);
+  private static final Set<Integer> PASSING_TROUBLE = Set.of(429, 500, 503, 504);
   private static final int CONFLICT = 409;
 
   private final Target target;

@@ -18,7 +18,7 @@ public enum Outcome {
       case 200, 201 -> ACKNOWLEDGED;
       case 404 -> write.kind() == Write.Kind.DELETE ? ACKNOWLEDGED : UNKNOWN;
       case Event.NOT_SENT, 400, 401, 403, 409, 410, 413, 429, 503 -> REFUSED;
-      case 504 -> TIMED_OUT;
+      case 500 -> TIMED_OUT;
       default -> UNKNOWN;
     };
   }

@@ -27,7 +27,7 @@ import quillstone.checker.load.Endpoint.Call;
 /** Sends each request once, and records it before and its answer after. Thread-safe. */
 public final class Clients {
   /** All else would mean that a valid request was taken for a bad one. */
-  private static final Set<Integer> EXPECTED = Set.of(200, 201, 404, 409, 410, 429, 500, 503, 504);
+  private static final Set<Integer> EXPECTED = Set.of(200, 201, 404, 409, 410, 429, 500, 503);
 
   private static final ObjectMapper JSON = new ObjectMapper();
 

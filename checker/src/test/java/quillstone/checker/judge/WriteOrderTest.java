@@ -87,7 +87,7 @@ class WriteOrderTest {
 
   @Test
   void aTimedOutWriteOverridesALaterOneAsOnlyAnUnansweredWriteMay() {
-    story.write(put(1), 504);
+    story.write(put(1), 500);
     story.write(put(2), Event.NO_REPLY);
     story.write(put(3), 201);
     story.get(put(2));
@@ -96,7 +96,7 @@ class WriteOrderTest {
 
   @Test
   void aLowerExternalVersionOutlivesAHigherOneThatTimedOutAndWasShown() {
-    story.write(put(1, 9), 504);
+    story.write(put(1, 9), 500);
     story.write(put(2, 5), 201);
     story.get(put(1, 9));
     story.breaks(EXTERNAL_VERSIONS, () -> story.get(put(2, 5)));
@@ -177,7 +177,7 @@ class WriteOrderTest {
   @Test
   void aTakedownThatA410ShowedIsForgotten() {
     story.write(put(1), 201);
-    story.write(takedown(2), 504);
+    story.write(takedown(2), 500);
     story.find(put(1));
     story.write(put(3), 410);
     story.breaks(TAKEDOWN_FOR_EVER, () -> story.find(put(1)));

@@ -15,7 +15,7 @@ public final class Timeouts {
 
   /** What is left of the request's timeout. If nothing is, the request is refused untried. */
   public static long remainingNanos(Request request, int items) {
-    // A second more for each whole MiB and each 2,000 items, or large loads would end in 504s.
+    // A second more for each whole MiB and each 2,000 items, or large loads would end in 500s.
     Duration ifAbsent = BASE.plusSeconds((request.body().length >> 20) + items / 2000L);
     long timeoutNanos = request.parameters().timeout(ifAbsent).toNanos();
     long spentNanos = System.nanoTime() - request.arrivalNanos();

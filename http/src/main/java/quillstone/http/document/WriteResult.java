@@ -13,7 +13,7 @@ import quillstone.model.document.Version;
 public sealed interface WriteResult {
   int status();
 
-  /** The write did not happen or, with status 504, may not have. */
+  /** The write did not happen or, with status 500, may not have. */
   record Failed(ApiException error) implements WriteResult {
     @Override
     public int status() {
@@ -70,7 +70,7 @@ public sealed interface WriteResult {
             case RESTORING -> new ApiException(503, "cluster_block_exception", detail);
           };
       case Outcome.Unknown(String detail) ->
-          new ApiException(504, "write_outcome_unknown_exception", detail);
+          new ApiException(500, "write_outcome_unknown_exception", detail);
       case Outcome.Written _, Outcome.Found _ ->
           throw new IllegalStateException("an outcome of the wrong kind: " + outcome.getClass());
     };

@@ -115,7 +115,7 @@ public final class BackupApi {
       if (!dealtWith) {
         // Not the outcome's own status, which might say that none of the others was written.
         String reason = WriteResult.errorOf(outcome).getMessage() + ": send the bundle again";
-        return new ApiException(504, "write_outcome_unknown_exception", reason).toResponse();
+        return new ApiException(500, "write_outcome_unknown_exception", reason).toResponse();
       }
     }
     return Response.json(200, json -> json.writeNumberField("taken_down", takenDown));
