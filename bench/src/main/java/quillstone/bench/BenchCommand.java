@@ -21,6 +21,7 @@ import picocli.CommandLine.ScopeType;
       ProfileCommand.class,
       AuditCommand.class,
       MergeCommand.class,
+      OpinionsCommand.class,
       CannedCommand.class
     })
 public final class BenchCommand {

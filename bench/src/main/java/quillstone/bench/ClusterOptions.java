@@ -1,6 +1,6 @@
 package quillstone.bench;
 
-import static quillstone.bench.ReportingCommand.require;
+import static quillstone.bench.BenchSubcommand.require;
 
 import java.io.IOException;
 import java.net.URI;

@@ -1,24 +1,17 @@
 package quillstone.bench;
 
 import java.io.IOException;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 import quillstone.bench.report.Plot;
 import quillstone.bench.report.Report;
 import quillstone.bench.report.ReportText;
 import quillstone.bench.report.Step;
 
-/** A command that ends in a report. It exits with 0, with 1 if void, or with 2 if it cannot run. */
-@SuppressWarnings("NullAway.Init") // picocli sets the fields.
-abstract class ReportingCommand implements Callable<Integer> {
-  @Spec private CommandSpec spec;
-
+/** A command that ends in a report. It exits with 0, or with 1 if the run is void. */
+abstract class ReportingCommand extends BenchSubcommand {
   @Option(names = "--json", paramLabel = "FILE", description = "Also write the report as JSON.")
   private @Nullable Path json;
 
@@ -34,27 +27,16 @@ abstract class ReportingCommand implements Callable<Integer> {
   abstract Report measure() throws IOException, InterruptedException;
 
   @Override
-  public final Integer call() throws InterruptedException {
-    try {
-      Report report = measure();
-      ReportText.summary(report).forEach(this::print);
-      if (json != null) {
-        report.write(json);
-      }
-      if (plot != null) {
-        Files.writeString(plot, Plot.svg(report.steps()));
-      }
-      return report.voided() ? 1 : 0;
-    } catch (IOException | IllegalArgumentException e) {
-      // The message of a file system's exception is only the file's name.
-      Object problem = e instanceof FileSystemException ? e : e.getMessage();
-      spec.commandLine().getErr().println("bench: " + problem);
-      return 2;
+  final int execute() throws IOException, InterruptedException {
+    Report report = measure();
+    ReportText.summary(report).forEach(this::print);
+    if (json != null) {
+      report.write(json);
     }
-  }
-
-  final void print(String line) {
-    spec.commandLine().getOut().println(line);
+    if (plot != null) {
+      Files.writeString(plot, Plot.svg(report.steps()));
+    }
+    return report.voided() ? 1 : 0;
   }
 
   final void print(Step step) {
@@ -62,11 +44,5 @@ abstract class ReportingCommand implements Callable<Integer> {
       ReportText.series(step).forEach(this::print);
     }
     print(ReportText.line(step));
-  }
-
-  static void require(boolean condition, String problem) {
-    if (!condition) {
-      throw new IllegalArgumentException(problem);
-    }
   }
 }
