@@ -22,6 +22,7 @@ import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 import quillstone.model.runtime.Protocol;
 import quillstone.model.wire.Codec;
+import quillstone.model.wire.Tag;
 
 /**
  * Blocking calls between controllers, over a network that loses messages. The caller repeats a call
@@ -31,13 +32,19 @@ import quillstone.model.wire.Codec;
 final class Calls implements AutoCloseable {
   /** Which of Ratis's calls it is. */
   enum Method {
+    @Tag(0)
     VOTE,
+    @Tag(1)
     APPEND,
+    @Tag(2)
     INSTALL_SNAPSHOT,
+    @Tag(3)
     START_ELECTION,
     /** A call to oneself, answered once the disk is not stalled. */
+    @Tag(4)
     PASS_GATE,
     /** A call to oneself, answered once the term and vote are durable. */
+    @Tag(5)
     SYNC
   }
 
@@ -48,16 +55,20 @@ final class Calls implements AutoCloseable {
 
   private sealed interface Packet {}
 
+  @Tag(1)
   private record Call(long id, long cluster, Method method, byte[] request) implements Packet {}
 
   private sealed interface Response extends Packet {
     long id();
   }
 
+  @Tag(2)
   private record Working(long id) implements Response {}
 
+  @Tag(3)
   private record Done(long id, byte[] reply) implements Response {}
 
+  @Tag(4)
   private record Failed(long id, String why) implements Response {}
 
   private static final Protocol<Packet> PROTOCOL =

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -20,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import quillstone.control.log.StoredFormat;
 import quillstone.model.runtime.Protocol;
+import quillstone.model.wire.Added;
 import quillstone.model.wire.Codec;
+import quillstone.model.wire.Tag;
 import quillstone.system.harness.Program;
 
 /** A record's declaration is its format, so an innocent edit could make stored data unreadable. */
@@ -43,8 +46,7 @@ class FormatsTest {
     Files.write(Path.of("target/formats.txt"), found);
 
     assertThat(found)
-        .as(
-            "If a format has changed, raise its version and keep reading the old one (docs/formats.md). Then copy target/formats.txt.")
+        .as("Check the change against docs/formats.md. Then copy target/formats.txt.")
         .containsExactlyElementsOf(Files.readAllLines(Path.of("src/test/resources/formats.txt")));
   }
 
@@ -85,7 +87,10 @@ class FormatsTest {
 
   private String shapeOf(Class<?> type) {
     if (type.isEnum()) {
-      return " " + Arrays.toString(type.getEnumConstants());
+      return Arrays.stream(type.getFields())
+          .filter(Field::isEnumConstant)
+          .map(constant -> constant.getName() + tagOf(constant))
+          .collect(joining(", ", " [", "]"));
     }
     if (type.isRecord()) {
       return Arrays.stream(type.getRecordComponents())
@@ -94,7 +99,7 @@ class FormatsTest {
     }
     if (type.isSealed()) {
       return Arrays.stream(type.getPermittedSubclasses())
-          .map(this::describe)
+          .map(subtype -> describe(subtype) + tagOf(subtype))
           .sorted()
           .collect(joining(" | ", " = ", ""));
     }
@@ -103,6 +108,15 @@ class FormatsTest {
 
   private String component(RecordComponent component) {
     boolean nullable = component.getAnnotatedType().isAnnotationPresent(Nullable.class);
-    return describe(component.getGenericType()) + (nullable ? "? " : " ") + component.getName();
+    Added added = component.getAnnotation(Added.class);
+    return describe(component.getGenericType())
+        + (nullable ? "? " : " ")
+        + component.getName()
+        + (added == null ? "" : " +" + added.value());
+  }
+
+  private static String tagOf(AnnotatedElement declaration) {
+    Tag tag = declaration.getAnnotation(Tag.class);
+    return tag == null ? "" : ":" + tag.value();
   }
 }

@@ -1,5 +1,7 @@
 package quillstone.control.log;
 
+import quillstone.model.wire.Tag;
+
 /**
  * What one controller can vouch for at this moment.
  *
@@ -13,9 +15,12 @@ public record Standing(Rank rank, long term, long bound) {
   /** How much its word counts. */
   public enum Rank {
     /** It has restarted and may have forgotten things, so it counts in no read. */
+    @Tag(0)
     UNSURE,
     /** Also a candidate, or a leader that has yet to commit an entry in its own term. */
+    @Tag(1)
     FOLLOWER,
+    @Tag(2)
     LEADER
   }
 }

@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.Mark;
+import quillstone.model.wire.Tag;
 
 /**
  * One of a group's three replicas.
@@ -15,14 +16,19 @@ public record Seat(NodeId node, long boot, Status status, @Nullable Mark mark) {
   /** What is known of a replica's copy. */
   public enum Status {
     /** Has never served, so it has acknowledged nothing that it could have lost. */
+    @Tag(0)
     NEW,
     /** Counts in quorums and may prove itself fresh. */
+    @Tag(1)
     SERVING,
     /** Started again, on a disk that is not known to be old. */
+    @Tag(2)
     RESTARTED,
     /** Is known to lack writes that this seat once acknowledged: an old disk, or a new member. */
+    @Tag(3)
     INCOMPLETE,
     /** Declared by the operator to be as good a copy as there is. */
+    @Tag(4)
     TRUSTED
   }
 

@@ -5,6 +5,7 @@ import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.LogPosition;
 import quillstone.model.freshness.Mark;
+import quillstone.model.wire.Tag;
 
 /**
  * A change to the {@link ShardLedger}. Each is safe if it is applied late or twice. One that names
@@ -18,41 +19,51 @@ public sealed interface ShardCommand {
    * @param logEnd where the log on its disk ends
    * @param intact the shards whose files it found
    */
+  @Tag(4238)
   record Boot(NodeId node, long after, LogPosition logEnd, ShardSet intact)
       implements ShardCommand {}
 
   /** A member has recovered, and serves from now on. */
+  @Tag(4962)
   record Recovered(NodeId node, long view, ShardSet shards, LogPosition logEnd)
       implements ShardCommand {}
 
   /** A running member found its copy corrupt, and must recover it in a new view. */
+  @Tag(7414)
   record Lost(NodeId node, long view, ShardSet shards) implements ShardCommand {}
 
   /** Where a node's durable log ends, so that an older disk can be told at its next start. */
+  @Tag(-2714)
   record Report(NodeId node, LogPosition logEnd) implements ShardCommand {}
 
   /** Marks for writes that are about to be acknowledged. */
+  @Tag(6433)
   record AddMarks(List<MarkInView> marks) implements ShardCommand {}
 
   /** A mark, and the view in which its two positions were given. */
   record MarkInView(long view, Mark mark) {}
 
   /** A serving member durably holds all that {@code holder} held at {@code reached}. */
+  @Tag(3807)
   record ClearMark(NodeId node, long view, ShardSet shards, NodeId holder, LogPosition reached)
       implements ShardCommand {}
 
   /** Starts to copy {@code from}'s replicas to another node. Shards already moving stay put. */
+  @Tag(1523)
   record BeginMove(ShardSet shards, NodeId from, NodeId to) implements ShardCommand {}
 
   /** Gives up moves whose target has not yet taken its seat. */
+  @Tag(-6646)
   record CancelMove(ShardSet shards) implements ShardCommand {}
 
   /** The target of a move has copied the shards, and takes its seat. */
+  @Tag(76)
   record TakeSeat(NodeId node, long boot, long view, ShardSet shards) implements ShardCommand {}
 
   /**
    * The operator's override for shards without a serving majority: go on from this member's copy,
    * though acknowledged writes, takedowns among them, may be missing from it.
    */
+  @Tag(-6084)
   record Trust(ShardSet shards, NodeId node) implements ShardCommand {}
 }

@@ -2,18 +2,23 @@ package quillstone.control.shards;
 
 import java.util.List;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.wire.Tag;
 
 /** What became of a {@link ShardCommand}. */
 public sealed interface ShardOutcome {
   /** The node's boot number, and whether its log ends before its last report. */
+  @Tag(1)
   record Booted(long boot, boolean diskIsOld) implements ShardOutcome {}
 
   /** For each mark in order, whether it was committed. One from an old view is not. */
+  @Tag(2)
   record Marked(List<Boolean> committed) implements ShardOutcome {}
 
   /** The shards that the command changed, which may be none. */
+  @Tag(3)
   record Changed(ShardSet shards) implements ShardOutcome {}
 
   /** Nothing changed. */
+  @Tag(4)
   record Rejected(String why) implements ShardOutcome {}
 }

@@ -6,10 +6,12 @@ import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardMap.Copyset;
 import quillstone.model.schema.Archive;
+import quillstone.model.wire.Tag;
 
 /** A change to the {@link Ledger}. */
 public sealed interface Command {
   /** Creates the cluster. Only the first counts. */
+  @Tag(-2027)
   record Found(
       long cluster,
       Archive archive,
@@ -19,17 +21,22 @@ public sealed interface Command {
       implements Command {}
 
   /** Ends the restore that the cluster was created for. Nothing starts another. */
+  @Tag(1732)
   record EndRestore() implements Command {}
 
   /** Adds a node, or changes its rack, roles or addresses. */
+  @Tag(-3266)
   record Register(Member member) implements Command {}
 
   /** Starts or stops moving all replicas off a node. */
+  @Tag(6468)
   record Drain(NodeId node, boolean draining) implements Command {}
 
   /** Removes a node that holds nothing. It is registered afresh if it returns. */
+  @Tag(5005)
   record Forget(NodeId node) implements Command {}
 
   /** Changes views, marks or moves. */
+  @Tag(-7463)
   record OnShards(ShardCommand command) implements Command {}
 }

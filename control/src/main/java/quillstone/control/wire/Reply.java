@@ -7,23 +7,29 @@ import quillstone.control.state.Delta;
 import quillstone.control.status.ClusterStatus;
 import quillstone.model.runtime.Protocol;
 import quillstone.model.wire.Codec;
+import quillstone.model.wire.Tag;
 
 /** What a controller sends to a node. */
 public sealed interface Reply {
   Protocol<Reply> PROTOCOL = new Protocol<>(2, Protocol.Traffic.CONTROL, Codec.of(Reply.class));
 
   /** Answers a heartbeat, or brings news unasked. */
+  @Tag(1)
   record Update(boolean fromLeader, Delta delta) implements Reply {}
 
   /** Answers a read. It has no delta if the controller has nothing newer than the node. */
+  @Tag(2)
   record Reading(long round, Standing standing, @Nullable Delta delta) implements Reply {}
 
   /** A command has been applied, and the delta includes its effect. */
+  @Tag(3)
   record Outcome(long number, ShardOutcome outcome, Delta delta) implements Reply {}
 
   /** Answers an inspection. */
+  @Tag(4)
   record Inspection(long number, ClusterStatus status) implements Reply {}
 
   /** The leader's word that the node's disk is from another cluster. */
+  @Tag(5)
   record Foreign(long cluster) implements Reply {}
 }

@@ -6,6 +6,7 @@ import quillstone.control.log.Position;
 import quillstone.model.cluster.Member;
 import quillstone.model.runtime.Protocol;
 import quillstone.model.wire.Codec;
+import quillstone.model.wire.Tag;
 
 /** What a node sends to a controller. In each, {@code known} is where the node's state stands. */
 public sealed interface Request {
@@ -18,18 +19,23 @@ public sealed interface Request {
    * @param boot the boot number that this process was given, or 0 before it has one
    * @param waits what the node's replicas are waiting for, in sentences for an operator
    */
+  @Tag(1)
   record Heartbeat(Member member, Memory memory, Position known, long boot, List<String> waits)
       implements Request {}
 
   /** Asks how far the log may be committed. */
+  @Tag(2)
   record Read(long round, long cluster, Position known) implements Request {}
 
   /** Asks for a command to be applied. A follower passes it on to the leader. */
+  @Tag(3)
   record Submit(Order order, long cluster, Position known) implements Request {}
 
   /** Asks who is alive, and what the cluster is waiting for. */
+  @Tag(4)
   record Inspect(long number) implements Request {}
 
   /** The operator's override for controllers that wait. It is answered like an inspection. */
+  @Tag(5)
   record AcceptLoss(long number) implements Request {}
 }

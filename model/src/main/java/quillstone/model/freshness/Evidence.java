@@ -3,6 +3,7 @@ package quillstone.model.freshness;
 import java.util.List;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.wire.Tag;
 
 /** What travels with a batch of queries so that replicas can prove themselves fresh. */
 public sealed interface Evidence {
@@ -13,6 +14,7 @@ public sealed interface Evidence {
   ShardSet doubts(NodeId node);
 
   /** The marks as read from the controllers after the queries arrived. */
+  @Tag(1)
   record ByMarks(long mapRevision, List<Mark> marks) implements Evidence {
     @Override
     public Evidence about(ShardSet shards) {
@@ -39,6 +41,7 @@ public sealed interface Evidence {
   }
 
   /** The controllers did not answer in time, so each replica must ask a peer. */
+  @Tag(2)
   record ByPeer() implements Evidence {
     @Override
     public Evidence about(ShardSet shards) {

@@ -2,6 +2,7 @@ package quillstone.model.schema;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quillstone.model.wire.Tag;
 
 /** The indexed fields, and BM25's parameters. */
 public record Mapping(List<Field> fields, float k1, float b) {
@@ -18,10 +19,15 @@ public record Mapping(List<Field> fields, float k1, float b) {
 
   /** How a field is indexed. Dates are epoch milliseconds, and doubles are sortable longs. */
   public enum Type {
+    @Tag(0)
     TEXT,
+    @Tag(1)
     KEYWORD,
+    @Tag(2)
     DATE,
+    @Tag(3)
     LONG,
+    @Tag(4)
     DOUBLE;
 
     /** Whether values are terms, rather than numbers. */
@@ -32,7 +38,9 @@ public record Mapping(List<Field> fields, float k1, float b) {
 
   /** How text is cut into terms. */
   public enum Analysis {
+    @Tag(0)
     STANDARD,
+    @Tag(1)
     ENGLISH
   }
 

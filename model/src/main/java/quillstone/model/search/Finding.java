@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import quillstone.model.wire.Tag;
 
 /** What a task found in some set of shards. */
 public sealed interface Finding {
@@ -23,6 +24,7 @@ public sealed interface Finding {
    * @param total live matches: all of them if {@code totalExact}, and otherwise a lower bound
    * @param facets for each facet of the search, the count of every bucket that has a match
    */
+  @Tag(1)
   record Ranked(List<Hit> hits, long total, boolean totalExact, List<Map<Value, Long>> facets)
       implements Finding {
     public Ranked withHits(List<Hit> others) {
@@ -74,11 +76,13 @@ public sealed interface Finding {
     }
   }
 
+  @Tag(2)
   record Measured(Statistics statistics) implements Finding {}
 
   /**
    * The task is past a limit of work, such as too many facet buckets. No replica would do better.
    */
+  @Tag(3)
   record Rejected(String reason) implements Finding {
     /** The one limit that passes with time. */
     public static final Rejected BUSY =

@@ -2,6 +2,7 @@ package quillstone.model.search;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quillstone.model.wire.Tag;
 
 /**
  * A query whose text has been analyzed. Each case matches and scores as the Lucene query of the
@@ -10,13 +11,16 @@ import org.jspecify.annotations.Nullable;
  */
 public sealed interface Query {
   /** A term of a text or keyword field. */
+  @Tag(1)
   record Term(String field, String text) implements Query {}
 
   /** Two or more terms at these relative positions. */
+  @Tag(2)
   record Phrase(String field, List<String> terms, List<Integer> positions, int slop)
       implements Query {}
 
   /** With no must or filter clause, at least one should clause has to match. */
+  @Tag(3)
   record Bool(
       List<Query> must,
       List<Query> should,
@@ -26,19 +30,25 @@ public sealed interface Query {
       implements Query {}
 
   /** The best clause's score, plus the others' times the tie breaker. */
+  @Tag(4)
   record DisMax(List<Query> clauses, float tieBreaker) implements Query {}
 
+  @Tag(5)
   record Boost(Query query, float boost) implements Query {}
 
+  @Tag(6)
   record ConstantScore(Query query) implements Query {}
 
   /** Any of these terms of a text or keyword field. */
+  @Tag(7)
   record Terms(String field, List<String> texts) implements Query {}
 
   /** A date or number from min to max, both included, in the form that the mapping indexes. */
+  @Tag(8)
   record Range(String field, long min, long max) implements Query {}
 
   /** A term of a text or keyword field between two bounds, by UTF-8 bytes. Null is no bound. */
+  @Tag(9)
   record TermRange(
       String field,
       @Nullable String from,
@@ -48,13 +58,18 @@ public sealed interface Query {
       implements Query {}
 
   /** A term that fits the pattern: * is any text, ? is one character, and \ escapes. */
+  @Tag(10)
   record Wildcard(String field, String pattern) implements Query {}
 
+  @Tag(11)
   record Ids(List<String> ids) implements Query {}
 
+  @Tag(12)
   record Exists(String field) implements Query {}
 
+  @Tag(13)
   record MatchAll() implements Query {}
 
+  @Tag(14)
   record MatchNone() implements Query {}
 }

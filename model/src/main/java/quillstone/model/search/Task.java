@@ -1,6 +1,7 @@
 package quillstone.model.search;
 
 import java.util.List;
+import quillstone.model.wire.Tag;
 
 /** Work that is scattered over shards. */
 public sealed interface Task {
@@ -10,6 +11,7 @@ public sealed interface Task {
    * @param floor when sorting by score, hits that score below it are not wanted; 0 for no floor. It
    *     changes no count and no facet.
    */
+  @Tag(1)
   record Rank(Search search, Statistics statistics, float floor) implements Task {
     public Rank narrowedTo(int limit, float higherFloor) {
       var shorter =
@@ -26,5 +28,6 @@ public sealed interface Task {
   }
 
   /** Counts these terms and their fields, and answers with {@link Finding.Measured}. */
+  @Tag(2)
   record Measure(List<Query.Term> terms) implements Task {}
 }

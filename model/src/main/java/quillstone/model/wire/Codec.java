@@ -33,9 +33,9 @@ public interface Codec<T> {
    * <p>A component may be one of those, a boolean, int, long, float or double (boxed or not), a
    * String, a byte, int or long array, a List, a Map (which keeps its order), or a class with a
    * public static {@code CODEC} field. A component marked {@code @Nullable} may be null; list
-   * elements may not. Components go in order of declaration, enum constants by ordinal, and the
-   * cases of a sealed interface by a hash of their simple names. Changing any of those changes the
-   * format.
+   * elements may not. Each enum constant and each case of a sealed interface has a {@link Tag}.
+   * Components go in order of declaration, except those marked {@link Added}, by which a record
+   * grows. No name is part of the format.
    */
   static <T> Codec<T> of(Class<T> type) {
     return DerivedCodecs.derive(type);

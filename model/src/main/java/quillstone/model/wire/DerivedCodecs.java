@@ -44,7 +44,7 @@ final class DerivedCodecs {
       case ParameterizedType map when map.getRawType().equals(Map.class) ->
           PlainCodecs.map(
               codecOf(map.getActualTypeArguments()[0]), codecOf(map.getActualTypeArguments()[1]));
-      case Class<?> c when c.isEnum() -> PlainCodecs.constants(c.getEnumConstants());
+      case Class<?> c when c.isEnum() -> new EnumCodec(c);
       case Class<?> c when c.isRecord() -> new RecordCodec(c, this);
       case Class<?> c when c.isSealed() -> new SealedCodec(c, this);
       case Class<?> c -> declared(c);

@@ -110,10 +110,4 @@ final class PlainCodecs {
           return Collections.unmodifiableMap(entries);
         });
   }
-
-  static <T> Codec<T> constants(T[] constants) {
-    return Codec.of(
-        (out, value) -> out.number(Arrays.asList(constants).indexOf(value)),
-        in -> constants[in.below(constants.length)]);
-  }
 }

@@ -5,14 +5,15 @@ import static java.util.Objects.requireNonNull;
 import java.util.HashMap;
 import java.util.Map;
 
-/** A sealed type as a tag and then the case. Tags come from names, so a new case moves no other. */
+/** A sealed type as its case's {@link Tag}, and then the case. */
 final class SealedCodec implements Codec<Object> {
-  private record Case(int tag, Class<?> type, Codec<Object> codec) {}
+  private record Case(int tag, Codec<Object> codec) {}
 
   private final Map<Class<?>, Case> byType = new HashMap<>();
-  private final Map<Integer, Case> byTag = new HashMap<>();
+  private final Tags<Case> byTag;
 
   SealedCodec(Class<?> type, DerivedCodecs codecs) {
+    byTag = new Tags<>(type);
     addCases(type, codecs);
   }
 
@@ -20,16 +21,10 @@ final class SealedCodec implements Codec<Object> {
     for (Class<?> subtype : type.getPermittedSubclasses()) {
       if (subtype.isInterface()) {
         addCases(subtype, codecs);
-        continue;
-      }
-      // 14 bits, centred on zero, take two bytes.
-      int tag = Math.floorMod(subtype.getSimpleName().hashCode(), 16_381) - 8_190;
-      var added = new Case(tag, subtype, codecs.codecOf(subtype));
-      byType.put(subtype, added);
-      Case clash = byTag.put(tag, added);
-      if (clash != null && !clash.type.equals(subtype)) {
-        throw new IllegalArgumentException(
-            subtype + " and " + clash.type + " share a tag: rename one");
+      } else if (!byType.containsKey(subtype)) {
+        var added = new Case(Tags.of(subtype), codecs.codecOf(subtype));
+        byType.put(subtype, added);
+        byTag.add(added.tag, added);
       }
     }
   }
@@ -43,11 +38,6 @@ final class SealedCodec implements Codec<Object> {
 
   @Override
   public Object read(WireReader in) {
-    int tag = in.intNumber();
-    Case chosen = byTag.get(tag);
-    if (chosen == null) {
-      throw new MalformedException("unknown tag " + tag);
-    }
-    return chosen.codec.read(in);
+    return byTag.read(in).codec.read(in);
   }
 }

@@ -71,6 +71,31 @@ public final class WireReader {
     }
   }
 
+  /** Moves on to the tag of an added component, if one of the present record comes next. */
+  boolean enterAdded() {
+    int start = buffer.position();
+    if (buffer.remaining() < Short.BYTES
+        || buffer.get(start) != (byte) (WireWriter.ADDED >> Byte.SIZE)
+        || buffer.get(start + 1) != (byte) WireWriter.ADDED) {
+      return false;
+    }
+    buffer.position(start + Short.BYTES);
+    if (number() == depth) {
+      return true;
+    }
+    buffer.position(start);
+    return false;
+  }
+
+  /** Moves past some bytes that have their length in front, and returns a reader of them. */
+  WireReader section() {
+    int length = count();
+    var section = new WireReader(buffer.slice(buffer.position(), length));
+    section.depth = depth;
+    buffer.position(buffer.position() + length);
+    return section;
+  }
+
   void descend() {
     if (++depth > MAX_DEPTH) {
       throw new MalformedException("values nest deeper than " + MAX_DEPTH);

@@ -9,8 +9,15 @@ import java.util.Arrays;
 public final class WireWriter {
   private static final int MAX_VARINT_BYTES = 10;
 
+  /**
+   * Announces an added component. These two bytes are zero written the long way, which {@link
+   * #number} never does, and every value starts with a number. So no value is mistaken for it.
+   */
+  static final short ADDED = (short) 0x8000;
+
   private byte[] bytes = new byte[256];
   private int size;
+  private int depth;
 
   /** Writes a number in 1 to 10 bytes, fewer the nearer it is to zero. */
   public void number(long value) {
@@ -41,6 +48,30 @@ public final class WireWriter {
   /** What has been written, without a copy. */
   public ByteBuffer asBuffer() {
     return ByteBuffer.wrap(bytes, 0, size);
+  }
+
+  /**
+   * Writes an added component of the record that is being written. The depth says whose it is,
+   * since a record may end at the same byte as those around it.
+   */
+  <T> void added(int tag, Codec<T> codec, T value) {
+    var content = new WireWriter();
+    content.depth = depth;
+    codec.write(content, value);
+    reserve(Short.BYTES);
+    bytes[size++] = (byte) (ADDED >> Byte.SIZE);
+    bytes[size++] = (byte) ADDED;
+    number(depth);
+    number(tag);
+    bytes(content.toByteArray());
+  }
+
+  void descend() {
+    depth++;
+  }
+
+  void ascend() {
+    depth--;
   }
 
   private void reserve(int more) {

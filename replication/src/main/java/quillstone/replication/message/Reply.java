@@ -6,6 +6,7 @@ import quillstone.model.document.Change;
 import quillstone.model.document.Head;
 import quillstone.model.freshness.LogPosition;
 import quillstone.model.runtime.Disk.FileInfo;
+import quillstone.model.wire.Tag;
 import quillstone.replication.log.Cursors;
 
 /** A replica's answer to a {@link Request}. */
@@ -16,30 +17,39 @@ public sealed interface Reply {
    * @param clock the highest of the keys' clocks before they were raised
    * @param nodeClock the highest of any key's, from which to make the next guess
    */
+  @Tag(1)
   record Surveyed(List<Head> heads, long clock, long nodeClock) implements Reply {}
 
   /** Answers a {@link Request.Raise} or a {@link Request.Hello}. */
+  @Tag(2)
   record Done() implements Reply {}
 
   /** The changes are durable and searchable, and in the log by this position. */
+  @Tag(3)
   record Stored(LogPosition position) implements Reply {}
 
   /** The changes of the first keys asked for: at least one, and as many as fit a message. */
+  @Tag(4)
   record Bodies(List<Change> changes) implements Reply {}
 
   /** The log's heads up to {@code reached}. Some may be of other shards. */
+  @Tag(5)
   record Followed(List<PackedHeads> heads, LogPosition reached, Moment moment) implements Reply {}
 
   /** The position is not in the log: trimmed, or from a life that this disk does not remember. */
+  @Tag(6)
   record Gap() implements Reply {}
 
   /** The heads of the {@code finished} shards, or if there are none, a page of the first shard. */
+  @Tag(7)
   record Scanned(List<Head> heads, ShardSet finished, Moment moment) implements Reply {}
 
   /** A shard's files. */
+  @Tag(8)
   record Exported(long export, List<FileInfo> files, Moment moment) implements Reply {}
 
   /** Part of an exported file. It is empty if the export has lapsed or cannot be read. */
+  @Tag(9)
   record FileBytes(byte[] bytes) implements Reply {}
 
   /**
@@ -47,6 +57,7 @@ public sealed interface Reply {
    *
    * @param revision the latest that the replica knows
    */
+  @Tag(10)
   record Declined(Obstacle obstacle, long revision) implements Reply {}
 
   /**
@@ -58,9 +69,13 @@ public sealed interface Reply {
 
   /** Why a replica declined. */
   enum Obstacle {
+    @Tag(0)
     OTHER_VIEW,
+    @Tag(1)
     NOT_READY,
+    @Tag(2)
     BUSY,
+    @Tag(3)
     DISK_FULL
   }
 }

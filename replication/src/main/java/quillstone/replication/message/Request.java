@@ -4,6 +4,7 @@ import java.util.List;
 import quillstone.model.document.Change;
 import quillstone.model.document.Key;
 import quillstone.model.freshness.LogPosition;
+import quillstone.model.wire.Tag;
 
 /** What a replica may be asked. Each is safe to repeat. */
 public sealed interface Request {
@@ -15,40 +16,53 @@ public sealed interface Request {
 
   /** Why versions are being read, in order of the room that it will take. */
   enum Intent {
+    @Tag(0)
     READ,
+    @Tag(1)
     REMOVE,
+    @Tag(2)
     PUT
   }
 
   /** Reads the keys' versions and clocks, and raises the clocks to {@code clock}. */
+  @Tag(1)
   record Survey(Intent intent, List<Key> keys, long clock) implements FromCoordinator {}
 
   /** Raises the keys' clocks, after a survey whose guess was too low. */
+  @Tag(2)
   record Raise(List<Key> keys, long clock) implements FromCoordinator {}
 
   /** Makes the changes durable and searchable. */
+  @Tag(3)
   record Store(List<Change> changes) implements FromCoordinator {}
 
   /** Asks for the keys' current changes, bodies included. */
+  @Tag(4)
   record Read(List<Key> keys) implements FromCoordinator {}
 
   /** Asks only whether the peer is there, and in this view. */
+  @Tag(5)
   record Hello() implements FromPeer {}
 
   /** Asks for the heads that the peer's log holds after the position. */
+  @Tag(6)
   record Follow(LogPosition after, boolean toRecover) implements FromPeer {}
 
   /**
    * Asks for the heads of the scope's first shard after this id, and of more shards if they fit.
    */
+  @Tag(7)
   record Scan(String afterId) implements FromPeer {}
 
   /** Asks for changes that the sender lacks. */
+  @Tag(8)
   record Fetch(List<Key> keys) implements FromPeer {}
 
   /** Asks the peer to set aside the files of the scope's one shard. */
+  @Tag(9)
   record Export() implements FromPeer {}
 
   /** Asks for the next bytes of an exported file. */
+  @Tag(10)
   record ReadFile(long export, String name, long offset) implements FromPeer {}
 }

@@ -2,11 +2,15 @@ package quillstone.scatter.message;
 
 import quillstone.model.runtime.Protocol;
 import quillstone.model.wire.Codec;
+import quillstone.model.wire.Tag;
 
 /** A level of the query path. One node may be all three, so each listens on its own protocols. */
 public enum Level {
+  @Tag(0)
   COORDINATOR,
+  @Tag(1)
   RELAY,
+  @Tag(2)
   LEAF;
 
   private static final Codec<Request> REQUEST = Codec.of(Request.class);

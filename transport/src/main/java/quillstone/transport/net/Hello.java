@@ -14,7 +14,7 @@ import quillstone.model.wire.WireReader;
  */
 record Hello(NodeId from, NodeId to, Address address, Lane lane) {
   /** The version of everything that nodes send each other. It comes first, in every version. */
-  static final int WIRE_VERSION = 2;
+  static final int WIRE_VERSION = 3;
 
   private static final Codec<Hello> CODEC = Codec.of(Hello.class);
 
