@@ -87,7 +87,8 @@ final class LiveCluster implements AutoCloseable {
               ? RatisConsensus.open(logFolder(id), this, loop, wire, CONTROLLERS, faults.diskGate())
               : null;
       if (controls) {
-        Controller.start(loop, this, consensus, FOUNDING, ControlSettings.DEFAULT, meters);
+        Controller.start(
+            loop, this, consensus, CONTROLLERS, FOUNDING, ControlSettings.DEFAULT, meters);
       }
       var roles = controls ? List.of(Role.CONTROLLER, Role.DATA) : List.of(Role.COORDINATOR);
       var member = new Member(id, "rack of " + id, roles, id + ":1", "http://" + id);

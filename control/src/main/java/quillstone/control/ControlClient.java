@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import quillstone.control.client.Inspections;
@@ -20,6 +21,7 @@ import quillstone.control.state.Command;
 import quillstone.control.status.ClusterStatus;
 import quillstone.control.wire.Reply;
 import quillstone.control.wire.Request;
+import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Disk;
@@ -32,6 +34,7 @@ import quillstone.model.runtime.Network;
  */
 public final class ControlClient implements Controllers {
   private static final int MAX_WAITS = 3;
+  private static final int MAX_PROBLEMS = 3;
 
   private final Loop loop;
   private final Member self;
@@ -45,6 +48,7 @@ public final class ControlClient implements Controllers {
   private final Timer readTimes;
   private final Timer submitTimes;
   private final CompletableFuture<ClusterState> joined = new CompletableFuture<>();
+  private final List<Supplier<List<HealthProblem>>> problemSources = new CopyOnWriteArrayList<>();
   private volatile Supplier<List<String>> waits = List::of;
 
   private ControlClient(
@@ -86,7 +90,8 @@ public final class ControlClient implements Controllers {
 
   /**
    * Completes once the cluster exists and lists this node. Only {@link #watch}, {@link #status} and
-   * {@link #acceptLoss} may be called before. It fails if the disk does not belong here.
+   * {@link #acceptLoss} may be called before. It fails if the disk or the settings do not belong
+   * here.
    */
   public CompletableFuture<ClusterState> joined() {
     return joined;
@@ -117,6 +122,14 @@ public final class ControlClient implements Controllers {
     waits = sentences;
   }
 
+  /**
+   * Adds a source of this node's own reasons why health is not green, which every coordinator then
+   * shows. It is asked on this client's loop before each heartbeat, and must not block.
+   */
+  public void reportProblemsFrom(Supplier<List<HealthProblem>> source) {
+    problemSources.add(source);
+  }
+
   /** Asks who is alive and what the cluster is waiting for. Any one controller can answer. */
   public CompletableFuture<ClusterStatus> status(long timeoutNanos) {
     return onLoop(result -> inspections.begin(Request.Inspect::new, result, timeoutNanos));
@@ -125,6 +138,10 @@ public final class ControlClient implements Controllers {
   /** Tells the controllers that wait for lost entries to go on without them. */
   public CompletableFuture<ClusterStatus> acceptLoss(long timeoutNanos) {
     return onLoop(result -> inspections.begin(Request.AcceptLoss::new, result, timeoutNanos));
+  }
+
+  boolean isController(NodeId node) {
+    return link.controllers().contains(node);
   }
 
   CompletableFuture<Receipt> order(Command command, long timeoutNanos) {
@@ -153,9 +170,19 @@ public final class ControlClient implements Controllers {
             memory.latest(copy.memory()),
             copy.memory().position(),
             submissions.boot(),
-            waits.get().stream().limit(MAX_WAITS).toList()));
+            waits.get().stream().limit(MAX_WAITS).toList(),
+            link.controllers(),
+            problems()));
     memory.keep(copy.memory(), this::joinIfListed);
     loop.schedule(joined.isDone() ? settings.heartbeatNanos() : settings.retryNanos(), this::beat);
+  }
+
+  private List<HealthProblem> problems() {
+    return problemSources.stream()
+        .flatMap(source -> source.get().stream())
+        .sorted(HealthProblem.WORST_FIRST)
+        .limit(MAX_PROBLEMS)
+        .toList();
   }
 
   private void receive(NodeId from, Reply reply) {
@@ -165,6 +192,9 @@ public final class ControlClient implements Controllers {
       case Reply.Outcome outcome -> submissions.answered(outcome);
       case Reply.Inspection inspection -> inspections.answered(from, inspection);
       case Reply.Foreign(long cluster) -> refused(cluster);
+      case Reply.Misconfigured(String why) ->
+          // Settings never change in a process, so once it has joined this is about an earlier one.
+          joined.completeExceptionally(new IllegalStateException(why));
     }
     reads.finishThoseReached();
   }

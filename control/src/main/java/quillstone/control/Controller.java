@@ -11,6 +11,7 @@ import quillstone.control.log.Position;
 import quillstone.control.log.Standing;
 import quillstone.control.server.Attendance;
 import quillstone.control.server.Caretaker;
+import quillstone.control.server.ControllerGroup;
 import quillstone.control.server.LedgerMachine;
 import quillstone.control.server.Proposals;
 import quillstone.control.server.Publisher;
@@ -37,6 +38,7 @@ public final class Controller {
   private final Consensus consensus;
   private final ControlSettings settings;
   private final Attendance attendance;
+  private final ControllerGroup group;
   private final Publisher publisher;
   private final Proposals proposals;
   private final Caretaker caretaker;
@@ -49,6 +51,7 @@ public final class Controller {
       Loop loop,
       Network network,
       Consensus consensus,
+      List<NodeId> controllers,
       Founding founding,
       ControlSettings settings,
       MeterRegistry meters) {
@@ -59,6 +62,7 @@ public final class Controller {
     this.consensus = consensus;
     this.settings = settings;
     attendance = new Attendance(settings);
+    group = new ControllerGroup(self, controllers, attendance, settings);
     termsLed = meters.counter("quillstone.control.terms.led");
     publisher = new Publisher(replies, attendance);
     proposals = new Proposals(loop, self, consensus, settings, meters);
@@ -69,10 +73,12 @@ public final class Controller {
       Loop loop,
       Network network,
       Consensus consensus,
+      List<NodeId> controllers,
       Founding founding,
       ControlSettings settings,
       MeterRegistry meters) {
-    var controller = new Controller(loop, network, consensus, founding, settings, meters);
+    var controller =
+        new Controller(loop, network, consensus, controllers, founding, settings, meters);
     loop.execute(
         () -> {
           consensus.start(new LedgerMachine(step -> loop.execute(() -> controller.applied(step))));
@@ -85,7 +91,13 @@ public final class Controller {
     attendance.callRoll(publisher.ledger());
     proposals.tick();
     publisher.tick();
-    caretaker.tick(leads(), publisher.ledger());
+    boolean leading = leads();
+    Ledger ledger = publisher.ledger();
+    group.tick(leading || consensus.leader() != null);
+    if (leading && ledger != null) {
+      group.correctionsOf(ledger).forEach(proposals::add);
+    }
+    caretaker.tick(leading, ledger);
     loop.schedule(settings.heartbeatNanos(), this::tick);
   }
 
@@ -122,6 +134,16 @@ public final class Controller {
         caretaker.noteVeteran(from);
       } else if (leading) {
         replies.send(from, new Reply.Foreign(cluster));
+      }
+      return;
+    }
+    String objection = group.objectionTo(heartbeat);
+    if (objection != null) {
+      // Until a cluster exists, this controller may be the one that was told wrongly.
+      if (ledger == null) {
+        caretaker.noteObjection(objection);
+      } else {
+        replies.send(from, new Reply.Misconfigured(objection));
       }
       return;
     }
@@ -195,6 +217,6 @@ public final class Controller {
       waits.add(
           "controller " + self + " has no leader: it must reach a majority of the controllers");
     }
-    return new StatusReport(attendance).of(leader, ledger, waits);
+    return new StatusReport(attendance).of(leader, ledger, waits, group.problems(leader, waits));
   }
 }

@@ -23,11 +23,18 @@ import quillstone.model.cluster.ShardSet;
 public record Operator(ControlClient client) {
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /** Starts or stops moving all replicas off the node, and gives {@link #replicasOn} it. */
-  public CompletableFuture<Integer> drain(NodeId node, boolean draining) {
+  /**
+   * What the cluster needs a node for. It can be stopped for good once that is nothing.
+   *
+   * @param replicas how many it must keep, those that it is still handing over included
+   */
+  public record NodeDuties(int replicas, boolean controller) {}
+
+  /** Starts or stops moving all replicas off the node, and gives its duties. */
+  public CompletableFuture<NodeDuties> drain(NodeId node, boolean draining) {
     return client
         .order(new Command.Drain(node, draining), PATIENCE_NANOS)
-        .thenApply(receipt -> count(accepted(receipt).state(), node));
+        .thenApply(receipt -> duties(accepted(receipt).state(), node));
   }
 
   /** Lets the cluster take every kind of write, and no more of a backup. It is safe to repeat. */
@@ -35,8 +42,7 @@ public record Operator(ControlClient client) {
     return client.order(new Command.EndRestore(), PATIENCE_NANOS).thenAccept(Operator::accepted);
   }
 
-  /** How many replicas the node must keep, those that it is still handing over included. */
-  public CompletableFuture<Integer> replicasOn(NodeId node) {
+  public CompletableFuture<NodeDuties> dutiesOf(NodeId node) {
     return client
         .read(PATIENCE_NANOS)
         .thenApply(
@@ -44,7 +50,7 @@ public record Operator(ControlClient client) {
               if (state.members().stream().noneMatch(member -> member.id().equals(node))) {
                 throw new IllegalArgumentException("no node is named " + node);
               }
-              return count(state, node);
+              return duties(state, node);
             });
   }
 
@@ -101,12 +107,13 @@ public record Operator(ControlClient client) {
         .toList();
   }
 
-  private static int count(ClusterState state, NodeId node) {
-
-    return state.groups().list().stream()
-        .filter(group -> group.concerns(node))
-        .mapToInt(group -> group.shards().size())
-        .sum();
+  private NodeDuties duties(ClusterState state, NodeId node) {
+    int replicas =
+        state.groups().list().stream()
+            .filter(group -> group.concerns(node))
+            .mapToInt(group -> group.shards().size())
+            .sum();
+    return new NodeDuties(replicas, client.isController(node));
   }
 
   private static Receipt accepted(Receipt receipt) {

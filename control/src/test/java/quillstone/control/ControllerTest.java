@@ -20,8 +20,10 @@ import org.junit.jupiter.api.Test;
 import quillstone.control.Controllers.Receipt;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.ShardCommand;
+import quillstone.control.state.Command;
 import quillstone.control.status.ClusterStatus;
 import quillstone.control.wire.Reply;
+import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
@@ -88,6 +90,54 @@ class ControllerTest {
 
     assertThatThrownBy(joined::join).hasMessageContaining("belongs to cluster");
     assertThat(status(4).nodes()).hasSize(3);
+  }
+
+  @Test
+  void aNodeThatNamesOtherControllersIsRefusedAndNotListed() {
+    found(3, 12);
+
+    var joined =
+        start(member(4, 1, Role.CONTROLLER), List.of(CONTROLLER, node(4), node(5))).joined();
+    world.runFor(SECOND);
+
+    assertThat(joined).isCompletedExceptionally();
+    assertThatThrownBy(joined::join).hasMessageContaining("the cluster's are [c]");
+    assertThat(status(0).nodes()).noneMatch(node -> node.member().id().equals(node(4)));
+  }
+
+  @Test
+  void aNodeThatNamesOtherControllersDoesNotHelpToCreateTheCluster() {
+    startController(3, 12);
+    dataNodes(2, 3).forEach(this::start);
+    start(member(3, 3, Role.DATA, Role.CONTROLLER), List.of(CONTROLLER, node(3), node(4)));
+    world.runFor(3 * SECOND);
+
+    assertThat(client(1).joined()).isNotDone();
+    assertThat(status(1).waits()).anyMatch(wait -> wait.startsWith("n3 was given the controllers"));
+  }
+
+  @Test
+  void aStoredLedgerThatListsAnOutsiderAsAControllerIsCorrected() {
+    found(3, 12);
+    var outsider = new Command.Register(member(4, 1, Role.COORDINATOR, Role.CONTROLLER));
+    world.await(client(0).order(outsider, SECOND));
+    world.runFor(SECOND);
+
+    assertThat(client(0).state().members()).contains(member(4, 1, Role.COORDINATOR));
+  }
+
+  @Test
+  void everyNodeLearnsOfAnothersProblemWhileItLasts() {
+    found(3, 12);
+    var problems = new ArrayList<>(List.of(HealthProblem.red("the disk is full")));
+    client(2).reportProblemsFrom(() -> problems);
+    world.runFor(SECOND);
+    assertThat(status(0).problems()).containsExactly(HealthProblem.red("n2: the disk is full"));
+
+    problems.clear();
+    world.runFor(SECOND);
+
+    assertThat(status(0).problems()).isEmpty();
   }
 
   @Test
@@ -257,10 +307,20 @@ class ControllerTest {
     log = new SoloLog(boot.loop());
     var founding = new Founding(new Archive("archive", shards, Mapping.DEFAULT), dataNodes);
     Controller.start(
-        boot.loop(), boot.network(), log, founding, SETTINGS, new SimpleMeterRegistry());
+        boot.loop(),
+        boot.network(),
+        log,
+        List.of(CONTROLLER),
+        founding,
+        SETTINGS,
+        new SimpleMeterRegistry());
   }
 
   private ControlClient start(Member member) {
+    return start(member, List.of(CONTROLLER));
+  }
+
+  private ControlClient start(Member member, List<NodeId> controllers) {
     Boot boot = world.machine(member.id()).start();
     var client =
         ControlClient.start(
@@ -268,7 +328,7 @@ class ControllerTest {
             boot.network(),
             boot.disk(),
             member,
-            List.of(CONTROLLER),
+            controllers,
             SETTINGS,
             new SimpleMeterRegistry());
     clients.put(member.id(), client);

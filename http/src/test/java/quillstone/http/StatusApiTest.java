@@ -13,6 +13,7 @@ import quillstone.http.status.ClusterStatus;
 import quillstone.http.status.ClusterStatus.Node;
 import quillstone.http.status.FaultsApi;
 import quillstone.http.status.StatusApi;
+import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
@@ -25,6 +26,7 @@ class StatusApiTest {
 
   @AutoClose private final Served served;
   private final RawClient client;
+  private volatile List<HealthProblem> problems = List.of();
   private volatile List<Node> nodes =
       List.of(node("n1", true, ALL), node("n2", false, ALL), node("n3", true, ShardSet.of(0)));
 
@@ -32,7 +34,9 @@ class StatusApiTest {
     served = Served.starting();
     client = served.client;
     ClusterStatus status =
-        () -> completedFuture(new ClusterStatus.Snapshot(Served.ARCHIVE, nodes, List.of("w")));
+        () ->
+            completedFuture(
+                new ClusterStatus.Snapshot(Served.ARCHIVE, nodes, List.of("w"), problems));
     served.server.serve(StatusApi.routes(new NodeId("n1"), status));
     served.server.serve(StatusApi.metrics(() -> "up 1\n"));
   }
@@ -56,6 +60,19 @@ class StatusApiTest {
     assertThat(client.read().at("/status").asText()).isEqualTo("yellow");
     nodes = List.of(node("n1", true, ALL), node("n2", true, ALL), node("n3", true, ALL));
     assertThat(client.call("GET /_cluster/health").at("/status").asText()).isEqualTo("green");
+  }
+
+  @Test
+  void healthTakesTheColourOfItsWorstProblem() throws IOException {
+    problems = List.of(HealthProblem.yellow("y"));
+    assertThat(client.call("GET /_cluster/health").at("/status").asText()).isEqualTo("red");
+
+    nodes = List.of(node("n1", true, ALL), node("n2", true, ALL), node("n3", true, ALL));
+    assertThat(client.call("GET /_cluster/health").at("/status").asText()).isEqualTo("yellow");
+
+    problems = List.of(HealthProblem.yellow("w"), HealthProblem.red("r"));
+    assertThat(client.call("GET /_cluster/health").body())
+        .contains("\"status\":\"red\"", "\"warnings\":[\"r\",\"w\"]");
   }
 
   @Test

@@ -47,7 +47,8 @@ final class Membership {
               config.foundingNodes(),
               config.copysetsPerNode(),
               config.restoring());
-      Controller.start(loop, machine.network(), raft, founding, settings, machine.metrics());
+      Controller.start(
+          loop, machine.network(), raft, controllers, founding, settings, machine.metrics());
     }
     var disk = machine.disk(machine.folder().membership());
     var client =

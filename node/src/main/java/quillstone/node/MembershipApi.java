@@ -34,10 +34,10 @@ final class MembershipApi {
   /** For a coordinator that has joined. */
   static List<Route> afterJoining(Operator operator) {
     return List.of(
-        Route.of("PUT", DRAIN, Access.ADMIN, asked -> replicas(operator.drain(node(asked), true))),
+        Route.of("PUT", DRAIN, Access.ADMIN, asked -> duties(operator.drain(node(asked), true))),
         Route.of(
-            "DELETE", DRAIN, Access.ADMIN, asked -> replicas(operator.drain(node(asked), false))),
-        Route.of("GET", DRAIN, Access.ADMIN, asked -> replicas(operator.replicasOn(node(asked)))),
+            "DELETE", DRAIN, Access.ADMIN, asked -> duties(operator.drain(node(asked), false))),
+        Route.of("GET", DRAIN, Access.ADMIN, asked -> duties(operator.dutiesOf(node(asked)))),
         Route.of(
             "DELETE",
             "/_cluster/restoring",
@@ -63,8 +63,16 @@ final class MembershipApi {
     return new NodeId(name);
   }
 
-  private static CompletableFuture<Response> replicas(CompletableFuture<Integer> count) {
-    return answer(count, n -> Response.json(200, json -> json.writeNumberField("replicas", n)));
+  private static CompletableFuture<Response> duties(CompletableFuture<Operator.NodeDuties> result) {
+    return answer(
+        result,
+        duties ->
+            Response.json(
+                200,
+                json -> {
+                  json.writeNumberField("replicas", duties.replicas());
+                  json.writeBooleanField("controller", duties.controller());
+                }));
   }
 
   private static <T> CompletableFuture<Response> answer(

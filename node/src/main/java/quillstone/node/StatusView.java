@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.control.ControlClient;
 import quillstone.control.status.ClusterStatus.NodeStatus;
 import quillstone.http.status.ClusterStatus;
+import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Archive;
@@ -36,13 +37,17 @@ record StatusView(ControlClient control, Archive configured) implements ClusterS
                     status.nodes().stream()
                         .map(node -> view(node, placed, status.leader()))
                         .toList(),
-                    status.waits()))
+                    status.waits(),
+                    status.problems()))
         .exceptionally(
             _ ->
                 new Snapshot(
                     archive,
                     List.of(),
-                    List.of("No controller answers, so the state of the nodes is unknown.")));
+                    List.of(),
+                    List.of(
+                        HealthProblem.red(
+                            "No controller answers, so the state of the nodes is unknown."))));
   }
 
   private static Node view(NodeStatus node, Map<NodeId, ShardSet> placed, @Nullable NodeId leader) {

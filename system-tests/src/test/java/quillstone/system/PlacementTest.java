@@ -41,19 +41,28 @@ class PlacementTest {
     try (var cluster = new RunningCluster(folder, 3, 100);
         var clerk = new Clerk(cluster.http("n2"))) {
       clerk.awaitRounds(200);
-      assertThat(quillstone("drain", "--dir", folder, "n1").output()).contains("add a node first");
+      assertThat(quillstone("drain", "--dir", folder, "--replicas-only", "n1").output())
+          .contains("add a node first");
       assertThat(quillstone("drain", "--dir", folder, "n9").output()).contains("no node is named");
 
       quillstone("cluster", "add-node", "--dir", folder, "--rack", "r1").expectSuccess();
       awaitReplicas(cluster, "n4", 50);
-      assertThat(quillstone("drain", "--dir", folder, "n1").expectSuccess())
-          .contains("n1 holds no replicas");
+      var refusal = quillstone("drain", "--dir", folder, "n1");
+      assertThat(refusal.exitCode()).isNotZero();
+      assertThat(refusal.output()).contains("n1 is a controller");
+      assertThat(cluster.http("n2").get("/_cluster/health").text()).doesNotContain("draining");
+      assertThat(quillstone("drain", "--dir", folder, "--replicas-only", "n1").expectSuccess())
+          .contains("n1 holds no replicas", "must keep running");
+      cluster.awaitGreen("n2");
       cluster.kill("n1");
 
       awaitReplicas(cluster, "n4", 100);
-      cluster.awaitGreen("n2");
+      awaitHealth(cluster, "yellow", "controller n1 is away", "\"unassigned_shards\":0");
       clerk.awaitRounds(20);
       clerk.stopAndCheck(cluster.http("n4"));
+
+      cluster.kill("n3");
+      awaitHealth(cluster, "red", "has no leader", "controller n3 is away");
     }
   }
 
@@ -99,5 +108,16 @@ class PlacementTest {
   /** A marked replica rightly refuses to answer alone. */
   private static void awaitNoMarks(Http node) {
     await().atMost(PATIENCE).until(() -> node.metric("quillstone_control_marks") == 0);
+  }
+
+  private static void awaitHealth(RunningCluster cluster, String colour, String... words) {
+    await()
+        .atMost(PATIENCE)
+        .untilAsserted(
+            () -> {
+              var health = cluster.http("n4").get("/_cluster/health");
+              assertThat(health.json().get("status").asText()).isEqualTo(colour);
+              assertThat(health.text()).contains(words);
+            });
   }
 }

@@ -16,9 +16,11 @@ import quillstone.client.Response;
     name = "drain",
     description =
         "Moves all replicas off a node, and returns once it can be stopped for good. The moves go"
-            + " on if this command is interrupted.")
+            + " on if this command is interrupted. A controller can never be stopped for good, and is refused.")
 public final class DrainCommand implements Callable<Integer> {
   private static final Duration POLL = Duration.ofMillis(500);
+  private static final String REPLACEMENT =
+      "To retire its machine, start another under the same name with an empty folder.";
 
   @Mixin final Connection connection = new Connection();
 
@@ -28,10 +30,23 @@ public final class DrainCommand implements Callable<Integer> {
   @Option(names = "--cancel", description = "Let the node take its share again.")
   boolean cancel;
 
+  @Option(
+      names = "--replicas-only",
+      description = "Move the replicas off a controller, which must then keep running.")
+  boolean replicasOnly;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     String path = "/_cluster/drain/" + Request.escape(node);
     try (var client = connection.open()) {
+      boolean controller = !cancel && isController(client, path);
+      if (controller && !replicasOnly) {
+        throw new IOException(
+            node
+                + " is a controller, so it cannot be stopped for good. "
+                + REPLACEMENT
+                + " To move just its replicas, add --replicas-only.");
+      }
       int left =
           replicas(client.send(Request.write(cancel ? "DELETE" : "PUT", path, new byte[0])).join());
       if (cancel) {
@@ -46,8 +61,17 @@ public final class DrainCommand implements Callable<Integer> {
         Thread.sleep(POLL);
       }
       System.out.println(node + " holds no replicas.");
+      if (controller) {
+        System.out.println("It is still a controller, and must keep running. " + REPLACEMENT);
+      }
       return 0;
     }
+  }
+
+  private static boolean isController(Client client, String path) throws IOException {
+    return Connection.expectOk(client.send(Request.read(path)).join())
+        .path("controller")
+        .asBoolean();
   }
 
   /** A node that is down leaves the list once it is drained, and its name is then refused. */

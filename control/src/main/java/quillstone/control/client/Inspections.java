@@ -2,6 +2,7 @@ package quillstone.control.client;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -11,6 +12,7 @@ import java.util.stream.Stream;
 import quillstone.control.status.ClusterStatus;
 import quillstone.control.wire.Reply;
 import quillstone.control.wire.Request;
+import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Loop;
 
@@ -61,7 +63,7 @@ public final class Inspections {
     }
   }
 
-  /** The leader's picture is the best. Failing that, one that has the most nodes in it. */
+  /** The leader's picture is the best. Failing that, a follower's, or the one with most nodes. */
   private void finish(long number, Pending inspection) {
     pending.remove(number);
     SortedMap<NodeId, ClusterStatus> answers = inspection.answers;
@@ -70,14 +72,21 @@ public final class Inspections {
             .max(
                 Comparator.<Map.Entry<NodeId, ClusterStatus>, Boolean>comparing(
                         answer -> answer.getKey().equals(answer.getValue().leader()))
+                    .thenComparing(answer -> answer.getValue().leader() != null)
                     .thenComparingInt(answer -> answer.getValue().nodes().size()))
             .orElseThrow()
             .getValue();
-    Stream<String> ofUnsure =
+    List<String> ofUnsure =
         answers.values().stream()
             .filter(status -> status.leader() == null)
-            .flatMap(status -> status.waits().stream());
-    var waits = Stream.concat(ofUnsure, best.waits().stream()).distinct().toList();
-    inspection.result.complete(new ClusterStatus(best.leader(), best.nodes(), waits));
+            .flatMap(status -> status.waits().stream())
+            .toList();
+    var waits = Stream.concat(ofUnsure.stream(), best.waits().stream()).distinct().toList();
+    // A controller that is up, yet follows no leader, is no more help than one that is away.
+    var problems =
+        Stream.concat(best.problems().stream(), ofUnsure.stream().map(HealthProblem::yellow))
+            .distinct()
+            .toList();
+    inspection.result.complete(new ClusterStatus(best.leader(), best.nodes(), waits, problems));
   }
 }

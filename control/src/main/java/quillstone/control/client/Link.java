@@ -55,7 +55,7 @@ public final class Link {
     return self;
   }
 
-  List<NodeId> controllers() {
+  public List<NodeId> controllers() {
     return controllers;
   }
 

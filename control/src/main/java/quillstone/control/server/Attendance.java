@@ -8,6 +8,7 @@ import quillstone.control.ControlSettings;
 import quillstone.control.log.Position;
 import quillstone.control.state.Ledger;
 import quillstone.control.wire.Request;
+import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 
@@ -21,6 +22,7 @@ public final class Attendance {
     final Member member;
     final long boot;
     final List<String> waits;
+    final List<HealthProblem> problems;
     final long heardAtRoll;
     Position known;
 
@@ -28,6 +30,7 @@ public final class Attendance {
       member = heartbeat.member();
       boot = heartbeat.boot();
       waits = heartbeat.waits();
+      problems = heartbeat.problems();
       known = heartbeat.known();
       heardAtRoll = roll;
     }

@@ -1,5 +1,6 @@
 package quillstone.control.server;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ public final class Caretaker {
   private final Consumer<Command> propose;
   private boolean foundedThisTick;
   private @Nullable NodeId veteran;
+  private @Nullable String objection;
   private long ticksLed;
   private boolean busy;
   private List<NodeId> stranded = List.of();
@@ -67,6 +69,11 @@ public final class Caretaker {
     veteran = node;
   }
 
+  /** Notes why a node was left out, while there is no cluster that could turn it away. */
+  public void noteObjection(String why) {
+    objection = why;
+  }
+
   public void tick(boolean leading, @Nullable Ledger ledger) {
     foundedThisTick = false;
     ticksLed = leading ? ticksLed + 1 : 0;
@@ -90,12 +97,16 @@ public final class Caretaker {
       String creation =
           "the cluster is created once %d data nodes with empty folders are up, and %d are"
               .formatted(founding.dataNodes(), dataNodes().size());
-      return veteran == null
-          ? List.of(creation)
-          : List.of(
-              creation,
-              veteran
-                  + " belongs to a cluster that these controllers do not know: restore their folders");
+      var waits = new ArrayList<>(List.of(creation));
+      if (veteran != null) {
+        waits.add(
+            veteran
+                + " belongs to a cluster that these controllers do not know: restore their folders");
+      }
+      if (objection != null) {
+        waits.add(objection);
+      }
+      return waits;
     }
     return stranded.stream()
         .map(node -> "the replicas of " + node + " have nowhere to go: add a data node")

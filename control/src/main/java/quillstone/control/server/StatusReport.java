@@ -17,6 +17,7 @@ import quillstone.control.state.Ledger.Enrolment;
 import quillstone.control.status.ClusterStatus;
 import quillstone.control.status.ClusterStatus.NodeStatus;
 import quillstone.control.status.ReplicaReport;
+import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
@@ -31,13 +32,19 @@ public final class StatusReport {
     this.attendance = attendance;
   }
 
-  public ClusterStatus of(@Nullable NodeId leader, @Nullable Ledger ledger, List<String> waits) {
+  public ClusterStatus of(
+      @Nullable NodeId leader,
+      @Nullable Ledger ledger,
+      List<String> waits,
+      List<HealthProblem> ofControllers) {
+    List<HealthProblem> problems =
+        Stream.concat(ofControllers.stream(), problemsOfNodes()).toList();
     if (ledger == null) {
       List<NodeStatus> heard =
           attendance.alive().stream()
               .map(member -> describe(new Enrolment(member, false), ReplicaReport.NONE))
               .toList();
-      return new ClusterStatus(leader, heard, waits);
+      return new ClusterStatus(leader, heard, waits, problems);
     }
     Map<NodeId, ReplicaReport> replicas = replicas(ledger);
     List<NodeStatus> nodes =
@@ -61,7 +68,20 @@ public final class StatusReport {
           .limit(MAX_OF_A_KIND)
           .forEach(node -> all.add(describeAbsence(node.member().id())));
     }
-    return new ClusterStatus(leader, nodes, all);
+    return new ClusterStatus(leader, nodes, all, problems);
+  }
+
+  /** The worst come first, so that the limit cannot change the colour. */
+  private Stream<HealthProblem> problemsOfNodes() {
+    return attendance.alive().stream()
+        .flatMap(member -> problemsOf(member.id()))
+        .sorted(HealthProblem.WORST_FIRST)
+        .limit(MAX_OF_A_KIND);
+  }
+
+  private Stream<HealthProblem> problemsOf(NodeId node) {
+    return requireNonNull(attendance.of(node)).problems.stream()
+        .map(problem -> new HealthProblem(problem.severity(), node + ": " + problem.description()));
   }
 
   private static boolean holdsUpReceipts(NodeStatus node) {

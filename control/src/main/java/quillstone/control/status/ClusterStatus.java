@@ -3,6 +3,7 @@ package quillstone.control.status;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
@@ -13,8 +14,13 @@ import quillstone.model.cluster.ShardSet;
  * @param leader the controllers' leader, or null while there is none
  * @param nodes in order of name
  * @param waits what the cluster is waiting for, in sentences for an operator
+ * @param problems what keeps health from green, apart from replicas that do not serve
  */
-public record ClusterStatus(@Nullable NodeId leader, List<NodeStatus> nodes, List<String> waits) {
+public record ClusterStatus(
+    @Nullable NodeId leader,
+    List<NodeStatus> nodes,
+    List<String> waits,
+    List<HealthProblem> problems) {
   /**
    * One node.
    *

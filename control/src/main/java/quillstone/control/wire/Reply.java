@@ -32,4 +32,8 @@ public sealed interface Reply {
   /** The leader's word that the node's disk is from another cluster. */
   @Tag(5)
   record Foreign(long cluster) implements Reply {}
+
+  /** The node's settings do not fit the cluster, so it may not join. */
+  @Tag(6)
+  record Misconfigured(String why) implements Reply {}
 }

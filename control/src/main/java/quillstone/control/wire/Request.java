@@ -3,7 +3,9 @@ package quillstone.control.wire;
 import java.util.List;
 import quillstone.control.log.Memory;
 import quillstone.control.log.Position;
+import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
+import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Protocol;
 import quillstone.model.wire.Codec;
 import quillstone.model.wire.Tag;
@@ -18,9 +20,18 @@ public sealed interface Request {
    * @param memory may be ahead of {@code known}, since it outlasts a restart
    * @param boot the boot number that this process was given, or 0 before it has one
    * @param waits what the node's replicas are waiting for, in sentences for an operator
+   * @param controllers as the node was given them
+   * @param problems what the node knows of that keeps health from green
    */
   @Tag(1)
-  record Heartbeat(Member member, Memory memory, Position known, long boot, List<String> waits)
+  record Heartbeat(
+      Member member,
+      Memory memory,
+      Position known,
+      long boot,
+      List<String> waits,
+      List<NodeId> controllers,
+      List<HealthProblem> problems)
       implements Request {}
 
   /** Asks how far the log may be committed. */

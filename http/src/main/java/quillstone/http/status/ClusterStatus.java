@@ -2,6 +2,7 @@ package quillstone.http.status;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
@@ -16,8 +17,10 @@ public interface ClusterStatus {
    * The cluster at one moment.
    *
    * @param warnings sentences for the operator, such as what a recovery is waiting for
+   * @param problems warnings that also keep health from green
    */
-  record Snapshot(Archive archive, List<Node> nodes, List<String> warnings) {}
+  record Snapshot(
+      Archive archive, List<Node> nodes, List<String> warnings, List<HealthProblem> problems) {}
 
   /**
    * One member and its replicas.

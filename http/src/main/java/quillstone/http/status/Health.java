@@ -3,23 +3,28 @@ package quillstone.http.status;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import quillstone.http.status.ClusterStatus.Node;
 import quillstone.http.status.ClusterStatus.ReplicaState;
 import quillstone.http.status.ClusterStatus.Snapshot;
+import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Role;
 
 /** A snapshot of the cluster, summed up. */
 final class Health {
   /** From best to worst. */
   enum Colour {
-    /** Every replica is started. */
+    /** Every replica is started, and there is no {@link HealthProblem}. */
     GREEN,
     /** Every shard has a majority, so it takes writes. */
     YELLOW,
-    /** Some shard has none. */
+    /** Some shard has none, or a problem is as grave. */
     RED
   }
 
@@ -44,6 +49,19 @@ final class Health {
   }
 
   Colour colour() {
+    return snapshot.problems().stream()
+        .map(Health::colourOf)
+        .reduce(colourOfReplicas(), BinaryOperator.maxBy(Comparator.<Colour>naturalOrder()));
+  }
+
+  private static Colour colourOf(HealthProblem problem) {
+    return switch (problem.severity()) {
+      case YELLOW -> Colour.YELLOW;
+      case RED -> Colour.RED;
+    };
+  }
+
+  private Colour colourOfReplicas() {
     for (int shard = 0; shard < startedByShard.length; shard++) {
       if (2 * startedByShard[shard] <= assignedByShard[shard]) {
         return Colour.RED;
@@ -83,10 +101,18 @@ final class Health {
     json.writeNumberField("number_of_in_flight_fetch", 0);
     json.writeNumberField("task_max_waiting_in_queue_millis", 0);
     json.writeArrayFieldStart("warnings");
-    for (String warning : snapshot.warnings()) {
+    for (String warning : warnings()) {
       json.writeString(warning);
     }
     json.writeEndArray();
+  }
+
+  private List<String> warnings() {
+    Stream<String> problems =
+        snapshot.problems().stream()
+            .sorted(HealthProblem.WORST_FIRST)
+            .map(HealthProblem::description);
+    return Stream.concat(problems, snapshot.warnings().stream()).distinct().toList();
   }
 
   private int replicas(ReplicaState state) {

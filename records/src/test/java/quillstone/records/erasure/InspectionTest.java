@@ -145,6 +145,7 @@ class InspectionTest {
                         drained.contains(m.id().name()),
                         ReplicaReport.NONE))
             .toList();
-    return CompletableFuture.completedFuture(new ClusterStatus(new NodeId("n1"), nodes, List.of()));
+    return CompletableFuture.completedFuture(
+        new ClusterStatus(new NodeId("n1"), nodes, List.of(), List.of()));
   }
 }

@@ -71,6 +71,7 @@ public final class SimNode {
           loop,
           boot.network(),
           cluster.register().join(member.id(), loop),
+          shape.withRole(Role.CONTROLLER),
           new Founding(archive, shape.founders()),
           shape.control(),
           meters);
