@@ -15,6 +15,7 @@ final class Call {
   /** Attempts that reach a server. Those that cannot even connect cost nothing, and don't count. */
   private static final int MAX_ATTEMPTS = 3;
 
+  private static final int NOT_FOUND = 404;
   private static final int UNAVAILABLE = 503;
   private static final int TOO_MANY_REQUESTS = 429;
 
@@ -141,6 +142,13 @@ final class Call {
 
     @Override
     public void answered(Response response) {
+      // From the cluster, 503 says that nothing was written and 404 can acknowledge a delete. A
+      // proxy sends the first after a reset, and the second when it has no route.
+      boolean vouches = response.status() == UNAVAILABLE || response.status() == NOT_FOUND;
+      if (!isRead() && vouches && !response.isFromCluster()) {
+        failed("status " + response.status() + " came from something other than the cluster", true);
+        return;
+      }
       long nowNanos = System.nanoTime();
       out.remove(this);
       delivered++;

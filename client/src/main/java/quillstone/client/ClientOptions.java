@@ -1,5 +1,7 @@
 package quillstone.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.ByteArrayInputStream;
@@ -73,9 +75,21 @@ public record ClientOptions(
             certificate == null
                 ? tls
                 : SslContextBuilder.forClient()
-                    .trustManager(new ByteArrayInputStream(Files.readAllBytes(certificate)))
+                    .trustManager(new ByteArrayInputStream(readText(certificate).getBytes(UTF_8)))
                     .build())
-        .withApiKey(keyFile == null ? apiKey : Files.readString(keyFile).strip());
+        .withApiKey(keyFile == null ? apiKey : readKey(keyFile));
+  }
+
+  private static String readKey(Path file) throws IOException {
+    String key = readText(file).strip();
+    if (!key.matches("[\\p{Graph}&&[^\"']]+")) {
+      throw new IOException(file + " must hold an API key and nothing else, in UTF-8");
+    }
+    return key;
+  }
+
+  private static String readText(Path file) throws IOException {
+    return new String(Files.readAllBytes(file), UTF_8).replaceFirst("^\uFEFF", "");
   }
 
   /** Leaves out the API key. */

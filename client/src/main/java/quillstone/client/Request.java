@@ -25,7 +25,7 @@ public record Request(Kind kind, String method, String target, byte[] body, Dura
   public enum Kind {
     /** Changes nothing, so it is hedged when slow and sent again after a failure. */
     READ,
-    /** Sent again only if it never left the client, or was refused with a 503. */
+    /** Sent again only if it never left the client, or the cluster itself refused it with a 503. */
     WRITE
   }
 
@@ -72,6 +72,16 @@ public record Request(Kind kind, String method, String target, byte[] body, Dura
 
   /** Escapes any text for use as one path segment or one parameter value. */
   public static String escape(String text) {
-    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+    String escaped = URLEncoder.encode(wellFormed(text), UTF_8).replace("+", "%20");
+    // A proxy would resolve these two against the rest of the path.
+    return text.equals(".") || text.equals("..") ? escaped.replace(".", "%2E") : escaped;
+  }
+
+  /** Encoding would turn half a surrogate pair into "?", and so one id into another. */
+  private static String wellFormed(String text) {
+    if (!UTF_8.newEncoder().canEncode(text)) {
+      throw new IllegalArgumentException("the text has half of a surrogate pair");
+    }
+    return text;
   }
 }

@@ -16,6 +16,20 @@ public record Response(int status, byte[] body) {
     return status / 100 == 2;
   }
 
+  /**
+   * Whether the body is the API's own error, or its answer about one document. A proxy or a load
+   * balancer in between can send any status, but not such a body.
+   */
+  boolean isFromCluster() {
+    try {
+      JsonNode fields = JSON.readTree(body);
+      return fields.has("_id")
+          || (fields.at("/error/type").isTextual() && fields.path("status").asInt() == status);
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   public String text() {
     return new String(body, UTF_8);
   }

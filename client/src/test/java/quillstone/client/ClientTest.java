@@ -1,5 +1,6 @@
 package quillstone.client;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -11,6 +12,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,10 +23,15 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class ClientTest {
   private static final byte[] SOURCE = "{}".getBytes(UTF_8);
+  private static final String REFUSAL =
+      "{\"error\":{\"type\":\"unavailable_shards_exception\"},\"status\":503}";
   private static final HttpHandler SILENCE = _ -> {};
   private static final HttpHandler HANG_UP = HttpExchange::close;
 
@@ -89,7 +97,7 @@ class ClientTest {
 
   @Test
   void aRefusedWriteGoesElsewhereButOneInDoubtDoesNot() throws IOException {
-    connectToThreeThatInTurn(status(503), HANG_UP, status(200));
+    connectToThreeThatInTurn(reply(503, REFUSAL), HANG_UP, status(200));
 
     assertThat(failure(client.put("a", SOURCE)).sent()).as("the 503 must not be shown").isTrue();
     assertThat(received).hasSize(2);
@@ -110,6 +118,44 @@ class ClientTest {
     assertThat(IntStream.range(0, 20).map(_ -> client.put("a", SOURCE).join().status()))
         .containsOnly(201);
     assertThat(failure(client.sendTo(1, Request.read("/"))).sent()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"", "upstream connect error", "{\"error\":{\"code\":503},\"status\":503}", "[]"})
+  void aWriteThatAProxyAnswersWith503IsInDoubt(String body) throws IOException {
+    connectToThreeThatInTurn(reply(503, body), reply(503, body), status(200));
+
+    assertThat(failure(client.put("a", SOURCE)).sent()).isTrue();
+    assertThat(received).hasSize(1);
+    assertThat(client.get("a").join().status()).as("a read goes elsewhere").isEqualTo(200);
+  }
+
+  @Test
+  void onlyTheClustersOwn404AcknowledgesADelete() throws IOException {
+    connectToThreeThatInTurn(reply(404, "<html>"), reply(404, "{\"_id\":\"a\"}"));
+
+    assertThat(failure(client.delete("a"))).hasMessageContaining("404");
+    assertThat(client.delete("a").join().status()).isEqualTo(404);
+  }
+
+  @Test
+  void noIdIsEscapedIntoAnother() {
+    assertThat(Request.escape("..")).isEqualTo("%2E%2E");
+    assertThat(catchThrowable(() -> Request.escape("a\ud800"))).hasMessageContaining("surrogate");
+  }
+
+  @Test
+  void aKeyFileIsReadAsAnEditorSavesIt(@TempDir Path folder) throws IOException {
+    var options = ClientOptions.of(List.of(URI.create("http://127.0.0.1:1")));
+    Path file = Files.writeString(folder.resolve("key"), "\uFEFF0a1b\r\n");
+    assertThat(options.withCredentials(null, file).apiKey()).isEqualTo("0a1b");
+
+    for (byte[] bad : List.of("0a1b".getBytes(UTF_16), "\"0a1b\"".getBytes(UTF_8), new byte[0])) {
+      Files.write(file, bad);
+      assertThat(catchThrowable(() -> options.withCredentials(null, file)))
+          .hasMessageContaining("must hold an API key");
+    }
   }
 
   @Test
@@ -156,6 +202,14 @@ class ClientTest {
   private static HttpHandler status(int status) {
     return exchange -> {
       exchange.sendResponseHeaders(status, -1);
+      exchange.close();
+    };
+  }
+
+  private static HttpHandler reply(int status, String body) {
+    return exchange -> {
+      exchange.sendResponseHeaders(status, 0);
+      exchange.getResponseBody().write(body.getBytes(UTF_8));
       exchange.close();
     };
   }

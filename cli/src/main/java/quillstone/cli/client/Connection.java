@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import quillstone.cli.cluster.ClusterFile;
 import quillstone.cli.text.Terminal;
-import quillstone.cli.text.TextLines;
 import quillstone.client.Client;
 import quillstone.client.ClientOptions;
 import quillstone.client.Response;
@@ -51,16 +50,7 @@ public final class Connection {
         dir != null
             ? ClusterFile.clientOptions(dir)
             : ClientOptions.of(urls == null ? DEFAULT_URLS : urls).withCollection(collection);
-    options = options.withCredentials(certificate, null);
-    return new Client(apiKeyFile == null ? options : options.withApiKey(readKey(apiKeyFile)));
-  }
-
-  private static String readKey(Path file) throws IOException {
-    String key = String.join("\n", TextLines.readAll(file)).strip();
-    if (!key.matches("\\p{Graph}+")) {
-      throw new IOException(file + " must hold an API key and nothing else");
-    }
-    return key;
+    return new Client(options.withCredentials(certificate, apiKeyFile));
   }
 
   /** The body of a good response. Any other becomes a failure with the server's reason. */
