@@ -1,5 +1,6 @@
 package quillstone.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +10,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.http.RawClient.Reply;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Version;
@@ -82,6 +84,75 @@ class DocumentApiTest {
     assertThat(many.at("/docs/0").has("found")).isFalse();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"12e3", "1.50", "1E2", "-0", "0.0000001", "12345678901234567890123"})
+  void anIdGivenAsANumberKeepsItsSpelling(String id) throws IOException {
+    Reply put = client.call("POST /archive/_bulk", "{'index':{'_id':" + id + "}}\n{}\n");
+
+    assertThat(put.at("/items/0/index/_id").asText()).isEqualTo(id);
+    assertThat(client.call("GET /archive/_doc/" + id).status()).isEqualTo(200);
+    assertThat(client.call("GET /archive/_mget", "{'ids':[" + id + "]}").body())
+        .contains("\"found\":true");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/x", "x/", "x//", "//x", "%C0%AFx", "x%-0", "x%+1", "%ED%A0%80"})
+  void noUrlNamesAnotherIdThanItSpells(String id) throws IOException {
+    client.call("PUT /archive/_doc/x", "{}");
+
+    assertThat(client.call("POST /archive/_takedown/" + id).status()).isEqualTo(400);
+    assertThat(client.call("DELETE /archive/_doc/" + id).status()).isEqualTo(400);
+    assertThat(client.call("PUT /archive/_doc/" + id, "{}").status()).isEqualTo(400);
+    assertThat(client.call("GET /archive/_doc/" + id).status()).isEqualTo(400);
+    assertThat(client.call("GET //archive/_doc/x").at("/_version").asInt()).isEqualTo(1);
+  }
+
+  @Test
+  void anOverlongByteSequenceIsNotTheIdThatItWouldDecodeTo() throws IOException {
+    byte[] overlongX = "{\"takedown\":{\"_id\":\"\u00c1\u00b8\"}}\n".getBytes(ISO_8859_1);
+
+    assertThat(client.call("POST /archive/_bulk", overlongX).reason()).contains("not UTF-8");
+    assertThat(client.call("PUT /archive/_doc/x", "{}").status()).isEqualTo(201);
+  }
+
+  @Test
+  void optionsThatAreUnsetOrAskForWhatWeDoAnywayAreTaken() throws IOException {
+    String unset =
+        "'routing':null,'version':null,'version_type':null,'if_seq_no':null,'pipeline':null";
+    Reply bulk =
+        client.call(
+            "POST /archive/_bulk/?refresh&wait_for_active_shards=2&pipeline=_none",
+            """
+            {'index':{'_id':'a','_index':null,'require_alias':false,'retry_on_conflict':3,%1$s}}
+            {}
+            {'create':{'_id':null,%1$s}}
+            {}
+            {'create':{'_id':'a'}}
+            {}
+            {'delete':{'_id':'b',%1$s}}
+            {'takedown':{'_id':'c','reason':null,%1$s}}
+            {'takedown':{'_id':'a','version':1}}
+            {'delete':{'_id':'a','if_seq_no':1}}
+            {'index':{'_id':'a','pipeline':'redact'}}
+            {}
+            """
+                .formatted(unset));
+    assertThat(bulk.at("/items").findValuesAsText("status"))
+        .isEqualTo(List.of("201 201 400 404 200 400 400 400".split(" ")));
+    assertThat(client.call("POST /archive/_doc?op_type=create", "{}").status()).isEqualTo(201);
+    Reply many =
+        client.call("POST /archive/_mget", "{'ids':['b'],'docs':[{'_id':'a','routing':null}]}");
+    assertThat(many.at("/docs").findValuesAsText("_id")).containsExactly("b", "a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/archive/_doc/1", "/archive/_doc/2", "/archive/_search", "/nothing/at"})
+  void noCacheMayKeepAnAnswer(String path) throws IOException {
+    client.call("PUT /archive/_doc/1", "{}");
+
+    assertThat(client.call("GET " + path).headers()).containsEntry("cache-control", "no-store");
+  }
+
   @Test
   void aBadItemOfABulkFailsAlone() throws IOException {
     Reply reply =
@@ -130,6 +201,13 @@ class DocumentApiTest {
           PUT /archive/_doc/1?op_type=create | {} | [create]
           PUT /archive/_doc/1?if_seq_no=1 | {} | [if_seq_no]
           PUT /archive/_doc/1?timeout=soon | {} | [soon]
+          PUT /archive/_doc/1?refresh=soon | {} | [refresh]
+          PUT /archive/_doc/1?wait_for_active_shards=all | {} | [wait_for_active_shards]
+          PUT /archive/_doc/1?require_alias=true | {} | [require_alias]
+          POST /archive/_bulk?pipeline=redact | {'index':{'_id':1}}~{}~ | [pipeline]
+          GET /archive/_doc/1?realtime=maybe | `` | [realtime]
+          GET /archive/_doc/1?preference=_shards:0 | `` | [preference]
+          POST /archive/_mget | {'docs':[{'_id':1,'version':2}]} | [version]
           POST /archive/_takedown/1 | {'why':'x'} | [why]
           POST /archive/_bulk | {'index':{'_id':1}}~{} | newline
           POST /archive/_bulk | {'index':{'_id':1}}~{}~{'index':~{}~ | [line 3] is not valid JSON

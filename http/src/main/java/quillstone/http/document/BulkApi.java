@@ -41,11 +41,12 @@ public final class BulkApi {
     return List.of(
         Route.of("POST PUT", "/_bulk /{index}/_bulk", Access.WRITE, this::bulk)
             .orWith(Access.TAKEDOWN)
-            .taking(WriteApi.PARAMETERS)
+            .taking(WriteOptions.PARAMETERS)
             .withBodyUpTo(BODY_BYTES));
   }
 
   private CompletableFuture<Response> bulk(Request request) {
+    WriteOptions.checkUrl(request.parameters());
     List<Item> items =
         parser.parse(request.body(), request.parameters().text("index"), request.caller());
     var writes = new ArrayList<Write>(items.size());

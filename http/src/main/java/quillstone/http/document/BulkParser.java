@@ -73,9 +73,11 @@ final class BulkParser {
       index = options.node("_index") == null ? defaultIndex : options.text("_index");
       Names.requireIndex(archive, index);
       caller.require(action.equals("takedown") ? Access.TAKEDOWN : Access.WRITE);
+      WriteOptions.checkAction(options);
       Write write =
           switch (action) {
             case "index" -> writes.put(id, options, source);
+            case "create" -> writes.create(id, options, source);
             case "delete" -> Writes.delete(id, options);
             case "takedown" -> Writes.takedown(id, options, caller);
             default ->

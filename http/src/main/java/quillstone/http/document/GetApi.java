@@ -1,7 +1,6 @@
 package quillstone.http.document;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,19 +80,26 @@ public final class GetApi {
   private List<Wanted> parseMany(Parameters url, Options body) {
     SourceChoice source = SourceChoice.ALL.overriddenBy(url);
     var wanted = new ArrayList<Wanted>();
-    for (JsonNode node : body.nodes("docs")) {
-      Options doc = Options.of("docs", node);
-      String index = doc.node("_index") == null ? url.text("index") : doc.text("_index");
-      wanted.add(wanted(index, doc.text("_id"), source.overriddenBy(doc)));
-      doc.finish();
-    }
-    for (String id : body.texts("ids")) {
-      wanted.add(wanted(url.text("index"), id, source));
+    // Answers are matched to requests by their place, so the two lists keep the body's order.
+    for (String key : body.otherKeys()) {
+      if (key.equals("ids")) {
+        body.texts(key).forEach(id -> wanted.add(wanted(url.text("index"), id, source)));
+      } else if (key.equals("docs")) {
+        body.nodes(key).forEach(doc -> wanted.add(wanted(url, Options.of(key, doc), source)));
+      }
     }
     body.finish();
     if (wanted.isEmpty() || wanted.size() > MAX_IDS) {
       throw ApiException.badRequest("[mget] takes from 1 to " + MAX_IDS + " [ids] or [docs]");
     }
+    return wanted;
+  }
+
+  private Wanted wanted(Parameters url, Options doc, SourceChoice source) {
+    WriteOptions.requireAbsent(doc, List.of("routing", "version", "version_type"));
+    String index = doc.node("_index") == null ? url.text("index") : doc.text("_index");
+    Wanted wanted = wanted(index, doc.text("_id"), source.overriddenBy(doc));
+    doc.finish();
     return wanted;
   }
 
@@ -103,6 +109,12 @@ public final class GetApi {
   }
 
   private CompletableFuture<List<Outcome>> read(Request request, List<Wanted> wanted) {
+    var _ = request.parameters().flag("realtime", true);
+    var _ = request.parameters().flag("refresh", false);
+    // This one would leave out the documents of other shards.
+    if (request.parameters().text("preference", "").startsWith("_shards:")) {
+      throw ApiException.badRequest("parameter [preference] does not support [_shards]");
+    }
     return documents.get(
         wanted.stream().map(Wanted::id).toList(), Timeouts.remainingNanos(request, wanted.size()));
   }

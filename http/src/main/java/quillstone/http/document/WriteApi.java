@@ -18,10 +18,7 @@ import quillstone.model.schema.Archive;
 
 /** The put, delete and takedown of one document. */
 public final class WriteApi {
-  /** {@code refresh} changes nothing: an acknowledged write is already searchable. */
-  static final String PARAMETERS = "timeout refresh";
-
-  private static final String VERSIONED = PARAMETERS + " version version_type";
+  private static final String VERSIONED = WriteOptions.PARAMETERS + " version version_type";
 
   private static final Response OVERLOADED =
       ApiException.overloaded("the cluster is past its capacity: try again shortly").toResponse();
@@ -44,7 +41,7 @@ public final class WriteApi {
         putRoute("POST", "/{index}/_doc"),
         Route.of("DELETE", "/{index}/_doc/{id}", Access.WRITE, this::delete).taking(VERSIONED),
         Route.of("POST", "/{index}/_takedown/{id}", Access.TAKEDOWN, this::takedown)
-            .taking(PARAMETERS));
+            .taking(WriteOptions.PARAMETERS));
   }
 
   private Route putRoute(String methods, String path) {
@@ -68,8 +65,11 @@ public final class WriteApi {
 
   private CompletableFuture<Response> parseAndPut(Request request) {
     Parameters url = checked(request);
-    var _ = url.choice("op_type", "index");
-    return submit(request, writes.put(url.text("id"), url, request.body()));
+    boolean create = url.choice("op_type", "index", "create").equals("create");
+    String id = url.text("id");
+    return submit(
+        request,
+        create ? writes.create(id, url, request.body()) : writes.put(id, url, request.body()));
   }
 
   private CompletableFuture<Response> delete(Request request) {
@@ -87,6 +87,7 @@ public final class WriteApi {
 
   private Parameters checked(Request request) {
     Names.requireIndex(archive, request.parameters().text("index"));
+    WriteOptions.checkUrl(request.parameters());
     return request.parameters();
   }
 

@@ -1,6 +1,7 @@
 package quillstone.http.document;
 
 import java.time.Instant;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.input.Names;
@@ -38,12 +39,21 @@ final class Writes {
     return new Write(Action.PUT, checkedId, version, source);
   }
 
+  /** A put that must not replace a document, which we can promise only of a new random id. */
+  Write create(@Nullable String id, Values options, byte[] source) {
+    if (id != null) {
+      throw ApiException.badRequest("[create] with an id is not supported: use [index]");
+    }
+    return put(null, options, source);
+  }
+
   static Write delete(@Nullable String id, Values options) {
     return new Write(Action.DELETE, Names.requireId(id), externalVersion(options), new byte[0]);
   }
 
   /** A takedown, whose body is its receipt. */
   static Write takedown(@Nullable String id, Values options, Caller caller) {
+    WriteOptions.requireAbsent(options, List.of("version", "version_type"));
     try {
       return new Receipt(Instant.now(), options.text("reason", ""), caller.name(), null)
           .takedown(Names.requireId(id));

@@ -1,13 +1,13 @@
 package quillstone.http.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectReader;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -18,21 +18,12 @@ import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.server.ApiException;
 import quillstone.http.server.Values;
-import quillstone.model.schema.Json;
 
 /**
  * A JSON object that remembers which keys were asked for, so that {@link #finish} can refuse the
  * rest. A null counts as absent.
  */
 public final class Options implements Values {
-  private static final ObjectReader TREES =
-      JsonMapper.builder(Json.FACTORY.copy())
-          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
-          .build()
-          .readerFor(JsonNode.class);
-
   private final String name;
   private final ObjectNode object;
   private final Set<String> asked = new HashSet<>();
@@ -44,8 +35,12 @@ public final class Options implements Values {
 
   /** Reads a JSON object. No bytes at all count as an empty one. */
   public static Options parse(String name, byte[] bytes) {
+    // Jackson would read an overlong sequence as the character that it is not.
+    if (!ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes), UTF_8)) {
+      throw notJson(name, "it is not UTF-8");
+    }
     try {
-      JsonNode tree = TREES.readTree(bytes);
+      JsonNode tree = JsonTrees.read(bytes);
       return tree.isMissingNode() ? empty(name) : of(name, tree);
     } catch (JsonProcessingException e) {
       throw notJson(name, e.getOriginalMessage());

@@ -11,6 +11,7 @@ import io.netty.buffer.ByteBufOutputStream;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
@@ -58,8 +59,10 @@ record Renderer(ByteBufAllocator allocator, boolean pretty) {
     rendered
         .headers()
         .add(HttpHeaderNames.CONTENT_TYPE, response.contentType())
+        // A cache in between would go on serving a document that has been taken down.
+        .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
         .addInt(HttpHeaderNames.CONTENT_LENGTH, content.readableBytes());
-    response.headers().forEach(rendered.headers()::add);
+    response.headers().forEach(rendered.headers()::set);
     return rendered;
   }
 

@@ -45,6 +45,9 @@ final class RouteTable {
     }
 
     Parameters bind(Target target) {
+      if (path.endsWith("{id}") && target.path().endsWith("/")) {
+        throw Target.unescapedSlash(target.path());
+      }
       for (String name : target.query().keySet()) {
         if (!route.parameters().contains(name) && !ALWAYS_ACCEPTED.contains(name)) {
           throw ApiException.badRequest(

@@ -10,13 +10,20 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /** A request's URL, decoded. Of a repeated parameter the last counts. */
 record Target(String path, List<String> segments, Map<String, String> query) {
+  private static final Pattern EMPTY_SEGMENT = Pattern.compile("[^/]//");
+
   /** Parses a URL in which each character stands for one byte, as Netty gives it. */
   static Target parse(String url) {
     int mark = url.indexOf('?');
     String path = mark < 0 ? url : url.substring(0, mark);
+    // Leading slashes come of joining a base URL to a path. Others may be part of an id.
+    if (EMPTY_SEGMENT.matcher(path).find()) {
+      throw unescapedSlash(path);
+    }
     var segments = new ArrayList<String>();
     for (String segment : segmentsOf(path)) {
       segments.add(decode(segment.replace("+", "%2B")));
@@ -37,6 +44,11 @@ record Target(String path, List<String> segments, Map<String, String> query) {
     var segments = new ArrayList<>(List.of(path.split("/", -1)));
     segments.removeIf(String::isEmpty);
     return segments;
+  }
+
+  static ApiException unescapedSlash(String path) {
+    return ApiException.badRequest(
+        "the path [" + path + "] has an empty segment: write a slash in an id as %2F");
   }
 
   /** Strict, or two ids with different bad bytes would name one document. */
