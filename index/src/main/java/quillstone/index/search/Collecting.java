@@ -39,7 +39,7 @@ final class Collecting {
   Collecting(Archive archive, Task.Rank task, HeldMemory memory, BooleanSupplier abandoned) {
     search = task.search();
     query = new LuceneQuery(archive, search.query(), task.statistics(), abandoned);
-    best = new BestHits(archive.mapping(), search, task.floor());
+    best = new BestHits(archive.mapping(), search, task.floor().score());
     facets =
         search.facets().stream()
             .map(facet -> new FacetCounts(archive.mapping(), facet, memory))

@@ -80,7 +80,7 @@ final class Ranking implements Tally {
     if (matches == null) {
       return collecting().finding(hits);
     }
-    boolean all = hits.size() < task.search().limit() && task.floor() == 0;
+    boolean all = hits.size() < task.search().limit() && task.floor().score() == 0;
     return new Finding.Ranked(hits, hits.size(), all, List.of());
   }
 

@@ -8,11 +8,15 @@ public sealed interface Task {
   /**
    * Finds the best hits, and answers with {@link Finding.Ranked}.
    *
-   * @param floor when sorting by score, hits that score below it are not wanted; 0 for no floor. It
-   *     changes no count and no facet.
+   * @param floor when sorting by score, the hits after it are not wanted. It changes no count and
+   *     no facet.
    */
   @Tag(1)
-  record Rank(Search search, Statistics statistics, float floor) implements Task {
+  record Rank(Search search, Statistics statistics, ScoreFloor floor) implements Task {
+    public Rank(Search search, Statistics statistics, float lowestScore) {
+      this(search, statistics, ScoreFloor.of(lowestScore));
+    }
+
     public Rank narrowedTo(int limit, float higherFloor) {
       var shorter =
           new Search(
@@ -23,7 +27,7 @@ public sealed interface Task {
               search.countUpTo(),
               search.facets(),
               search.fetch());
-      return new Rank(shorter, statistics, Math.max(floor, higherFloor));
+      return new Rank(shorter, statistics, floor.max(ScoreFloor.of(higherFloor)));
     }
   }
 

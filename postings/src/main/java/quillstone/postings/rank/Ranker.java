@@ -30,7 +30,7 @@ public final class Ranker {
     Scorer scorer =
         new ScorerCompiler(fields, task.statistics(), outline).compile(task.search().query(), 1);
     var bounds = new BoundCompiler(scorer, segments);
-    var top = new TopMatches(task.search().limit(), task.floor());
+    var top = new TopMatches(task.search().limit(), task.floor().score());
     var verifier = new Verifier(scope, scorer, bounds, top, abandoned);
     // Any order would be right. This one spends little before the bar is high, and once the rarest
     // word of a conjunction is spent, the passes of the others have nothing to do.

@@ -61,7 +61,7 @@ final class Round implements Gather.Listener {
     // Whatever a short list or a floor left out ranks below every hit that is here.
     boolean mayLackHits =
         task instanceof Task.Rank rank
-            && (floor() < Math.max(rank.floor(), all.floor())
+            && (floor() < Math.max(rank.floor().score(), all.floor())
                 || (all.cut() && all.hits().size() < rank.search().limit()));
     if (!mayLackHits || all.finding() instanceof Finding.Rejected) {
       exact = all;

@@ -91,7 +91,7 @@ public final class BruteForce {
     List<Value> after = search.after();
     return new Finding.Ranked(
         hits.stream()
-            .filter(hit -> !search.sort().isEmpty() || hit.score() >= task.floor())
+            .filter(hit -> !search.sort().isEmpty() || task.floor().admits(hit.score(), hit.id()))
             .filter(hit -> after == null || order.compareValues(hit.sortValues(), after) > 0)
             .sorted(order)
             .limit(search.limit())
