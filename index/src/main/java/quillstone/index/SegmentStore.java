@@ -153,7 +153,14 @@ final class SegmentStore implements ShardStore, AutoCloseable {
 
   @Override
   public CompletableFuture<List<Head>> takedowns(int shard, String afterId, int limit) {
-    return headsOf(shard, snapshot -> Page.ofTakedowns(snapshot, shard, afterId, limit));
+    return headsOf(shard, snapshot -> Page.ofTakedowns(snapshot, shard, afterId, limit, _ -> true));
+  }
+
+  @Override
+  public CompletableFuture<List<Head>> openTakedowns(int shard, String afterId, int limit) {
+    return headsOf(
+        shard,
+        snapshot -> Page.ofTakedowns(snapshot, shard, afterId, limit, v -> v.external() == 0));
   }
 
   @Override
@@ -177,8 +184,14 @@ final class SegmentStore implements ShardStore, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Void> erase(ShardSet shards, long spareNanos) {
-    return upkeep.erasures().erase(shards, spareNanos);
+  public CompletableFuture<ShardSet> erase(ShardSet shards, long spareNanos) {
+    // An aborted import's files go on the copying thread.
+    return copier.run(() -> {}).thenCompose(_ -> upkeep.erasures().erase(shards, spareNanos));
+  }
+
+  @Override
+  public long erasureBytes() {
+    return upkeep.erasures().neededBytes();
   }
 
   @Override

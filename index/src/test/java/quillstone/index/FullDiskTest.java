@@ -86,11 +86,10 @@ class FullDiskTest {
     takeDown(1);
     leave(EMPTY.floorBytes() + 100);
 
-    assertThatThrownBy(() -> await(index.store().erase(index.all, 0)))
-        .hasMessageContaining("more than the disk has free");
+    assertThat(await(index.store().erase(index.all, 0))).isEqualTo(index.all);
 
     leave(EMPTY.reserveBytes());
-    await(index.store().erase(index.all, 0));
+    assertThat(await(index.store().erase(index.all, 0)).size()).isZero();
     assertThat(mergedRows()).isEqualTo(59);
   }
 

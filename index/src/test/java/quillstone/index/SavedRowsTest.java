@@ -167,7 +167,7 @@ class SavedRowsTest {
       index.apply(changes.puts(DOCUMENTS, "word"));
       await(index.node.tidy());
       CompletableFuture<Void> blocked = gate.stall();
-      CompletableFuture<Void> erased = index.store().erase(index.all, 0);
+      CompletableFuture<?> erased = index.store().erase(index.all, 0);
       try {
         await(blocked);
         index.apply(List.of(changes.takedown("d7")));

@@ -2,6 +2,7 @@ package quillstone.node;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.stream.Stream;
 import quillstone.control.ControlClient;
 import quillstone.index.IndexSettings;
 import quillstone.index.NodeIndex;
@@ -35,7 +36,10 @@ final class DataRole {
     var replica =
         Replica.start(
             loop, network, log, index.store(), controllers, ReplicationSettings.DEFAULT, metrics);
-    controllers.explainWaitsWith(() -> replica.status().waits());
+    controllers.explainWaitsWith(
+        () ->
+            Stream.concat(replica.status().waits().stream(), replica.status().alarms().stream())
+                .toList());
     PageReader.start(loop, network, replica, index.store(), () -> controllers.state().groups());
     SearchRelay.start(
         machine.newLoop("relay"),

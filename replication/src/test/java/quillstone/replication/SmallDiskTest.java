@@ -77,6 +77,22 @@ class SmallDiskTest {
     trio.awaitServing(D);
   }
 
+  @Test
+  void putsLeaveTheRoomThatAnErasureNeedsThoughItIsMoreThanTheReserve() {
+    MEMBERS.forEach(node -> trio.drive(node).fillUp(8L << 30));
+    trio.world.runFor(3 * SECONDS);
+    trio.mustWrite(puts("d", 1));
+
+    MEMBERS.forEach(node -> trio.machine(node).boot().store().setErasureBytes(8L << 30));
+    trio.world.runFor(3 * SECONDS);
+
+    assertThat(trio.write(puts("e", 1)).getFirst())
+        .isInstanceOfSatisfying(
+            Outcome.Refused.class,
+            refused -> assertThat(refused.reason()).isEqualTo(Outcome.Reason.DISK_FULL));
+    trio.mustWrite(takedown("d0"));
+  }
+
   private void shrinkDisks() {
     MEMBERS.forEach(node -> trio.drive(node).setCapacity(300_000));
     trio.world.runFor(3 * SECONDS);

@@ -3,10 +3,12 @@ package quillstone.index.state;
 import java.io.IOException;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import quillstone.index.disk.Held;
 import quillstone.index.disk.RowTable;
+import quillstone.model.document.Version;
 
 /** The current versions of a shard's first ids above some id, in the order of their bytes. */
 public final class Page {
@@ -37,17 +39,18 @@ public final class Page {
     return List.copyOf(page.first.values());
   }
 
-  public static List<Held> ofTakedowns(Snapshot snapshot, int shard, String afterId, int limit)
+  public static List<Held> ofTakedowns(
+      Snapshot snapshot, int shard, String afterId, int limit, Predicate<Version> wanted)
       throws IOException {
     var page = new Page(afterId, limit);
     for (Entry entry : unfolded(snapshot, shard)) {
-      page.offerIfTakedown(entry);
+      page.offerIfTakedown(entry, wanted);
     }
     for (MaskedSegment masked : snapshot.shard(shard).segments()) {
       RowTable rows = masked.segment().rows();
       for (int row = masked.segment().documents(); row < rows.size(); row++) {
         if (!masked.current().hides(row)) {
-          page.offerIfTakedown(rows.get(row));
+          page.offerIfTakedown(rows.get(row), wanted);
         }
       }
     }
@@ -60,8 +63,9 @@ public final class Page {
         .toList();
   }
 
-  private void offerIfTakedown(Held held) throws IOException {
-    if (held.row().version().takenDown()) {
+  private void offerIfTakedown(Held held, Predicate<Version> wanted) throws IOException {
+    Version version = held.row().version();
+    if (version.takenDown() && wanted.test(version)) {
       offer(held);
     }
   }

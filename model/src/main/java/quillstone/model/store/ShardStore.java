@@ -51,6 +51,12 @@ public interface ShardStore {
   /** Like {@link #scan}, for the ids that are taken down. It reads no document's row. */
   CompletableFuture<List<Head>> takedowns(int shard, String afterId, int limit);
 
+  /**
+   * Like {@link #takedowns}, for those with external version 0, whose receipts do not say erased
+   * yet. Every erasure pass lists them, and they are a tiny part of a shard's takedowns.
+   */
+  CompletableFuture<List<Head>> openTakedowns(int shard, String afterId, int limit);
+
   /** Makes durable everything whose {@link #apply} had completed. It may take many seconds. */
   CompletableFuture<Void> checkpoint();
 
@@ -61,11 +67,16 @@ public interface ShardStore {
   ShardImport receive(int shard);
 
   /**
-   * Completes once no file of these shards, held or dropped, has the text or terms of any version
-   * of an id whose takedown had been applied. It takes a checkpoint, and a rewrite of the segments
-   * that have such versions. A later import may bring old versions with it.
+   * Completes once no file of these shards has the text or terms of any version of an id whose
+   * takedown had been applied. It takes a checkpoint, and a rewrite of the segments that have such
+   * versions. Of a shard that had been dropped, or whose import had been aborted, no text at all is
+   * left. A later import may bring old versions with it.
    *
    * @param spareNanos how much longer it may take, so as to leave the cores to searches
+   * @return the shards for which that does not hold, as for want of room. They hold up no other.
    */
-  CompletableFuture<Void> erase(ShardSet shards, long spareNanos);
+  CompletableFuture<ShardSet> erase(ShardSet shards, long spareNanos);
+
+  /** The free disk, beyond the floor, with which {@link #erase} would leave no shard out. */
+  long erasureBytes();
 }

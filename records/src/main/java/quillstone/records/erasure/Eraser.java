@@ -141,7 +141,13 @@ public final class Eraser {
     }
     loop.when(
         copies.trimLog.get().thenCompose(_ -> copies.store.erase(shards, periodNanos / 4)),
-        _ -> {
+        left -> {
+          if (!left.isEmpty()) {
+            pass.completeExceptionally(new IllegalStateException("no room to erase " + left));
+            dueNanos = loop.nanos() + Math.min(periodNanos, RETRY_NANOS);
+            ended();
+            return;
+          }
           passes.increment();
           pass.complete(null);
           ended();

@@ -89,6 +89,12 @@ final class Backfill {
       bytes += change.body().length;
     }
     local.fetched.increment(changes.size());
+    long fetchedBytes = bytes;
+    local.screen.screen(changes, kept -> talk.ifOpen(() -> log(kept, fetchedBytes)), talk::fail);
+  }
+
+  private void log(List<Change> changes, long bytes) {
+    ticket = Math.max(ticket, local.intake.ticketOfAllShown());
     ticket = Math.max(ticket, local.intake.take(shards, changes));
     talk.pace(bytes, () -> talk.awaitTicket(local.intake.hasBacklog() ? ticket : 0, this::fetch));
   }

@@ -147,9 +147,6 @@ final class Duties {
     if (local.seating().superseded()) {
       waits.add("another process has started under this node's name, so this one serves nothing");
     }
-    if (local.watermark.isReached()) {
-      waits.add("the disk is nearly full, so puts are refused and moves to it wait");
-    }
     running.forEach(
         (post, duty) -> {
           String wait = duty.waitsFor();
@@ -157,7 +154,12 @@ final class Duties {
             waits.add("shards " + post.scope.shards() + ": " + wait);
           }
         });
+    List<String> alarms =
+        local.watermark.isReached()
+            ? List.of("the disk is nearly full, so puts are refused and moves to it wait")
+            : List.of();
     ShardSet serving = local.serving();
-    onStatus.accept(new ReplicaStatus(serving, local.seating().wanted().minus(serving), waits));
+    onStatus.accept(
+        new ReplicaStatus(serving, local.seating().wanted().minus(serving), waits, alarms));
   }
 }

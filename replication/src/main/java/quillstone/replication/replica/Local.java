@@ -24,6 +24,7 @@ import quillstone.replication.storage.History;
 import quillstone.replication.storage.Holdings;
 import quillstone.replication.storage.Imports;
 import quillstone.replication.storage.Intake;
+import quillstone.replication.storage.PutScreen;
 import quillstone.replication.storage.Trimmer;
 import quillstone.replication.storage.Watermark;
 
@@ -43,6 +44,7 @@ final class Local {
   final Holdings holdings;
   final History history;
   final Intake intake;
+  final PutScreen screen;
   final Fence fence;
   final Trimmer trimmer;
   final Watermark watermark;
@@ -70,10 +72,11 @@ final class Local {
     this.placement = new Placement(loop, controllers);
     this.exchanges = new Exchanges(loop, network, placement, Protocols.TO_PEER);
     this.intake = new Intake(loop, opened, boot, holdings, history, settings);
+    this.screen = new PutScreen(loop, store);
     this.fence = new Fence(outside.disk());
     this.trimmer = new Trimmer(loop, intake, opened.writer(), store, settings);
     this.watermark =
-        new Watermark(loop, outside.disk(), opened.writer(), holdings, intake, trimmer);
+        new Watermark(loop, outside.disk(), store, opened.writer(), holdings, intake, trimmer);
     this.moves = new Pacer(loop, settings.moveBytesPerSecond());
     this.fetched = meters.counter("quillstone.replica.fetched.changes");
     this.compared = meters.counter("quillstone.replica.compared.shards");

@@ -25,7 +25,6 @@ import quillstone.replication.log.LogReader;
 import quillstone.replication.log.LogReader.Opened;
 import quillstone.replication.storage.History;
 import quillstone.replication.storage.Holdings;
-import quillstone.replication.storage.Trimmer;
 
 /**
  * All the replicas of one data node, owned by the loop. It replays the log and takes a boot number
@@ -39,7 +38,7 @@ public final class Replica implements Prover {
   private final Surroundings outside;
   private final History history;
   private final Holdings holdings;
-  private final CompletableFuture<Trimmer> trimmer = new CompletableFuture<>();
+  private final CompletableFuture<Local> started = new CompletableFuture<>();
   private ShardSet replayed = ShardSet.EMPTY;
 
   /** The shards into which the replay has put changes from before they were rebuilt. */
@@ -47,7 +46,7 @@ public final class Replica implements Prover {
 
   private @Nullable Duties duties;
   private volatile ReplicaStatus status =
-      new ReplicaStatus(ShardSet.EMPTY, ShardSet.EMPTY, List.of());
+      new ReplicaStatus(ShardSet.EMPTY, ShardSet.EMPTY, List.of(), List.of());
 
   private Replica(Surroundings outside) {
     this.outside = outside;
@@ -89,11 +88,32 @@ public final class Replica implements Prover {
     }
   }
 
-  /** Completes once no file of the log has anything taken before the call. Call it on the loop. */
+  /**
+   * Completes once no file of the log has anything taken before the call. Nor will the log take a
+   * put of an id that the store showed as taken down. Call it on the loop.
+   */
   public CompletableFuture<Void> trimLog() {
     var trimmed = new CompletableFuture<Void>();
-    var _ = trimmer.thenAccept(booted -> booted.trim(() -> trimmed.complete(null)));
+    var _ =
+        started.thenAccept(
+            local -> {
+              local.screen.erasureBegins();
+              local.trimmer.trim(() -> trimmed.complete(null));
+            });
     return trimmed;
+  }
+
+  /**
+   * The shards that this node holds, or may be taking in by the latest state that has reached it.
+   * Call it on the loop.
+   */
+  public ShardSet inUse() {
+    if (!started.isDone()) {
+      return ShardSet.range(0, ShardSet.MAX_SHARDS);
+    }
+    Local local = started.join();
+    local.placement.refresh();
+    return local.seating().wanted().union(local.imports.replacing()).union(local.store.shards());
   }
 
   private void replay(List<Frame> frames, Runnable next) {
@@ -152,7 +172,7 @@ public final class Replica implements Prover {
         () -> {
           duties = new Duties(local, this::publish);
           duties.start();
-          trimmer.complete(local.trimmer);
+          started.complete(local);
         });
   }
 
@@ -163,16 +183,17 @@ public final class Replica implements Prover {
   }
 
   private void waitFor(String what) {
-    publish(new ReplicaStatus(ShardSet.EMPTY, holdings.held(), List.of(what)));
+    publish(new ReplicaStatus(ShardSet.EMPTY, holdings.held(), List.of(what), List.of()));
   }
 
   private void publish(ReplicaStatus latest) {
     if (!latest.equals(status)) {
       LOG.info(
-          "serving {} shards, recovering {} {}",
+          "serving {} shards, recovering {} {} {}",
           latest.serving().size(),
           latest.recovering().size(),
-          latest.waits());
+          latest.waits(),
+          latest.alarms());
     }
     status = latest;
   }

@@ -69,7 +69,8 @@ final class Responder {
           var _ = clocks.raise(keys, clock);
           reply(new Reply.Done());
         }
-        case Request.Store(List<Change> changes) -> store(changes);
+        case Request.Store(List<Change> changes) ->
+            local.screen.screen(changes, this::store, () -> decline(Obstacle.NOT_READY));
         case Request.Read(List<Key> keys) -> readBodies(keys);
         case Request.Fetch(List<Key> keys) -> readBodies(keys);
         case Request.Export() -> await(exports.open(call.id(), shards.next(0), now()), this::reply);
@@ -118,13 +119,16 @@ final class Responder {
     }
 
     private void store(List<Change> changes) {
-      if (local.intake.heldBytes() > 2 * local.settings.intakeBytes()) {
+      Obstacle obstacle = unfit();
+      if (obstacle != null) {
+        decline(obstacle);
+      } else if (local.intake.heldBytes() > 2 * local.settings.intakeBytes()) {
         decline(Obstacle.BUSY);
       } else if (!local.watermark.admits(changes)) {
         decline(Obstacle.DISK_FULL);
       } else {
-        local.intake.after(
-            local.intake.take(shards, changes), () -> reply(new Reply.Stored(local.intake.end())));
+        long ticket = Math.max(local.intake.take(shards, changes), local.intake.ticketOfAllShown());
+        local.intake.after(ticket, () -> reply(new Reply.Stored(local.intake.end())));
       }
     }
 

@@ -9,11 +9,13 @@ import quillstone.model.document.Change;
 import quillstone.model.runtime.Disk;
 import quillstone.model.runtime.Disk.Space;
 import quillstone.model.runtime.Loop;
+import quillstone.model.store.ShardStore;
 import quillstone.replication.log.LogWriter;
 
 /**
- * Keeps puts out of the disk's reserve, which is for deletes, takedowns and catching up. What is in
- * the log must be written again, as segments, before the log can go. That room counts as taken.
+ * Keeps puts out of the disk's reserve, which is for deletes, takedowns, erasure and catching up.
+ * What is in the log must be written again, as segments, before the log can go. That room counts as
+ * taken.
  */
 public final class Watermark {
   private static final Logger LOG = LoggerFactory.getLogger(Watermark.class);
@@ -30,10 +32,16 @@ public final class Watermark {
   /** A fold is slower than the log, which may grow by so many times its size before it is cut. */
   private static final int GROWTH_IN_A_TRIM = 3;
 
-  private record Measured(Space space, long logBytes) {}
+  private record Measured(Space space, long logBytes, long erasureBytes) {
+    /** On a disk with large segments, an erasure needs more than the usual reserve. */
+    long reserveBytes() {
+      return Math.max(space.reserveBytes(), space.floorBytes() + erasureBytes);
+    }
+  }
 
   private final Loop loop;
   private final Disk disk;
+  private final ShardStore store;
   private final LogWriter log;
   private final Holdings holdings;
   private final Intake intake;
@@ -43,9 +51,16 @@ public final class Watermark {
   private boolean trimming;
 
   public Watermark(
-      Loop loop, Disk disk, LogWriter log, Holdings holdings, Intake intake, Trimmer trimmer) {
+      Loop loop,
+      Disk disk,
+      ShardStore store,
+      LogWriter log,
+      Holdings holdings,
+      Intake intake,
+      Trimmer trimmer) {
     this.loop = loop;
     this.disk = disk;
+    this.store = store;
     this.log = log;
     this.holdings = holdings;
     this.intake = intake;
@@ -54,7 +69,7 @@ public final class Watermark {
 
   /** Whether new puts are to be refused. */
   public boolean isReached() {
-    return measured != null && roomAfter(0, measured) < measured.space.reserveBytes();
+    return measured != null && roomAfter(0, measured) < measured.reserveBytes();
   }
 
   /**
@@ -87,7 +102,7 @@ public final class Watermark {
         disk.space(),
         space -> {
           measuring = false;
-          measured = new Measured(space, logBytes);
+          measured = new Measured(space, logBytes, store.erasureBytes());
           trimIfTight(measured);
         },
         failure -> {
@@ -107,10 +122,9 @@ public final class Watermark {
 
   /** Trims while the log has room to go on growing, so that puts are not refused for its sake. */
   private void trimIfTight(Measured last) {
-    long reserve = last.space.reserveBytes();
     if (!trimming
-        && log.bytes() > reserve / SMALL_PART
-        && roomAfter(GROWTH_IN_A_TRIM * log.bytes(), last) < reserve) {
+        && log.bytes() > last.space.reserveBytes() / SMALL_PART
+        && roomAfter(GROWTH_IN_A_TRIM * log.bytes(), last) < last.reserveBytes()) {
       trimming = true;
       trimmer.trim(
           () -> {

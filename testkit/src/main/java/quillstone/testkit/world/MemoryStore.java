@@ -23,6 +23,7 @@ public final class MemoryStore implements ShardStore {
   private final SimLoop background;
   private Delay latency = Delay.between(10 * Delay.MICROS, 200 * Delay.MICROS);
   private Delay checkpointLatency = Delay.between(Delay.MILLIS, 20 * Delay.MILLIS);
+  private long erasureBytes;
   private Consumer<Change> watcher = _ -> {};
 
   MemoryStore(Drive drive, SimLoop background) {
@@ -38,6 +39,11 @@ public final class MemoryStore implements ShardStore {
   /** It is 1 to 20 ms at first. */
   public void setCheckpointLatency(Delay latency) {
     checkpointLatency = latency;
+  }
+
+  /** It is 0 at first. */
+  public void setErasureBytes(long bytes) {
+    erasureBytes = bytes;
   }
 
   /** Shows the watcher each change as it is applied, whether or not it is the greatest. */
@@ -130,6 +136,11 @@ public final class MemoryStore implements ShardStore {
   }
 
   @Override
+  public CompletableFuture<List<Head>> openTakedowns(int shard, String afterId, int limit) {
+    return scan(shard, afterId, limit, c -> c.version().takenDown() && c.version().external() == 0);
+  }
+
+  @Override
   public CompletableFuture<Void> checkpoint() {
     List<Runnable> saves =
         drive.shards.values().stream().map(MemoryShard::prepareCheckpoint).toList();
@@ -148,8 +159,13 @@ public final class MemoryStore implements ShardStore {
   }
 
   @Override
-  public CompletableFuture<Void> erase(ShardSet shards, long spareNanos) {
-    return checkpoint();
+  public CompletableFuture<ShardSet> erase(ShardSet shards, long spareNanos) {
+    return checkpoint().thenApply(_ -> ShardSet.EMPTY);
+  }
+
+  @Override
+  public long erasureBytes() {
+    return erasureBytes;
   }
 
   /** Durably holds exactly these changes of the shard. */
