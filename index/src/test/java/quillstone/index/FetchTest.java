@@ -102,6 +102,26 @@ class FetchTest {
   }
 
   @Test
+  void aFragmentSizeOfZeroGivesTheSentenceOfEachMatch() {
+    String wordy = "A seal" + " goes on".repeat(200) + ".";
+    index.apply(List.of(changes.put("d", "One. The seal is kept. Two. " + wordy + " Three.")));
+
+    assertThat(snippets(SEAL, 0, 5, false))
+        .containsExactly("The <em>seal</em> is kept.", wordy.replace("seal", "<em>seal</em>"));
+  }
+
+  @Test
+  void aMatchIsFoundHoweverLateInTheFieldItIs() {
+    String filler = "Routine docket entry. ".repeat(50_000);
+    index.apply(List.of(changes.put("d", "Filed. " + filler + "Under seal.")));
+
+    assertThat(snippets(SEAL, 0, 5, false)).containsExactly("Under <em>seal</em>.");
+    assertThat(snippets(phrase(0, "under", "seal"), 0, 5, false)).hasSize(1);
+    assertThat(snippets(new Query.Term("body", "filed"), 100, 0, false).getFirst())
+        .endsWith("Under seal.");
+  }
+
+  @Test
   void aLongSentenceIsCutAtWords() {
     index.apply(List.of(changes.put("d", "word ".repeat(500) + "seal" + " word".repeat(500))));
 

@@ -12,7 +12,6 @@ import quillstone.model.search.Fetch.Highlight;
 /** Reads a search's {@code highlight}. */
 final class Highlights {
   private static final int MAX_FRAGMENTS = 100;
-  private static final int MAX_FRAGMENT_CHARS = 10_000;
   private static final int MAX_TAG_CHARS = 200;
   private static final Highlight DEFAULTS = new Highlight("", 100, 5, "<em>", "</em>", false);
 
@@ -57,13 +56,10 @@ final class Highlights {
     var _ = options.choice("order", "none");
     var _ = options.choice("require_field_match", "true");
     var _ = options.choice("no_match_size", "0");
-    int fragmentChars =
-        options.count("fragment_size", inherited.fragmentChars(), MAX_FRAGMENT_CHARS);
     var settings =
         new Highlight(
             "",
-            // OpenSearch takes 0 to mean whole sentences, however long.
-            fragmentChars == 0 ? MAX_FRAGMENT_CHARS : fragmentChars,
+            options.count("fragment_size", inherited.fragmentChars(), Highlight.MAX_FRAGMENT_CHARS),
             options.count("number_of_fragments", inherited.fragments(), MAX_FRAGMENTS),
             tag(options, "pre_tags", inherited.preTag()),
             tag(options, "post_tags", inherited.postTag()),

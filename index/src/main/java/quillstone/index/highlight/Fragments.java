@@ -4,6 +4,7 @@ import java.text.BreakIterator;
 import java.text.CharacterIterator;
 import java.text.StringCharacterIterator;
 import java.util.Locale;
+import quillstone.model.search.Fetch.Highlight;
 
 /**
  * Cuts a snippet around a match: whole sentences while they fit, and otherwise whole words.
@@ -16,14 +17,20 @@ final class Fragments extends BreakIterator {
   /** Enough beyond a snippet to finish its last word, and to tell whether a sentence ends there. */
   private static final int MARGIN = 40;
 
+  /** Most sentences end this near a match, which saves reading as far as the longest may go. */
+  private static final int USUAL_SENTENCE_CHARS = 400;
+
   private final BreakIterator sentences = getSentenceInstance(Locale.ROOT);
   private final BreakIterator words = getWordInstance(Locale.ROOT);
   private final int maxChars;
+  private final boolean oneSentence;
   private CharacterIterator text = new StringCharacterIterator("");
   private int end;
 
-  Fragments(int maxChars) {
-    this.maxChars = maxChars;
+  /** A length of 0 asks for one sentence. */
+  Fragments(int wantedChars) {
+    this.oneSentence = wantedChars == 0;
+    this.maxChars = oneSentence ? Highlight.MAX_FRAGMENT_CHARS : wantedChars;
   }
 
   @Override
@@ -39,9 +46,13 @@ final class Fragments extends BreakIterator {
 
   @Override
   public int preceding(int offset) {
-    long span = (long) maxChars + MARGIN;
-    int from = (int) Math.max(Math.min(end, offset - 1), offset - span);
-    String near = read(from, (int) Math.min(text.getEndIndex(), offset + span));
+    return cutAround(offset, oneSentence ? USUAL_SENTENCE_CHARS : maxChars);
+  }
+
+  /** Finds the snippet's end and returns its start, reading further ahead only if it must. */
+  private int cutAround(int offset, int ahead) {
+    int from = Math.max(Math.min(end, offset - 1), offset - maxChars - MARGIN);
+    String near = read(from, Math.min(text.getEndIndex(), offset + ahead + MARGIN));
     int match = offset - 1 - from;
     sentences.setText(near);
     int start = 0;
@@ -49,8 +60,12 @@ final class Fragments extends BreakIterator {
     for (; stop <= match; stop = sentences.next()) {
       start = stop;
     }
+    if (ahead < maxChars && stop > match + ahead) {
+      return cutAround(offset, maxChars);
+    }
     if (stop - start <= maxChars) {
-      for (int next; (next = sentences.next()) != DONE && next - start <= maxChars; ) {
+      for (int next;
+          !oneSentence && (next = sentences.next()) != DONE && next - start <= maxChars; ) {
         stop = next;
       }
     } else {

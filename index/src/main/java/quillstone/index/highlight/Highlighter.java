@@ -20,8 +20,8 @@ import quillstone.model.search.Query;
 
 /** Analyzes a hit's source again to find its snippets. One search owns it. */
 public final class Highlighter {
-  /** Of each field, only this much is searched. OpenSearch has the same limit. */
-  private static final int MAX_CHARS = 1_000_000;
+  /** The rest of a field is searched only if this much of it gives no snippet. */
+  private static final int OPENING_CHARS = 1_000_000;
 
   /** With no fragments asked for, each value that has a match is one snippet. */
   private static final int MAX_WHOLE_VALUES = 1000;
@@ -29,7 +29,15 @@ public final class Highlighter {
   /** What Lucene takes for the boundary between two values of a field. */
   private static final String BETWEEN_VALUES = "\0";
 
-  private record Wanted(Highlight highlight, BooleanQuery query, UnifiedHighlighter lucene) {}
+  private record Wanted(Highlight highlight, BooleanQuery query, UnifiedHighlighter lucene) {
+    List<String> snippets(String text) throws IOException {
+      int most = highlight.fragments() == 0 ? MAX_WHOLE_VALUES : highlight.fragments();
+      return lucene.highlightWithoutSearcher(highlight.field(), query, text, most)
+              instanceof String[] found
+          ? List.of(found)
+          : List.of();
+    }
+  }
 
   private final SourceParser parser;
   private final List<Wanted> wanted;
@@ -59,11 +67,15 @@ public final class Highlighter {
     for (Wanted field : wanted) {
       Highlight highlight = field.highlight;
       String text = String.valueOf(texts.get(highlight.field()));
-      int most = highlight.fragments() == 0 ? MAX_WHOLE_VALUES : highlight.fragments();
-      String start = text.substring(0, Math.min(text.length(), MAX_CHARS));
-      if (field.lucene.highlightWithoutSearcher(highlight.field(), field.query, start, most)
-          instanceof String[] found) {
-        snippets.put(highlight.field(), List.of(found));
+      List<String> found = List.of();
+      if (highlight.fragments() > 0 && text.length() > OPENING_CHARS) {
+        found = field.snippets(text.substring(0, text.lastIndexOf(' ', OPENING_CHARS) + 1));
+      }
+      if (found.isEmpty()) {
+        found = field.snippets(text);
+      }
+      if (!found.isEmpty()) {
+        snippets.put(highlight.field(), found);
       }
     }
     return snippets;
@@ -93,7 +105,7 @@ public final class Highlighter {
   static UnifiedHighlighter lucene(Highlight highlight, Analyzer analyzer, LongConsumer reserve) {
     return UnifiedHighlighter.builderWithoutSearcher(analyzer)
         .withWeightMatches(false)
-        .withMaxLength(MAX_CHARS)
+        .withMaxLength(Integer.MAX_VALUE - 1)
         .withMaxNoHighlightPassages(0)
         .withFormatter(new Tagger(highlight, reserve))
         .withBreakIterator(

@@ -15,6 +15,7 @@ public record Fetch(
   /**
    * Snippets of one text field.
    *
+   * @param fragmentChars about how long a snippet may be, or 0 for the sentence of each match
    * @param fragments the most snippets to return, or 0 for the whole field as one
    */
   public record Highlight(
@@ -23,7 +24,10 @@ public record Fetch(
       int fragments,
       String preTag,
       String postTag,
-      boolean escapeHtml) {}
+      boolean escapeHtml) {
+    /** The most that may be asked for, and where a snippet of one sentence is cut. */
+    public static final int MAX_FRAGMENT_CHARS = 10_000;
+  }
 
   public static Fetch only(String... paths) {
     return new Fetch(true, List.of(paths), List.of(), List.of());
