@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
@@ -20,6 +21,8 @@ import quillstone.model.search.Answer;
 import quillstone.model.search.Coverage;
 import quillstone.model.search.Search;
 import quillstone.model.search.Searches;
+import quillstone.model.search.Statistics;
+import quillstone.model.search.Task;
 import quillstone.model.wire.Codec;
 import quillstone.testkit.search.BruteForce;
 
@@ -80,9 +83,14 @@ final class MemoryArchive implements Documents, Searches {
     lastSearch = WIRE.decode(WIRE.encode(search));
     ShardSet covered = ShardSet.range(0, archive.shardCount()).minus(missing);
     var visible = changes.values().stream().filter(c -> covered.contains(c.key().shard())).toList();
+    Statistics statistics =
+        Objects.requireNonNullElseGet(
+            lastSearch.statistics(), () -> bruteForce.statistics(search.query(), visible));
     return completedFuture(
         new Answer.Found(
-            bruteForce.search(lastSearch, visible), new Coverage(archive.shardCount(), covered)));
+            bruteForce.rank(new Task.Rank(lastSearch, statistics, 0), visible),
+            new Coverage(archive.shardCount(), covered),
+            statistics));
   }
 
   private Outcome apply(Write write) {

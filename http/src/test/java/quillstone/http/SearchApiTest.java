@@ -194,6 +194,22 @@ class SearchApiTest {
     assertThat(reply.at("/responses/0/hits/hits/0/_id").asText()).isEqualTo("a");
   }
 
+  @Test
+  void aScoreCursorFitsOnlyItsOwnSearch() throws IOException {
+    String paging = "{'size':1,'sort':['_score','_id'],'query':{'match':{'body':'%s'}}%s}";
+    JsonNode sort = search(paging.formatted("court", "")).at("/hits/hits/0/sort");
+    String after = ",'search_after':" + sort;
+    String withoutCursor = ",'search_after':[%s,%s]".formatted(sort.get(0), sort.get(1));
+
+    assertThat(ids(search(paging.formatted("court", after)))).containsExactly("b");
+    assertThat(ids(search(paging.formatted("court", withoutCursor)))).containsExactly("b");
+    assertThat(client.call("POST /_search", paging.formatted("process", after)).reason())
+        .contains("other words");
+    String lengthened = after.replace("\"]", "AAAA\"]");
+    assertThat(client.call("POST /_search", paging.formatted("court", lengthened)).reason())
+        .contains("damaged");
+  }
+
   private Reply search(String body) throws IOException {
     Reply reply = client.call("POST /archive/_search?timeout=1m", body);
     assertThat(reply.status()).as(reply.body()).isEqualTo(200);

@@ -88,7 +88,7 @@ class ExactAnswersTest {
 
     int complete = 0;
     for (int i = 0; i < answers.size(); i++) {
-      if (world.await(answers.get(i)) instanceof Answer.Found(var ranked, var coverage)) {
+      if (world.await(answers.get(i)) instanceof Answer.Found(var ranked, var coverage, _)) {
         var task = new Task.Rank(searches.get(i), Statistics.NONE, 0);
         List<Change> covered =
             cluster.corpus.documents().stream()

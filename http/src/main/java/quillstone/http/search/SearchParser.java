@@ -80,6 +80,9 @@ record SearchParser(Mapping mapping) {
             Math.max(0, countUpTo),
             facets,
             fetch);
+    if (sorting.cursor() != null) {
+      search = ScoreCursor.resume(search, sorting.cursor());
+    }
     // Every hit shows its version, asked for or not.
     var _ = body.flag("version", true);
     var _ = body.choice("explain", "false");

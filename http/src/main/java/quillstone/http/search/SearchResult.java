@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import quillstone.http.server.Response;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Finding;
@@ -36,13 +37,15 @@ record SearchResult(String index, SearchRequest request, Answer.Found found, lon
       counts.add(aggregation.facet().isPresent() ? facets.next() : Map.of());
       bytes += BUCKET_BYTES * aggregation.weigh(counts.getLast());
     }
+    String cursor = ScoreCursor.write(request.search(), found.statistics());
     for (Hit hit : page()) {
+      bytes += cursor == null ? 0 : cursor.length();
       bytes += HIT_FRAME_BYTES + hit.id().length() + hit.source().length;
       for (List<String> fragments : hit.highlights().values()) {
         bytes += fragments.stream().mapToLong(String::length).sum();
       }
     }
-    return new Result(200, bytes, json -> write(json, counts));
+    return new Result(200, bytes, json -> write(json, counts, cursor));
   }
 
   private List<Hit> page() {
@@ -50,7 +53,8 @@ record SearchResult(String index, SearchRequest request, Answer.Found found, lon
     return hits.subList(Math.min(request.from(), hits.size()), hits.size());
   }
 
-  private void write(JsonGenerator json, List<Map<Value, Long>> counts) throws IOException {
+  private void write(JsonGenerator json, List<Map<Value, Long>> counts, @Nullable String cursor)
+      throws IOException {
     json.writeNumberField("took", Duration.ofNanos(System.nanoTime() - arrivalNanos).toMillis());
     CoverageFields.write(json, found.coverage());
     json.writeObjectFieldStart("hits");
@@ -64,7 +68,7 @@ record SearchResult(String index, SearchRequest request, Answer.Found found, lon
         best.isEmpty() || !request.sorting().bestFirst() ? Float.NaN : best.getFirst().score());
     json.writeArrayFieldStart("hits");
     for (Hit hit : page()) {
-      writeHit(json, hit);
+      writeHit(json, hit, cursor);
     }
     json.writeEndArray();
     json.writeEndObject();
@@ -85,7 +89,7 @@ record SearchResult(String index, SearchRequest request, Answer.Found found, lon
     json.writeEndObject();
   }
 
-  private void writeHit(JsonGenerator json, Hit hit) throws IOException {
+  private void writeHit(JsonGenerator json, Hit hit, @Nullable String cursor) throws IOException {
     json.writeStartObject();
     json.writeFieldName(INDEX);
     json.writeString(index);
@@ -109,7 +113,7 @@ record SearchResult(String index, SearchRequest request, Answer.Found found, lon
       json.writeEndObject();
     }
     if (isSorted()) {
-      request.sorting().writeValues(json, hit.sortValues());
+      request.sorting().writeValues(json, hit.sortValues(), cursor);
     }
     json.writeEndObject();
   }

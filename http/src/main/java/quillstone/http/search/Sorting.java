@@ -21,8 +21,11 @@ import quillstone.model.search.Value;
 /**
  * A search's {@code sort} and {@code search_after}, and the form that sort values take in JSON. As
  * in OpenSearch, a missing number is shown as the one that would sort last.
+ *
+ * @param cursor the {@link ScoreCursor} that follows the values of {@code search_after}
  */
-record Sorting(Mapping mapping, List<SortKey> keys, @Nullable List<Value> after) {
+record Sorting(
+    Mapping mapping, List<SortKey> keys, @Nullable List<Value> after, @Nullable String cursor) {
   private static final int MAX_KEYS = 8;
   private static final List<SortKey> BY_SCORE = List.of(new SortKey(SortKey.SCORE, true));
 
@@ -52,9 +55,9 @@ record Sorting(Mapping mapping, List<SortKey> keys, @Nullable List<Value> after)
       throw ApiException.badRequest("[track_scores] is not supported: add [_score] to the sort");
     }
     if (body.node("search_after") == null) {
-      return new Sorting(mapping, keys.equals(BY_SCORE) ? List.of() : keys, null);
+      return new Sorting(mapping, keys.equals(BY_SCORE) ? List.of() : keys, null, null);
     }
-    return new Sorting(mapping, keys, null).startingAfter(body.nodes("search_after"));
+    return new Sorting(mapping, keys, null, null).startingAfter(body.nodes("search_after"));
   }
 
   /** Whether the first hit has the highest score. */
@@ -63,7 +66,8 @@ record Sorting(Mapping mapping, List<SortKey> keys, @Nullable List<Value> after)
   }
 
   /** Writes a hit's {@code sort} field. */
-  void writeValues(JsonGenerator json, List<Value> values) throws IOException {
+  void writeValues(JsonGenerator json, List<Value> values, @Nullable String nextCursor)
+      throws IOException {
     json.writeArrayFieldStart("sort");
     for (int i = 0; i < keys.size(); i++) {
       SortKey key = keys.get(i);
@@ -75,6 +79,9 @@ record Sorting(Mapping mapping, List<SortKey> keys, @Nullable List<Value> after)
         case Value.Missing _ when type == Mapping.Type.KEYWORD -> json.writeNull();
         case Value.Missing _ -> writeNumber(json, type, lastNumber(key));
       }
+    }
+    if (nextCursor != null) {
+      json.writeString(nextCursor);
     }
     json.writeEndArray();
   }
@@ -113,7 +120,8 @@ record Sorting(Mapping mapping, List<SortKey> keys, @Nullable List<Value> after)
   }
 
   private Sorting startingAfter(List<JsonNode> nodes) {
-    if (keys.isEmpty() || nodes.size() != keys.size()) {
+    boolean hasCursor = nodes.size() == keys.size() + 1;
+    if (keys.isEmpty() || (nodes.size() != keys.size() && !hasCursor)) {
       throw ApiException.badRequest("[search_after] needs a [sort], and one value for each key");
     }
     var values = new ArrayList<Value>();
@@ -125,7 +133,7 @@ record Sorting(Mapping mapping, List<SortKey> keys, @Nullable List<Value> after)
             "[search_after] for [" + keys.get(i).field() + "]: " + e.getMessage());
       }
     }
-    return new Sorting(mapping, keys, values);
+    return new Sorting(mapping, keys, values, hasCursor ? nodes.getLast().asText() : null);
   }
 
   private Value valueOf(SortKey key, JsonNode node) {

@@ -2,8 +2,17 @@ package quillstone.model.search;
 
 /** A coordinator's answer to a search. */
 public sealed interface Answer {
-  /** Exactly the best hits of the covered shards. */
-  record Found(Finding.Ranked ranked, Coverage coverage) implements Answer {}
+  /**
+   * Exactly the best hits of the covered shards.
+   *
+   * @param statistics those that the hits were scored on
+   */
+  record Found(Finding.Ranked ranked, Coverage coverage, Statistics statistics) implements Answer {
+    /** An answer whose scores rest on no statistics. */
+    public Found(Finding.Ranked ranked, Coverage coverage) {
+      this(ranked, coverage, Statistics.NONE);
+    }
+  }
 
   /** The cluster is past its capacity. */
   record Overloaded(String detail) implements Answer {}

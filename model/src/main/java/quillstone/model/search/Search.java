@@ -2,6 +2,7 @@ package quillstone.model.search;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quillstone.model.wire.Added;
 
 /**
  * What a client wants to find.
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param sort empty for best score first; ties always go to the id with the lower UTF-8 bytes
  * @param after one value for each sort key: only hits strictly after them are wanted
  * @param countUpTo matches must be counted exactly up to this many; 0 asks for no count
+ * @param statistics what to score on, so that a page has the scores of the page before it; null for
+ *     the collection's own. They hold every one of the {@link ScoredTerms}.
  */
 public record Search(
     Query query,
@@ -18,7 +21,24 @@ public record Search(
     @Nullable List<Value> after,
     long countUpTo,
     List<Facet> facets,
-    Fetch fetch) {
+    Fetch fetch,
+    @Added(1) @Nullable Statistics statistics) {
+  /** A search on the collection's own statistics. */
+  public Search(
+      Query query,
+      int limit,
+      List<SortKey> sort,
+      @Nullable List<Value> after,
+      long countUpTo,
+      List<Facet> facets,
+      Fetch fetch) {
+    this(query, limit, sort, after, countUpTo, facets, fetch, null);
+  }
+
+  public Search scoredOn(Statistics given) {
+    return new Search(query, limit, sort, after, countUpTo, facets, fetch, given);
+  }
+
   /** The best hits by score, and nothing more. */
   public static Search top(Query query, int limit, Fetch fetch) {
     return new Search(query, limit, List.of(), null, 0, List.of(), fetch);

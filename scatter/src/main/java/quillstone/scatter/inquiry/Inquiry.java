@@ -178,7 +178,7 @@ final class Inquiry {
           case Finding.Ranked ranked -> {
             context.text.learn(search.fetch(), ranked);
             var coverage = new Coverage(context.dispatcher.shardCount(), part.shards());
-            yield new Answer.Found(ranked, coverage);
+            yield new Answer.Found(ranked, coverage, statistics);
           }
           case Finding.Rejected(String reason) -> new Answer.Rejected(reason);
           case Finding.Measured _ -> throw new IllegalStateException("a ranking was measured");

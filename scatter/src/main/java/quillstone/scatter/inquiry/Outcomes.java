@@ -65,7 +65,7 @@ final class Outcomes {
   void answered(Search search, Answer answer, String laggards, long arrivedNanos, long nowNanos) {
     long tookNanos = nowNanos - arrivedNanos;
     latency.record(tookNanos, NANOSECONDS);
-    if (!(answer instanceof Answer.Found(_, Coverage coverage))) {
+    if (!(answer instanceof Answer.Found(_, Coverage coverage, _))) {
       rejected.increment();
       return;
     }

@@ -13,6 +13,7 @@ import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.Loop;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Query;
+import quillstone.model.search.ScoredTerms;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
 import quillstone.scatter.dispatch.Dispatcher;
@@ -67,6 +68,11 @@ final class Surveyor {
     var surveys = new ArrayList<Survey>();
     var ready = new ArrayList<Waiter>();
     for (Inquiry inquiry : batch) {
+      Statistics given = inquiry.search().statistics();
+      if (given != null) {
+        ready.add(new Waiter(inquiry, given, List.of()));
+        continue;
+      }
       Set<Query.Term> terms = ScoredTerms.of(inquiry.search());
       var toMeasure = new LinkedHashSet<Query.Term>();
       Statistics known =

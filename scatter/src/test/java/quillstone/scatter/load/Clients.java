@@ -147,7 +147,7 @@ final class Clients {
   }
 
   private void record(Call call, Answer answer) {
-    if (answer instanceof Answer.Found(var ranked, var coverage)
+    if (answer instanceof Answer.Found(var ranked, var coverage, _)
         && ranked.total() != coverage.covered().size()) {
       throw new AssertionError(ranked.total() + " matches in shards " + coverage.covered());
     }

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.hc.core5.http.HttpHost;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -22,6 +23,7 @@ import org.opensearch.client.opensearch._types.FieldValue;
 import org.opensearch.client.opensearch._types.HealthStatus;
 import org.opensearch.client.opensearch._types.OpenSearchException;
 import org.opensearch.client.opensearch._types.Result;
+import org.opensearch.client.opensearch._types.SearchType;
 import org.opensearch.client.opensearch._types.SortOrder;
 import org.opensearch.client.opensearch._types.aggregations.CalendarInterval;
 import org.opensearch.client.opensearch._types.query_dsl.Query;
@@ -48,10 +50,7 @@ class StockClientsTest {
   @BeforeAll
   static void start(@TempDir Path folder) throws URISyntaxException {
     cluster = new RunningCluster(folder, 3, 8);
-    transport =
-        ApacheHttpClient5TransportBuilder.builder(HttpHost.create(cluster.http("n1").url()))
-            .setMapper(new JacksonJsonpMapper())
-            .build();
+    transport = transportTo("n1");
     client = new OpenSearchClient(transport);
   }
 
@@ -146,6 +145,39 @@ class StockClientsTest {
   }
 
   @Test
+  void pagingByScoreShowsEveryTieOnceWhileTheStatisticsMove() throws Exception {
+    var reprints = IntStream.range(10, 70).mapToObj(i -> "wire-" + i).toList();
+    for (String id : reprints) {
+      var reprint = new Filing("Wire", "zorblax lands", "wire", "2020-01-01");
+      client.index(i -> i.index(INDEX).id(id).document(reprint).timeout(t -> t.time(PATIENT)));
+    }
+    Query words =
+        Query.of(q -> q.multiMatch(m -> m.query("zorblax lands").fields("title", "body")));
+    var seen = new ArrayList<String>();
+    List<Hit<Filing>> page = List.of();
+    for (int turn = 0; turn < 7; turn++) {
+      var next =
+          search(words)
+              .size(10)
+              .searchType(turn % 2 == 0 ? SearchType.DfsQueryThenFetch : SearchType.QueryThenFetch)
+              .sort(s -> s.score(score -> score.order(SortOrder.Desc)))
+              .sort(s -> s.field(f -> f.field("_id")));
+      if (turn > 0) {
+        next.searchAfter(page.getLast().sort());
+      }
+      try (var other = transportTo("n" + (turn % 3 + 1))) {
+        page = new OpenSearchClient(other).search(next.build(), Filing.class).hits().hits();
+      }
+      page.forEach(hit -> seen.add(hit.id()));
+      // An unrelated put raises every score. Then the cursor's own document goes.
+      var unrelated = new Filing("Other", "an unrelated story", "wire", "2020-01-01");
+      client.index(i -> i.index(INDEX).document(unrelated).timeout(t -> t.time(PATIENT)));
+      client.delete(d -> d.index(INDEX).id(seen.getLast()).timeout(t -> t.time(PATIENT)));
+    }
+    assertThat(seen).isEqualTo(reprints);
+  }
+
+  @Test
   void theNpmClientIndexesLoadsSearchesPagesAndDeletes(@TempDir Path folder) throws IOException {
     assumeTrue(Program.run("bash", "-c", "command -v npm").exitCode() == 0, "npm is not installed");
     Path project = Program.HOME.resolve("system-tests/src/test/npm");
@@ -154,6 +186,12 @@ class StockClientsTest {
     }
     Program.run("npm", "ci", "--prefix", folder, "--ignore-scripts", "--no-audit").expectSuccess();
     Program.run("node", folder.resolve("client.mjs"), cluster.http("n2").url()).expectSuccess();
+  }
+
+  private static OpenSearchTransport transportTo(String node) throws URISyntaxException {
+    return ApacheHttpClient5TransportBuilder.builder(HttpHost.create(cluster.http(node).url()))
+        .setMapper(new JacksonJsonpMapper())
+        .build();
   }
 
   private static SearchRequest.Builder search(Query query) {

@@ -1,17 +1,14 @@
-package quillstone.scatter.inquiry;
+package quillstone.model.search;
 
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import quillstone.model.search.Query;
-import quillstone.model.search.Search;
-import quillstone.model.search.SortKey;
 
 /** Finds the terms whose statistics a search needs. */
-final class ScoredTerms {
+public final class ScoredTerms {
   private ScoredTerms() {}
 
-  static Set<Query.Term> of(Search search) {
+  public static Set<Query.Term> of(Search search) {
     var terms = new LinkedHashSet<Query.Term>();
     List<SortKey> sort = search.sort();
     if (search.limit() > 0
