@@ -46,12 +46,15 @@ class DisksTest {
   }
 
   @Test
-  void aColdStartWithOneMachineGoneKeepsEverything() {
+  void aColdStartWithOneMachineGoneWaitsForItsReplacementAndKeepsEverything() throws IOException {
     cluster.stop(third);
     long revision = cluster.change();
     cluster.stopAll();
 
     List.of(second, third, COORDINATOR).forEach(cluster::start);
+    eventually("a wait", () -> cluster.waits().toString().contains("hears from [" + first));
+    cluster.wipe(first);
+    cluster.start(first);
     cluster.awaitJoined(COORDINATOR);
 
     assertThat(cluster.revisionReadBy(COORDINATOR)).isGreaterThanOrEqualTo(revision);
@@ -89,6 +92,21 @@ class DisksTest {
     cluster.start(second);
 
     assertWaitsFor("nodes remember");
+    cluster.start(first);
+    assertThat(cluster.revisionReadBy(third)).isGreaterThanOrEqualTo(revision);
+  }
+
+  @Test
+  void anOldDiskThatNoNodeCanExposeWaitsForTheAbsentController() throws IOException {
+    Path old = backUp(second);
+    long revision = commitOnFirstAndSecondOnly();
+    cluster.stop(COORDINATOR);
+    cluster.wipe(COORDINATOR);
+    cluster.stop(second);
+    LiveCluster.copy(old, cluster.folder(second));
+    List.of(second, COORDINATOR).forEach(cluster::start);
+
+    assertWaitsFor("hears from [" + first);
     cluster.start(first);
     assertThat(cluster.revisionReadBy(third)).isGreaterThanOrEqualTo(revision);
   }

@@ -7,13 +7,16 @@ import static quillstone.system.harness.RunningCluster.PATIENCE;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
 
 /** Faults of the controllers n1 to n3, which also hold replicas, so that writes need marks. */
@@ -66,12 +69,17 @@ class ControllersTest {
   }
 
   @Test
-  void theClusterStartsColdWithTheLeadersMachineGone() {
+  void aColdStartWithTheLeadersMachineGoneNeedsAnOverride() {
     clerk.close();
     String gone = leader();
     cluster.names().forEach(cluster::kill);
 
     cluster.names().stream().filter(node -> !node.equals(gone)).forEach(cluster::launch);
+    Stream.of("n1", "n2", "n3")
+        .filter(node -> !node.equals(gone))
+        .forEach(node -> awaitStatus(node + " cannot tell whether its disk is old"));
+    awaitStatus("hears from [" + gone + "]");
+    acceptLoss();
 
     await()
         .atMost(PATIENCE)
@@ -82,20 +90,99 @@ class ControllersTest {
   }
 
   @Test
+  void anOldDiskThatNoNodeCanExposeWaitsForTheAbsentController(@TempDir Path copy)
+      throws IOException {
+    cluster.kill("n3");
+    cluster.pause("n2");
+    Path log = cluster.data("n2").resolve("raft");
+    Program.run("cp", "-a", log, copy).expectSuccess();
+    cluster.resume("n2");
+    clerk.awaitRounds(50);
+    clerk.close();
+    cluster.names().stream().filter(node -> !node.equals("n3")).forEach(cluster::kill);
+    IOUtils.rm(log);
+    Program.run("cp", "-a", copy.resolve("raft"), log).expectSuccess();
+    for (String node : cluster.names()) {
+      IOUtils.rm(cluster.data(node).resolve("membership"));
+    }
+
+    List.of("n2", "n3", "n4", "n5", "n6").forEach(cluster::launch);
+
+    awaitStatus("controller n2 cannot tell whether its disk is old");
+    await()
+        .during(Duration.ofSeconds(4))
+        .atMost(PATIENCE)
+        .until(() -> status().contains("hears from [n1]"));
+    assertThat(status()).startsWith("red");
+    assertThat(cluster.http("n4").get("/").status()).isEqualTo(503);
+    cluster.start("n1");
+    for (String node : cluster.names()) {
+      awaitServing(node);
+    }
+    cluster.awaitGreen("n4");
+    clerk.stopAndCheck(cluster.http("n4"));
+  }
+
+  @Test
+  void aRestartWhileAnotherIsAwayWaitsAndOneOverrideEndsThat() {
+    clerk.close();
+    List.of("n1", "n2").forEach(cluster::kill);
+    cluster.launch("n2");
+    awaitStatus("n2 cannot tell whether its disk is old");
+
+    quillstone("override", "accept-loss", "--dir", cluster.folder()).expectSuccess();
+
+    List<String> joined = List.of("n3", "n4", "n5", "n6");
+    joined.forEach(this::awaitExit);
+    joined.forEach(cluster::launch);
+    await().atMost(PATIENCE).until(() -> status().startsWith("yellow"));
+    awaitServing("n4");
+    clerk.stopAndCheck(cluster.http("n4"));
+    assertThat(cluster.http("n4").put("later", "later").status()).isEqualTo(201);
+  }
+
+  @Test
   void anEmptyControllerWaitsVisiblyUntilTheOperatorAcceptsTheLoss() throws IOException {
     clerk.close();
     cluster.names().forEach(cluster::kill);
     IOUtils.rm(cluster.data("n2").resolve("raft"));
     List.of("n2", "n3", "n4", "n5", "n6").forEach(cluster::launch);
+    awaitStatus("has an empty disk");
+    awaitStatus("override accept-loss");
+    assertThat(cluster.http("n4").get("/").status()).isEqualTo(503);
+
+    acceptLoss();
+
+    cluster.start("n1");
+    cluster.awaitGreen("n1");
+    clerk.stopAndCheck(cluster.http("n1"));
+    assertThat(cluster.http("n1").put("later", "later").status()).isEqualTo(201);
+  }
+
+  private void awaitServing(String node) {
+    await()
+        .atMost(PATIENCE)
+        .ignoreExceptions()
+        .until(() -> cluster.http(node).get("/").status() == 200);
+  }
+
+  private void awaitExit(String node) {
     await()
         .atMost(PATIENCE)
         .until(
-            () ->
-                quillstone("status", "--dir", cluster.folder())
-                    .output()
-                    .contains("override accept-loss"));
-    assertThat(cluster.http("n4").get("/").status()).isEqualTo(503);
+            () -> ProcessHandle.of(cluster.pid(node)).flatMap(p -> p.info().command()).isEmpty());
+  }
 
+  private String status() {
+    return quillstone("status", "--dir", cluster.folder()).output();
+  }
+
+  private void awaitStatus(String words) {
+    await().atMost(PATIENCE).until(() -> status().contains(words));
+  }
+
+  /** Repeats the override, since a controller that is still starting does not hear it. */
+  private void acceptLoss() {
     await()
         .atMost(PATIENCE)
         .until(
@@ -103,11 +190,6 @@ class ControllersTest {
               quillstone("override", "accept-loss", "--dir", cluster.folder()).expectSuccess();
               return cluster.http("n4").get("/").status() == 200;
             });
-
-    cluster.start("n1");
-    cluster.awaitGreen("n1");
-    clerk.stopAndCheck(cluster.http("n1"));
-    assertThat(cluster.http("n1").put("later", "later").status()).isEqualTo(201);
   }
 
   private void awaitWorkWithout(String former) {

@@ -21,9 +21,10 @@ import quillstone.model.runtime.Network;
  * {@link Floor}. Until then it takes part in nothing. From then on it votes only for a log that
  * reaches the floor. Once its own log does, it is <em>admitted</em>, and counts in reads.
  *
- * <p>If too few others answer, a controller with an empty disk waits. One whose disk looks whole
- * goes on after a while with the answers that it has, or no cluster could start with a machine
- * gone. Only the nodes' memory then stands between an old disk and a lost entry.
+ * <p>If too few others answer, it waits for as long as that lasts, or until an operator accepts the
+ * loss. An old disk looks just like a whole one, and a silent controller may be the only one with
+ * an entry that the two committed. For the same reason an answer binds even once its giver has
+ * gone.
  *
  * <p>Owned by the controller's loop. Any thread may call {@link #floor} and {@link #admitted}.
  */
@@ -35,14 +36,19 @@ public final class Readmission {
    */
   public record Log(long cluster, long term, Position end) {}
 
-  private record Heard(Position end, boolean admitted, long round) {}
+  private record Heard(Position end, boolean admitted, List<NodeId> writtenOff, long round) {}
 
   private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  /** Time for every live node to send a heartbeat, when no controller can speak for them. */
+  /**
+   * Time for live nodes to send a heartbeat. Their memory can expose a majority of old disks, which
+   * nothing else can, and which the promises do not cover.
+   */
   private static final int ROUNDS_FOR_NODES = 8;
 
-  private static final int ROUNDS_OF_PATIENCE = 40;
+  /** After this silence a log is no longer at hand. That matters only to the operator. */
+  private static final int ROUNDS_OF_SILENCE = 40;
+
   private static final int MAX_CLUSTERS = 16;
 
   private final Loop loop;
@@ -51,13 +57,19 @@ public final class Readmission {
   private final Network.Port<Survey> port;
   private final Map<NodeId, Heard> heard = new HashMap<>();
 
+  /**
+   * Those that were absent when the operator accepted a loss here, and have been silent since. They
+   * cannot come back without asking this controller, so nobody need wait for them. The override
+   * restarts nodes, and a controller among those would otherwise need another, and so on for ever.
+   */
+  private final List<NodeId> writtenOff = new ArrayList<>();
+
   /** By cluster. */
   private final Map<Long, Position> remembered = new HashMap<>();
 
   private Supplier<@Nullable Log> log = () -> null;
   private long nonce;
   private long round;
-  private long openedAtRound;
   private long othersCluster;
   private long othersTerm;
   private boolean lossAccepted;
@@ -80,6 +92,7 @@ public final class Readmission {
     admitted = false;
     lossAccepted = false;
     heard.clear();
+    writtenOff.clear();
     nonce = loop.random().nextLong();
     if (timer != null) {
       timer.cancel();
@@ -90,7 +103,6 @@ public final class Readmission {
   /** The supplier gives null once the log has closed. */
   public void opened(Supplier<@Nullable Log> opened) {
     log = opened;
-    openedAtRound = round;
     reconsider();
   }
 
@@ -112,12 +124,13 @@ public final class Readmission {
   /** Goes on from the best log among those that answer, in a new era. It needs one such log. */
   public void acceptLoss() {
     Log own = log.get();
-    if (own == null || admitted || lossAccepted || bestEnd(own).equals(Position.START)) {
+    if (own == null || admitted || lossAccepted || bestEndAtHand(own).equals(Position.START)) {
       return;
     }
     lossAccepted = true;
+    others.stream().filter(other -> !isAtHand(heard.get(other))).forEach(writtenOff::add);
     long term = Math.max(Math.max(othersTerm, own.term()), rememberedEnd(own).term());
-    floor = new Floor(Position.nextEra(term), bestEnd(own));
+    floor = new Floor(Position.nextEra(term), bestEndAtHand(own));
     reconsider();
   }
 
@@ -128,10 +141,10 @@ public final class Readmission {
       return;
     }
     Floor before = floor;
-    if (before != null || hasHeardEnough(own)) {
+    if (before != null || hasHeardEnough()) {
       // Only terms from before the restart matter, so the first floor's term stands.
       long term = before != null ? before.term() : Math.max(othersTerm, own.term());
-      Position end = lossAccepted ? bestEnd(own) : bestEnd(own).max(rememberedEnd(own));
+      Position end = lossAccepted ? bestEndAtHand(own) : bestEnd(own).max(rememberedEnd(own));
       floor = new Floor(term, end);
       admitted = own.end().reaches(end);
     }
@@ -146,35 +159,36 @@ public final class Readmission {
   }
 
   private String whyWaiting(Log own) {
-    var silent = new ArrayList<>(others);
-    silent.removeAll(heard.keySet());
-    Position best = bestEnd(own);
+    Position atHand = bestEndAtHand(own);
     Position needed = rememberedEnd(own);
-    if (!lossAccepted && !best.reaches(needed)) {
+    if (!lossAccepted && !atHand.reaches(needed)) {
       String remedy =
-          best.equals(Position.START)
+          atHand.equals(Position.START)
               ? "restore the folder of one of them"
               : "bring back one that has it, or run `override accept-loss`";
       return " does not vote: nodes remember %s, which no controller that answers has: %s"
           .formatted(needed, remedy);
     }
-    if (floor != null || silent.isEmpty()) {
+    List<NodeId> awaited = others.stream().filter(other -> isAwaited(other, atHand)).toList();
+    if (lossAccepted || awaited.isEmpty()) {
       return " is catching up";
     }
-    return isEmpty(own) && !best.equals(Position.START)
-        ? " has an empty disk, and does not vote until it hears from %s: start them, or run"
-                .formatted(silent)
-            + " `override accept-loss`"
-        : " waits to hear from " + silent;
+    if (atHand.equals(Position.START)) {
+      return " waits to hear from " + awaited;
+    }
+    return " %s, and does not vote until it hears from %s: start them. If one is lost for good, replace it with an empty folder, or run `override accept-loss`"
+        .formatted(
+            isEmpty(own) ? "has an empty disk" : "cannot tell whether its disk is old", awaited);
+  }
+
+  /** Whether its answer is still needed, or entries that it had and no log at hand has. */
+  private boolean isAwaited(NodeId other, Position atHand) {
+    Heard answer = heard.get(other);
+    return answer == null ? floor == null : !atHand.reaches(answer.end);
   }
 
   private void ask() {
     round++;
-    Log own = log.get();
-    if (own != null && !isEmpty(own)) {
-      // What a controller that has gone again never committed must not hold the others up.
-      heard.values().removeIf(answer -> round - answer.round > ROUNDS_OF_PATIENCE);
-    }
     reconsider();
     if (!admitted) {
       others.forEach(other -> port.send(other, new Survey.Question(nonce)));
@@ -187,11 +201,15 @@ public final class Readmission {
     if (own == null || !others.contains(from)) {
       return;
     }
+    writtenOff.remove(from);
     switch (message) {
       case Survey.Question(long asked) -> {
         Floor known = floor;
         long term = Math.max(own.term(), known == null ? 0 : known.term());
-        port.send(from, new Survey.Answer(asked, own.cluster(), term, own.end(), admitted));
+        port.send(
+            from,
+            new Survey.Answer(
+                asked, own.cluster(), term, own.end(), admitted, List.copyOf(writtenOff)));
       }
       case Survey.Answer answer -> {
         if (answer.nonce() == nonce && Memory.areOfOneCluster(own.cluster(), answer.cluster())) {
@@ -206,25 +224,40 @@ public final class Readmission {
     Heard earlier = heard.get(from);
     Position end =
         earlier != null && answer.end().reaches(earlier.end) ? earlier.end : answer.end();
-    heard.put(from, new Heard(end, answer.admitted(), round));
+    heard.put(from, new Heard(end, answer.admitted(), answer.writtenOff(), round));
     othersTerm = Math.max(othersTerm, answer.term());
     othersCluster = answer.cluster() != 0 ? answer.cluster() : othersCluster;
     reconsider();
   }
 
-  private boolean hasHeardEnough(Log own) {
+  private boolean hasHeardEnough() {
     // So many others include a second member of every majority that this controller was in.
     int witnessesNeeded = others.size() / 2 + 1;
     if (heard.values().stream().filter(Heard::admitted).count() >= witnessesNeeded) {
       return true;
     }
-    return heard.size() == others.size()
-        ? round > ROUNDS_FOR_NODES
-        : !isEmpty(own) && round - openedAtRound > ROUNDS_OF_PATIENCE;
+    // The others may have old disks too, but one member of each such majority does not.
+    return others.stream().allMatch(this::isAccountedFor) && round > ROUNDS_FOR_NODES;
+  }
+
+  private boolean isAccountedFor(NodeId other) {
+    return heard.containsKey(other)
+        || heard.values().stream().anyMatch(answer -> answer.writtenOff.contains(other));
+  }
+
+  private boolean isAtHand(@Nullable Heard answer) {
+    return answer != null && round - answer.round <= ROUNDS_OF_SILENCE;
   }
 
   private Position bestEnd(Log own) {
     return heard.values().stream().map(Heard::end).reduce(own.end(), Position::max);
+  }
+
+  private Position bestEndAtHand(Log own) {
+    return heard.values().stream()
+        .filter(this::isAtHand)
+        .map(Heard::end)
+        .reduce(own.end(), Position::max);
   }
 
   private Position rememberedEnd(Log own) {

@@ -1,6 +1,8 @@
 package quillstone.control.admission;
 
+import java.util.List;
 import quillstone.control.log.Position;
+import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Protocol;
 import quillstone.model.wire.Codec;
 import quillstone.model.wire.Tag;
@@ -13,8 +15,14 @@ sealed interface Survey {
   @Tag(1)
   record Question(long nonce) implements Survey {}
 
-  /** Where a controller's log stands, and whether it has been admitted itself. */
+  /**
+   * Where a controller's log stands, and whether it has been admitted itself.
+   *
+   * @param writtenOff those that an operator told it were lost, and that it has not heard from
+   *     since
+   */
   @Tag(2)
-  record Answer(long nonce, long cluster, long term, Position end, boolean admitted)
+  record Answer(
+      long nonce, long cluster, long term, Position end, boolean admitted, List<NodeId> writtenOff)
       implements Survey {}
 }

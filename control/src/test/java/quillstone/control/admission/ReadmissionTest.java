@@ -1,5 +1,6 @@
 package quillstone.control.admission;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.control.Fleet.node;
@@ -7,7 +8,9 @@ import static quillstone.control.Fleet.node;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import quillstone.control.Fleet;
 import quillstone.control.admission.Readmission.Log;
 import quillstone.control.log.Memory;
 import quillstone.control.log.Position;
@@ -17,13 +20,13 @@ import quillstone.testkit.world.World;
 
 class ReadmissionTest {
   private static final long CLUSTER = 7;
-  private static final List<NodeId> CONTROLLERS = List.of(node(1), node(2), node(3));
   private static final Log EMPTY = new Log(0, 0, Position.START);
   private static final Log OLD = new Log(CLUSTER, 2, new Position(2, 10));
   private static final Log CURRENT = new Log(CLUSTER, 4, new Position(3, 20));
 
   private final World world = new World(1);
   private final Map<Integer, Log> logs = new HashMap<>();
+  private List<NodeId> controllers = List.of(node(1), node(2), node(3));
 
   @Test
   void aNewClusterWaitsForAllItsControllers() {
@@ -70,13 +73,99 @@ class ReadmissionTest {
   }
 
   @Test
-  void wholeDisksGoOnWithAMachineGone() {
+  void aDiskThatLooksWholeWaitsForTheAbsentControllerHoweverLongItTakes() {
+    start(1, CURRENT);
+    start(2, CURRENT);
+    start(3, OLD);
+    settle();
+    world.machine(node(1)).crash();
+    world.machine(node(2)).crash();
+
+    Readmission rolledBack = start(2, OLD);
+    world.runFor(MINUTES.toNanos(30));
+
+    assertThat(rolledBack.floor()).isNull();
+    assertThat(rolledBack.waits()).singleElement().asString().contains("[n1]", "accept-loss");
+    start(1, CURRENT);
+    settle();
+    assertThat(rolledBack.floor()).isEqualTo(new Floor(4, CURRENT.end()));
+  }
+
+  @Test
+  void anAnswerStillBindsWhenItsGiverHasGoneUntilOverridden() {
+    start(1, CURRENT);
+    start(2, OLD);
+    Readmission rolledBack = start(3, OLD);
+    settle();
+
+    world.machine(node(1)).crash();
+    settle();
+
+    assertThat(rolledBack.admitted()).isFalse();
+    assertThat(rolledBack.floor().allowsVote(9, OLD.end())).isFalse();
+    assertThat(rolledBack.waits()).singleElement().asString().contains("[n1]", "accept-loss");
+    rolledBack.acceptLoss();
+    assertThat(rolledBack.floor()).isEqualTo(new Floor(Position.nextEra(4), OLD.end()));
+    assertThat(rolledBack.admitted()).isTrue();
+  }
+
+  @Test
+  void theOthersNeedNotBeUpAtTheSameTime() {
+    Readmission restarted = start(1, CURRENT);
+    start(2, CURRENT);
+    settle();
+    world.machine(node(2)).crash();
+    settle();
+
+    start(3, OLD);
+    settle();
+
+    assertThat(restarted.admitted()).isTrue();
+  }
+
+  @Test
+  void anEmptyReplacementEndsTheWaitWithNoOverride() {
     Readmission ahead = start(1, CURRENT);
     Readmission behind = start(2, OLD);
     settle();
 
+    start(3, EMPTY);
+    settle();
+
     assertThat(ahead.admitted()).isTrue();
     assertThat(behind.floor()).isEqualTo(new Floor(4, CURRENT.end()));
+  }
+
+  @Test
+  void oneOverrideServesAControllerThatRestartsUntilTheAbsentOneIsBack() {
+    Readmission overridden = start(1, CURRENT);
+    start(2, CURRENT);
+    settle();
+    overridden.acceptLoss();
+
+    assertThat(restart(2).admitted()).isTrue();
+
+    start(3, CURRENT);
+    settle();
+    world.machine(node(3)).crash();
+    assertThat(restart(2).floor()).isNull();
+  }
+
+  @Test
+  void oneOfFiveNeedsThreeThatAreAdmitted() {
+    controllers = IntStream.rangeClosed(1, 5).mapToObj(Fleet::node).toList();
+    IntStream.rangeClosed(1, 5).forEach(number -> start(number, CURRENT));
+    settle();
+    List.of(1, 2).forEach(number -> world.machine(node(number)).crash());
+
+    Readmission withOneAway = start(2, CURRENT);
+    settle();
+    assertThat(withOneAway.admitted()).isTrue();
+
+    List.of(2, 3).forEach(number -> world.machine(node(number)).crash());
+    Readmission withTwoAway = start(3, CURRENT);
+    settle();
+    assertThat(withTwoAway.floor()).isNull();
   }
 
   @Test
@@ -91,11 +180,15 @@ class ReadmissionTest {
   }
 
   @Test
-  void anotherClustersControllerOrNodeHoldsNobodyUp() {
+  void theWordOfAnotherClustersControllerOrNodeCountsForNothing() {
     start(3, new Log(8, 99, new Position(99, 999)));
     start(2, OLD);
     Readmission own = start(1, OLD);
     own.witness(new Memory(8, new Position(99, 999)));
+    settle();
+    assertThat(own.floor()).isNull();
+
+    logs.put(3, OLD);
     settle();
 
     assertThat(own.floor()).isEqualTo(new Floor(2, OLD.end()));
@@ -115,13 +208,20 @@ class ReadmissionTest {
   private Readmission start(int number, Log log) {
     logs.put(number, log);
     Boot boot = world.machine(node(number)).start();
-    var admission = new Readmission(boot.loop(), boot.network(), CONTROLLERS);
+    var admission = new Readmission(boot.loop(), boot.network(), controllers);
     boot.loop()
         .execute(
             () -> {
               admission.restart();
               admission.opened(() -> logs.get(number));
             });
+    return admission;
+  }
+
+  private Readmission restart(int number) {
+    world.machine(node(number)).crash();
+    Readmission admission = start(number, logs.get(number));
+    settle();
     return admission;
   }
 
