@@ -3,6 +3,7 @@ package quillstone.control;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import quillstone.control.Controllers.Receipt;
@@ -40,6 +41,17 @@ public record Operator(ControlClient client) {
   /** Lets the cluster take every kind of write, and no more of a backup. It is safe to repeat. */
   public CompletableFuture<Void> endRestore() {
     return client.order(new Command.EndRestore(), PATIENCE_NANOS).thenAccept(Operator::accepted);
+  }
+
+  /** Changes the cluster's settings. Other nodes learn of it at their next heartbeat. */
+  public CompletableFuture<Void> configure(Map<String, String> values, List<String> reset) {
+    return client
+        .order(new Command.Configure(values, reset), PATIENCE_NANOS)
+        .thenAccept(Operator::accepted);
+  }
+
+  public CompletableFuture<Map<String, String>> settings() {
+    return client.read(PATIENCE_NANOS).thenApply(ClusterState::settings);
   }
 
   public CompletableFuture<NodeDuties> dutiesOf(NodeId node) {

@@ -81,9 +81,13 @@ class SearchApiTest {
     assertThat(partial.at("/timed_out").asBoolean()).isTrue();
     assertThat(partial.at("/_shards/failed").asInt()).isEqualTo(1);
     assertThat(partial.at("/hits/total/relation").asText()).isEqualTo("gte");
-    Reply refused = client.call("GET /_count?allow_partial_search_results=false&timeout=1m");
-    assertThat(refused.status()).isEqualTo(503);
-    assertThat(refused.at("/coverage/missing").asText()).isEqualTo("4");
+    for (String target : List.of("_count?", "_search?allow_partial_search_results=false&")) {
+      Reply refused = client.call("GET /" + target + "timeout=1m");
+      assertThat(refused.status()).isEqualTo(503);
+      assertThat(refused.at("/coverage/missing").asText()).isEqualTo("4");
+    }
+    Reply allowed = client.call("GET /_count?allow_partial_search_results=true&timeout=1m");
+    assertThat(allowed.status()).isEqualTo(200);
   }
 
   @Test
@@ -208,6 +212,15 @@ class SearchApiTest {
     String lengthened = after.replace("\"]", "AAAA\"]");
     assertThat(client.call("POST /_search", paging.formatted("court", lengthened)).reason())
         .contains("damaged");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", " \n", "\n\n"})
+  void blankLinesInAnMsearchAreNoSearchForEverything(String gap) throws IOException {
+    String one = "{}\n{'query':{'match_none':{}}}\n";
+    Reply reply = client.call("POST /_msearch", one + gap + one + gap + one);
+    assertThat(reply.status()).isEqualTo(400);
+    assertThat(reply.reason()).contains("is blank");
   }
 
   private Reply search(String body) throws IOException {

@@ -7,7 +7,10 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.stream.Stream;
 import quillstone.control.ControlClient;
+import quillstone.control.Operator;
 import quillstone.http.CollectionApi;
+import quillstone.http.search.SearchDefaults;
+import quillstone.http.server.Parameters;
 import quillstone.http.server.Route;
 import quillstone.model.runtime.Loop;
 import quillstone.model.schema.Archive;
@@ -58,7 +61,12 @@ final class CoordinatorRole {
             InstantSource.system());
     Registrar.start(writes, network, means, eraseWithin, metrics);
     return Stream.of(
-            CollectionApi.routes(archive, new RestoreGate(documents, controllers), searches),
+            CollectionApi.routes(
+                archive,
+                new RestoreGate(documents, controllers),
+                searches,
+                () -> SearchDefaults.of(new Parameters(controllers.state().settings()))),
+            new SettingsApi(new Operator(controllers)).routes(),
             new ReceiptApi(archive, documents, listings).routes(),
             new BackupApi(archive, documents, listings, () -> controllers.state().restoring())
                 .routes())

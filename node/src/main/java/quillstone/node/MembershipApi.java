@@ -75,7 +75,7 @@ final class MembershipApi {
                 }));
   }
 
-  private static <T> CompletableFuture<Response> answer(
+  static <T> CompletableFuture<Response> answer(
       CompletableFuture<T> result, Function<T, Response> render) {
     return result.thenApply(render).exceptionally(MembershipApi::explain);
   }

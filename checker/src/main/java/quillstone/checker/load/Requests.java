@@ -71,7 +71,8 @@ record Requests(String collection, Documents documents) {
     Search search = searches.getFirst();
     if (search.shape() == Shape.COUNT) {
       return post(
-          "_count?timeout=" + search.timeoutMillis() + "ms", "{\"query\":" + query(search) + "}");
+          "_count?allow_partial_search_results=true&timeout=" + search.timeoutMillis() + "ms",
+          "{\"query\":" + query(search) + "}");
     }
     return post(
         "_search?search_type=" + type(search) + "&allow_partial_search_results=" + !search.strict(),

@@ -3,6 +3,7 @@ package quillstone.control.state;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import quillstone.control.log.Position;
@@ -24,13 +25,21 @@ public final class ClusterState {
   private final boolean restoring;
   private final List<Member> members;
   private final Groups groups;
+  private final Map<String, String> settings;
 
   /** Built at first use, and shared by the states that have the same map. */
   private final AtomicReference<ShardMap> shardMap;
 
   public ClusterState(
       Position position, Archive archive, boolean restoring, List<Member> members, Groups groups) {
-    this(position, archive, restoring, List.copyOf(members), groups, new AtomicReference<>());
+    this(
+        position,
+        archive,
+        restoring,
+        List.copyOf(members),
+        groups,
+        Map.of(),
+        new AtomicReference<>());
   }
 
   private ClusterState(
@@ -39,12 +48,14 @@ public final class ClusterState {
       boolean restoring,
       List<Member> members,
       Groups groups,
+      Map<String, String> settings,
       AtomicReference<ShardMap> shardMap) {
     this.position = position;
     this.archive = archive;
     this.restoring = restoring;
     this.members = members;
     this.groups = groups;
+    this.settings = settings;
     this.shardMap = shardMap;
   }
 
@@ -54,8 +65,10 @@ public final class ClusterState {
         whole.position(),
         requireNonNull(whole.archive()),
         whole.restoring(),
-        whole.members(),
-        new Groups(whole.revision(), whole.groups()));
+        List.copyOf(whole.members()),
+        new Groups(whole.revision(), whole.groups()),
+        whole.settings(),
+        new AtomicReference<>());
   }
 
   public Position position() {
@@ -69,6 +82,11 @@ public final class ClusterState {
   /** As in {@link Ledger}. An old copy can be wrong only by saying yes. */
   public boolean restoring() {
     return restoring;
+  }
+
+  /** Those that an operator has set. */
+  public Map<String, String> settings() {
+    return settings;
   }
 
   /** In order of name. */
@@ -107,6 +125,7 @@ public final class ClusterState {
         sameRevision && delta.groups().isEmpty()
             ? groups
             : groups.with(delta.revision(), delta.groups()),
+        delta.settings(),
         sameMembers && sameRevision ? shardMap : new AtomicReference<>());
   }
 

@@ -1,6 +1,7 @@
 package quillstone.control.state;
 
 import java.util.List;
+import java.util.Map;
 import quillstone.control.shards.ShardCommand;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
@@ -23,6 +24,10 @@ public sealed interface Command {
   /** Ends the restore that the cluster was created for. Nothing starts another. */
   @Tag(1732)
   record EndRestore() implements Command {}
+
+  /** Sets some of the cluster's settings, and returns others to their defaults. */
+  @Tag(40)
+  record Configure(Map<String, String> values, List<String> reset) implements Command {}
 
   /** Adds a node, or changes its rack, roles or addresses. */
   @Tag(-3266)

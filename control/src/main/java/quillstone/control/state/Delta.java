@@ -1,11 +1,13 @@
 package quillstone.control.state;
 
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.log.Position;
 import quillstone.control.shards.Group;
 import quillstone.model.cluster.Member;
 import quillstone.model.schema.Archive;
+import quillstone.model.wire.Added;
 
 /**
  * The present value of what changed between two positions. It brings any state from {@code since}
@@ -14,6 +16,7 @@ import quillstone.model.schema.Archive;
  * @param archive present only in a delta from the start, which holds everything
  * @param complete whether it has every changed group, as a coordinator needs
  * @param allMembers whether {@code members} replaces the list, rather than amends it
+ * @param settings all of them, changed or not
  */
 public record Delta(
     long cluster,
@@ -25,4 +28,5 @@ public record Delta(
     boolean allMembers,
     List<Member> members,
     long revision,
-    List<Group> groups) {}
+    List<Group> groups,
+    @Added(40) Map<String, String> settings) {}

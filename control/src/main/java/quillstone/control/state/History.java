@@ -86,7 +86,8 @@ public final class History {
         rosterCutAt > seen,
         membersSince(seen),
         ledger.groups().revision(),
-        groupsSince(seen, node));
+        groupsSince(seen, node),
+        ledger.settings());
   }
 
   private List<Member> membersSince(long seen) {

@@ -15,19 +15,22 @@ import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Archive;
+import quillstone.model.wire.Added;
 
 /**
  * All that the controllers have agreed about a cluster. Immutable.
  *
  * @param restoring whether it was created for a restore that has not ended
  * @param roster in order of name
+ * @param settings those that an operator has set, in order of name
  */
 public record Ledger(
     long cluster,
     Archive archive,
     boolean restoring,
     Map<NodeId, Enrolment> roster,
-    ShardLedger shards) {
+    ShardLedger shards,
+    @Added(40) Map<String, String> settings) {
   /** The outcome of a command that succeeds and touches no shard. */
   public static final ShardOutcome DONE = new ShardOutcome.Changed(ShardSet.EMPTY);
 
@@ -52,7 +55,8 @@ public record Ledger(
             found.archive(),
             found.restoring(),
             Map.of(),
-            ShardLedger.initial(found.copysets()));
+            ShardLedger.initial(found.copysets()),
+            Map.of());
     return empty.withRoster(
         roster -> found.members().forEach(m -> roster.put(m.id(), new Enrolment(m, false))));
   }
@@ -65,7 +69,8 @@ public record Ledger(
     return switch (command) {
       case Command.Found _ -> rejected("the cluster exists already");
       case Command.EndRestore _ ->
-          new Applied(new Ledger(cluster, archive, false, roster, shards), DONE);
+          new Applied(new Ledger(cluster, archive, false, roster, shards, settings), DONE);
+      case Command.Configure change -> configure(change);
       case Command.Register(Member member) -> register(member);
       case Command.Drain(NodeId node, boolean draining) -> drain(node, draining);
       case Command.Forget(NodeId node) -> forget(node);
@@ -81,6 +86,16 @@ public record Ledger(
             .map(g -> new Group(g.shards(), view, g.seats(), g.move(), g.leaving(), g.overridden()))
             .toList();
     return with(new ShardLedger(new Groups(view, renewed), shards.logs()));
+  }
+
+  private Applied configure(Command.Configure change) {
+    var edited = new TreeMap<>(settings);
+    change.reset().forEach(edited::remove);
+    edited.putAll(change.values());
+    return new Applied(
+        new Ledger(
+            cluster, archive, restoring, roster, shards, Collections.unmodifiableMap(edited)),
+        DONE);
   }
 
   private Applied register(Member member) {
@@ -129,12 +144,13 @@ public record Ledger(
   }
 
   private Ledger with(ShardLedger changed) {
-    return new Ledger(cluster, archive, restoring, roster, changed);
+    return new Ledger(cluster, archive, restoring, roster, changed, settings);
   }
 
   private Ledger withRoster(Consumer<Map<NodeId, Enrolment>> edit) {
     var edited = new TreeMap<>(roster);
     edit.accept(edited);
-    return new Ledger(cluster, archive, restoring, Collections.unmodifiableMap(edited), shards);
+    return new Ledger(
+        cluster, archive, restoring, Collections.unmodifiableMap(edited), shards, settings);
   }
 }

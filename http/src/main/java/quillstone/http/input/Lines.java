@@ -57,6 +57,14 @@ public final class Lines {
     return Options.parse("line " + number, line);
   }
 
+  /** As {@link #nextOptions}, where a blank line must not pass for an empty object. */
+  public Options nextFilledOptions() {
+    if (at < body.length && searchable.indexOf(at, firstVisible(), (byte) '\n') >= 0) {
+      throw ApiException.badRequest("line " + (number + 1) + " is blank, where an object is due");
+    }
+    return nextOptions();
+  }
+
   private int firstVisible() {
     int index = at;
     while (index < body.length && body[index] >= 0 && Character.isWhitespace(body[index])) {

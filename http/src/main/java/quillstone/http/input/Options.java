@@ -118,6 +118,33 @@ public final class Options implements Values {
     return texts;
   }
 
+  /** These options with nested objects spelled as dotted keys, since settings take either form. */
+  public Options flattened() {
+    ObjectNode flat = JsonNodeFactory.instance.objectNode();
+    flatten("", object, flat);
+    return new Options(name, flat);
+  }
+
+  private void flatten(String prefix, JsonNode nested, ObjectNode flat) {
+    for (var entry : nested.properties()) {
+      String key = prefix + entry.getKey();
+      if (entry.getValue().isObject()) {
+        flatten(key + ".", entry.getValue(), flat);
+      } else if (flat.replace(key, entry.getValue()) != null) {
+        throw ApiException.malformed(describe(key) + " is given twice");
+      }
+    }
+  }
+
+  /** Refuses a null under any of these keys, where taking it as absent would widen a search. */
+  public void refuseNull(String... keys) {
+    for (String key : keys) {
+      if (object.path(key).isNull()) {
+        throw ApiException.malformed(describe(key) + " cannot be null");
+      }
+    }
+  }
+
   /** The keys that have not been asked for yet, in order. */
   public List<String> otherKeys() {
     var keys = new ArrayList<String>();

@@ -36,14 +36,17 @@ public final class SearchApi {
           .toResponse();
 
   private final Archive archive;
+  private final Supplier<SearchDefaults> defaults;
   private final SearchParser parser;
   private final SearchRunner runner;
 
   /** For findings that wait for the rest of their {@code _msearch}. */
   private final Allowance waiting = Allowance.shareOfHeap();
 
-  public SearchApi(Archive archive, Searches searches, Door door) {
+  public SearchApi(
+      Archive archive, Searches searches, Supplier<SearchDefaults> defaults, Door door) {
     this.archive = archive;
+    this.defaults = defaults;
     this.parser = new SearchParser(archive.mapping());
     this.runner = new SearchRunner(searches, door, archive.shardCount());
   }
@@ -63,7 +66,7 @@ public final class SearchApi {
   }
 
   private CompletableFuture<Response> search(Request request) {
-    SearchRequest.Policy policy = policy(request);
+    SearchRequest.Policy policy = policy(request, defaults.get().forSearch());
     if (runner.turnsAway(request, policy)) {
       return CompletableFuture.completedFuture(OVERLOADED);
     }
@@ -73,7 +76,7 @@ public final class SearchApi {
   }
 
   private CompletableFuture<Response> count(Request request) {
-    SearchRequest.Policy policy = policy(request);
+    SearchRequest.Policy policy = policy(request, defaults.get().forCount());
     if (runner.turnsAway(request, policy)) {
       return CompletableFuture.completedFuture(OVERLOADED);
     }
@@ -92,7 +95,7 @@ public final class SearchApi {
   }
 
   private CompletableFuture<Response> searchMany(Request request) {
-    SearchRequest.Policy shared = policy(request);
+    SearchRequest.Policy shared = policy(request, defaults.get().forSearch());
     var lines = new Lines(request.body());
     var heldBytes = new AtomicLong();
     // No search starts until every line has proved to be JSON.
@@ -102,7 +105,7 @@ public final class SearchApi {
         throw ApiException.badRequest("[msearch] takes at most " + MAX_SEARCHES + " searches");
       }
       Options header = lines.nextOptions();
-      Options body = lines.nextOptions();
+      Options body = lines.nextFilledOptions();
       starters.add(() -> searchOneOfMany(request, shared, header, body, heldBytes));
     } while (lines.hasMoreThanBlanks());
     List<CompletableFuture<Result>> pending = starters.stream().map(Supplier::get).toList();
@@ -161,10 +164,10 @@ public final class SearchApi {
     json.writeEndArray();
   }
 
-  private SearchRequest.Policy policy(Request request) {
+  private SearchRequest.Policy policy(Request request, SearchRequest.Policy base) {
     Parameters url = request.parameters();
     Names.requireSelected(archive, url.text("index"));
-    return SearchParser.policy(SearchParser.DEFAULT_POLICY, url);
+    return SearchParser.policy(base, url);
   }
 
   private CompletableFuture<Result> run(

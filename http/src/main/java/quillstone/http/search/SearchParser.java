@@ -1,7 +1,6 @@
 package quillstone.http.search;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import quillstone.http.input.Options;
@@ -26,9 +25,6 @@ record SearchParser(Mapping mapping) {
 
   static final String PARAMETERS =
       "from size sort track_total_hits typed_keys version " + SourceChoice.PARAMETERS;
-
-  static final SearchRequest.Policy DEFAULT_POLICY =
-      new SearchRequest.Policy(Duration.ofMillis(250), false, true);
 
   private static final int DEFAULT_SIZE = 20;
   private static final int MAX_WINDOW = 10_000;

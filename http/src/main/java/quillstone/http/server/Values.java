@@ -110,7 +110,11 @@ public interface Values {
 
   /** The value of {@code timeout}, where -1 and anything longer mean the longest allowed. */
   default Duration timeout(Duration ifAbsent) {
-    Duration asked = "-1".equals(text("timeout")) ? Limits.TIMEOUT : duration("timeout", ifAbsent);
+    return timeout("timeout", ifAbsent);
+  }
+
+  default Duration timeout(String name, Duration ifAbsent) {
+    Duration asked = "-1".equals(text(name)) ? Limits.TIMEOUT : duration(name, ifAbsent);
     return asked.compareTo(Limits.TIMEOUT) > 0 ? Limits.TIMEOUT : asked;
   }
 
