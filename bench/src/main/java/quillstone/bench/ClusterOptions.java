@@ -75,7 +75,7 @@ final class ClusterOptions {
     return new Setting(
         target.engine(),
         contents.documents(),
-        contents.text().isEmpty() ? "standard" : "real",
+        !contents.text().isEmpty() ? "real" : contents.wide() ? "standard" : "narrow",
         contents.seed(),
         target.shards(),
         target.nodes(),

@@ -39,6 +39,12 @@ final class CorpusOptions {
       description = "Real documents as NDJSON, plain or gzipped, instead of generated ones.")
   private @Nullable List<Path> text;
 
+  @Option(names = "--passages", description = "Cut each document of --text into passages.")
+  private boolean passages;
+
+  @Option(names = "--narrow", description = "Generate no forms, and lengths that vary less.")
+  private boolean narrow;
+
   @Option(
       names = "--ledger",
       paramLabel = "FILE",
@@ -53,9 +59,13 @@ final class CorpusOptions {
   Described fromOptions() throws IOException {
     List<String> files = textFiles();
     long chosenSeed = Objects.requireNonNullElse(seed, DEFAULT_SEED);
-    Corpus corpus = corpus(chosenSeed, files);
+    require(
+        text == null ? !passages : !narrow, "--passages needs --text, and --narrow excludes it");
+    Corpus corpus = corpus(new Contents(chosenSeed, 0, files, !narrow, passages));
     long size = corpus instanceof TextCorpus real ? real.size() : DEFAULT_DOCUMENTS;
-    var contents = new Contents(chosenSeed, Objects.requireNonNullElse(documents, size), files);
+    var contents =
+        new Contents(
+            chosenSeed, Objects.requireNonNullElse(documents, size), files, !narrow, passages);
     require(contents.documents() > 0, "--docs must be at least 1");
     return new Described(corpus, LedgerFile.Header.fresh(contents));
   }
@@ -73,9 +83,11 @@ final class CorpusOptions {
     require(
         (documents == null || documents == contents.documents())
             && (seed == null || seed == contents.seed())
+            && !(narrow && contents.wide())
+            && (!passages || contents.passages())
             && (text == null || textFiles().equals(contents.text())),
         file + " is for another corpus: " + contents);
-    return new Described(corpus(contents.seed(), contents.text()), header);
+    return new Described(corpus(contents), header);
   }
 
   private List<String> textFiles() {
@@ -84,9 +96,12 @@ final class CorpusOptions {
         : text.stream().map(file -> file.toAbsolutePath().normalize().toString()).toList();
   }
 
-  private static Corpus corpus(long seed, List<String> files) throws IOException {
-    return files.isEmpty()
-        ? new StandardCorpus(seed)
-        : TextCorpus.read(files.stream().map(Path::of).toList());
+  private static Corpus corpus(Contents contents) throws IOException {
+    List<Path> files = contents.text().stream().map(Path::of).toList();
+    if (files.isEmpty()) {
+      long seed = contents.seed();
+      return contents.wide() ? new StandardCorpus(seed) : StandardCorpus.narrow(seed);
+    }
+    return contents.passages() ? TextCorpus.readPassages(files) : TextCorpus.read(files);
   }
 }

@@ -24,7 +24,9 @@ final class QueryOptions {
       paramLabel = "MIX",
       converter = Converters.ToMix.class,
       defaultValue = "unique",
-      description = "unique (no repeats) or busy (40%% repeats).")
+      description =
+          "unique (no repeats), busy (40%% repeats), pages (snippets, a total and facets), lawyers"
+              + " (Boolean query strings), narrow-unique or narrow-busy.")
   private QueryMix.Kind mix = QueryMix.Kind.UNIQUE;
 
   @Option(

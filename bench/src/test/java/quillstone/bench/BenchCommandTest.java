@@ -85,6 +85,19 @@ class BenchCommandTest {
   }
 
   @Test
+  void everyPageIsCheckedWithoutAnAudit() throws IOException {
+    String pages = "run --mix pages --rate 50 --writes 100 --warm-up 0s --duration 1s --audit ";
+    Result honest = drive(pages + 20);
+    assertThat(honest.exitCode()).as(honest.output()).isZero();
+    assertThat(honest.output()).contains("newest_first");
+
+    server.flaw = Flaw.COUNTS_ONE_TOO_MANY;
+    drive(pages + 0);
+
+    assertThat(report().findings().violations()).containsOnlyKeys(Violation.Kind.WRONG_COUNT);
+  }
+
+  @Test
   void aLostPutIsCaughtWithoutAnAudit() throws IOException {
     server.flaw = Flaw.LOSES_PUTS;
 

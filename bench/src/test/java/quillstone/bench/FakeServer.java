@@ -2,6 +2,7 @@ package quillstone.bench;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -10,14 +11,11 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
-import quillstone.bench.check.SearchAnswer.Hit;
 import quillstone.bench.testing.PlainLucene;
 
 /** A server of two shards that is honest until it is given a flaw. It has one thread. */
@@ -33,6 +31,7 @@ final class FakeServer implements AutoCloseable {
     WORST_FIRST,
     HIDES_A_MISSING_SHARD,
     DROPS_THE_BEST_HIT,
+    COUNTS_ONE_TOO_MANY,
     ADMITS_A_MISSING_SHARD
   }
 
@@ -134,27 +133,34 @@ final class FakeServer implements AutoCloseable {
       index.purge();
     }
     index.refresh();
-    var hits = new ArrayList<>(index.search(request, flaw == Flaw.DROPS_THE_BEST_HIT ? 21 : 20));
-    if (flaw == Flaw.DROPS_THE_BEST_HIT && !hits.isEmpty()) {
-      hits.removeFirst();
-    } else if (flaw == Flaw.WORST_FIRST) {
-      Collections.reverse(hits);
-    }
+    ObjectNode answer = index.search(request, flaw == Flaw.DROPS_THE_BEST_HIT ? 21 : 20);
+    spoil(answer);
     boolean admits = flaw == Flaw.ADMITS_A_MISSING_SHARD;
     boolean lacks = admits || flaw == Flaw.HIDES_A_MISSING_SHARD;
-    ObjectNode answer = JSON.createObjectNode().put("timed_out", admits);
+    answer.put("timed_out", admits);
     ObjectNode shards = answer.putObject("_shards").put("total", 2);
     shards.put("successful", admits ? 1 : 2).put("failed", admits ? 1 : 0);
     if (!posesAsOpenSearch) {
       ObjectNode coverage = answer.putObject("coverage").put("partial", admits);
       coverage.put("covered", lacks ? "0" : "0-1").put("missing", lacks ? "1" : "");
     }
-    ArrayNode listed = answer.putObject("hits").putArray("hits");
-    for (Hit hit : hits) {
-      ObjectNode json = listed.addObject().put("_id", hit.id()).put("_shard", "0");
-      json.put("_version", hit.revision() + 1).put("_score", hit.score());
-      json.putObject("_source").put("title", hit.title() + (flaw == Flaw.WRONG_TITLES ? "!" : ""));
-    }
     return new Reply(200, answer.toString());
+  }
+
+  private void spoil(ObjectNode answer) {
+    ArrayNode hits = answer.withArray("/hits/hits");
+    switch (flaw) {
+      case DROPS_THE_BEST_HIT -> hits.remove(0);
+      case WORST_FIRST -> {
+        List<JsonNode> reversed = hits.valueStream().toList().reversed();
+        hits.removeAll().addAll(reversed);
+      }
+      case WRONG_TITLES -> hits.forEach(hit -> hit.withObject("/_source").put("title", "!"));
+      case COUNTS_ONE_TOO_MANY -> {
+        ObjectNode total = answer.withObject("/hits/total");
+        total.put("value", total.path("value").asInt() + 1);
+      }
+      default -> {}
+    }
   }
 }

@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import quillstone.bench.check.SearchAnswer.Bucket;
 import quillstone.bench.check.SearchAnswer.Hit;
 import quillstone.bench.check.Violation.Kind;
 import quillstone.bench.workload.Corpus;
 import quillstone.bench.workload.TextQuery;
+import quillstone.bench.workload.TextQuery.Page;
 
 /**
  * The checks that are cheap enough for every answer. Safe for any thread.
@@ -16,7 +18,7 @@ import quillstone.bench.workload.TextQuery;
  */
 public record AnswerCheck(Corpus corpus, Ledger ledger, int shards, boolean quillstone) {
   /** What is wrong with the answer to a query that was not sent before this time. */
-  public List<Violation> check(SearchAnswer answer, long sentNanos) {
+  public List<Violation> check(SearchAnswer answer, Page page, long sentNanos) {
     var found = new ArrayList<Violation>(0);
     List<Hit> hits = answer.hits();
     for (int i = 0; i < hits.size(); i++) {
@@ -28,12 +30,27 @@ public record AnswerCheck(Corpus corpus, Ledger ledger, int shards, boolean quil
       if (kind == null && !hit.title().equals(corpus.title(hit.number(), hit.revision()))) {
         kind = Kind.WRONG_TITLE;
       }
-      if (kind == null && !isInPlace(hits, i)) {
+      if (kind == null && !isInPlace(hits, i, page)) {
         kind = Kind.WRONG_ORDER;
+      }
+      if (kind == null && !areMarked(hit.snippets())) {
+        kind = Kind.WRONG_SNIPPET;
       }
       if (kind != null) {
         found.add(new Violation(kind, "at rank " + (i + 1) + ": " + hit));
       }
+    }
+    if (page != Page.TITLES && answer.isComplete() && !areCountsConsistent(answer)) {
+      found.add(
+          new Violation(
+              Kind.WRONG_COUNT,
+              "%d hits of %d, with sources %s and %d others, and years %s"
+                  .formatted(
+                      hits.size(),
+                      answer.total(),
+                      answer.sources(),
+                      answer.inOtherSources(),
+                      answer.years())));
     }
     if (answer.shards() != shards || (quillstone && !isCoverageConsistent(answer))) {
       found.add(
@@ -67,20 +84,56 @@ public record AnswerCheck(Corpus corpus, Ledger ledger, int shards, boolean quil
     return List.of();
   }
 
-  private boolean isInPlace(List<Hit> hits, int index) {
+  private boolean isInPlace(List<Hit> hits, int index, Page page) {
     Hit hit = hits.get(index);
     for (int i = 0; i < index; i++) {
       if (hits.get(i).number() == hit.number()) {
         return false;
       }
     }
-    if (index == 0) {
-      return hit.score() >= 0;
+    boolean byDate = page == Page.NEWEST_FIRST;
+    boolean keyIsRight =
+        byDate
+            ? hit.sortValue() == Hit.sortValueOf(corpus.publishedDay(hit.number()))
+            : hit.score() >= 0;
+    if (index == 0 || !keyIsRight) {
+      return keyIsRight;
     }
     Hit above = hits.get(index - 1);
-    boolean tieInOrder = !quillstone || above.id().compareTo(hit.id()) < 0;
+    int order =
+        byDate
+            ? Long.compare(hit.sortValue(), above.sortValue())
+            : Float.compare(hit.score(), above.score());
     return index < TextQuery.TOP
-        && (hit.score() < above.score() || (hit.score() == above.score() && tieInOrder));
+        && (order < 0 || (order == 0 && (!quillstone || above.id().compareTo(hit.id()) < 0)));
+  }
+
+  private static boolean areMarked(List<String> snippets) {
+    for (String snippet : snippets) {
+      if (!snippet.contains("<em>")) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether the hits, the total and the facets can all be of one set of matches. */
+  private static boolean areCountsConsistent(SearchAnswer answer) {
+    List<Bucket> sources = answer.sources();
+    long inSources = answer.inOtherSources();
+    for (int i = 0; i < sources.size(); i++) {
+      if (i == Page.SOURCES || (i > 0 && !sources.get(i - 1).precedes(sources.get(i)))) {
+        return false;
+      }
+      inSources += sources.get(i).count();
+    }
+    long dated = 0;
+    for (Bucket year : answer.years()) {
+      dated += year.count();
+    }
+    return answer.hits().size() == Math.min(TextQuery.TOP, answer.total())
+        && inSources == answer.total()
+        && dated <= answer.total();
   }
 
   private boolean isCoverageConsistent(SearchAnswer answer) {

@@ -10,13 +10,19 @@ import java.util.List;
  * given every revision that each document may have had in it. For one thread.
  */
 final class FieldBounds {
-  /** BM25's inputs for one field, with an inverse document frequency for each slot. */
-  record Weights(double[] idf, double averageLength) {
+  private static final double SKEW = 1e-4;
+
+  /**
+   * BM25's inputs for one field, with an inverse document frequency for each slot.
+   *
+   * @param skew by what share, at most, constant scores are to be nudged too
+   */
+  record Weights(double[] idf, double averageLength, double skew) {
     /** These weights, each nudged by a different amount, so that no two terms weigh the same. */
     Weights skewed() {
       double[] nudged = new double[idf.length];
-      Arrays.setAll(nudged, slot -> idf[slot] * (1 + 1e-4 * Math.sin(slot + averageLength)));
-      return new Weights(nudged, averageLength);
+      Arrays.setAll(nudged, slot -> idf[slot] * (1 + SKEW * Math.sin(slot + averageLength)));
+      return new Weights(nudged, averageLength, SKEW);
     }
   }
 
@@ -46,7 +52,7 @@ final class FieldBounds {
   private final Sums least;
   private final Sums most;
 
-  FieldBounds(IntIntHashMap slots) {
+  FieldBounds(TermSlots slots) {
     counts = new TermCounts(slots);
     least = new Sums(slots.size());
     most = new Sums(slots.size());
@@ -92,6 +98,7 @@ final class FieldBounds {
         Arrays.stream(lowering.holders)
             .mapToDouble(n -> Math.log(1 + (Math.max(0, raising.documents - n) + 0.5) / (n + 0.5)))
             .toArray();
-    return new Weights(idf, Math.max(1, raising.terms) / (double) Math.max(1, lowering.documents));
+    return new Weights(
+        idf, Math.max(1, raising.terms) / (double) Math.max(1, lowering.documents), 0);
   }
 }

@@ -46,14 +46,17 @@ public final class Ledger {
     private final long number;
     private final int revision;
     private final Action action;
+    private final long ordinal;
     private volatile Status status = Status.IN_FLIGHT;
     private volatile long acknowledgedNanos = NEVER;
     private volatile @Nullable Entry previous;
 
-    private Entry(long number, int revision, Action action, @Nullable Entry previous) {
+    private Entry(
+        long number, int revision, Action action, long ordinal, @Nullable Entry previous) {
       this.number = number;
       this.revision = revision;
       this.action = action;
+      this.ordinal = ordinal;
       this.previous = previous;
     }
 
@@ -88,6 +91,7 @@ public final class Ledger {
   private final Map<Long, Entry> newest = new ConcurrentHashMap<>(EXPECTED_DOCUMENTS);
   private final ArrayDeque<Entry> recentlyAcknowledged = new ArrayDeque<>();
   private long firstUnused;
+  private long writesBegun;
   private boolean sealed;
 
   /** A ledger for documents 0 to {@code loaded - 1} at revision 0, all loaded by this time. */
@@ -173,33 +177,28 @@ public final class Ledger {
     return revision == loadedRevision(number) ? null : Violation.Kind.UNWRITTEN_HIT;
   }
 
-  /** Every revision, {@link #ABSENT} included, that may have been live from this time on. */
-  List<Integer> revisionsSince(long number, long sinceNanos) {
+  public synchronized long writesBegun() {
+    return writesBegun;
+  }
+
+  /**
+   * Every revision, {@link #ABSENT} included, that may have been live from this time on, until so
+   * many writes had begun.
+   */
+  List<Integer> revisionsDuring(long number, long sinceNanos, long untilWritesBegun) {
     var revisions = new ArrayList<Integer>(2);
     for (Entry entry = standing(newest.get(number));
         entry != null;
         entry = standing(entry.previous)) {
-      revisions.add(entry.liveRevision());
+      if (entry.ordinal < untilWritesBegun) {
+        revisions.add(entry.liveRevision());
+      }
       if (entry.acknowledgedNanos < sinceNanos) {
         return revisions;
       }
     }
     revisions.add(loadedRevision(number));
     return revisions;
-  }
-
-  /** A live revision, and the time since which it has certainly been the one. */
-  record Settled(int revision, long sinceNanos) {}
-
-  /** The document's present revision, or null if it is absent or in doubt. */
-  @Nullable Settled settled(long number) {
-    Entry entry = standing(newest.get(number));
-    if (entry == null) {
-      return number < loaded ? new Settled(0, loadedNanos) : null;
-    }
-    return entry.action == Action.PUT && entry.status == Status.ACKNOWLEDGED
-        ? new Settled(entry.revision, entry.acknowledgedNanos)
-        : null;
   }
 
   long loadedNanos() {
@@ -219,7 +218,7 @@ public final class Ledger {
   }
 
   synchronized Entry add(long number, int revision, Action action) {
-    var entry = new Entry(number, revision, action, newest.get(number));
+    var entry = new Entry(number, revision, action, writesBegun++, newest.get(number));
     newest.put(number, entry);
     firstUnused = Math.max(firstUnused, number + 1);
     return entry;

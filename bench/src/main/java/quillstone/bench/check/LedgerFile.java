@@ -28,8 +28,11 @@ public final class LedgerFile {
    * What was loaded.
    *
    * @param text the files of real text, or none for the standard corpus
+   * @param wide false for the narrow form of the standard corpus
+   * @param passages whether the real text was cut into passages
    */
-  public record Contents(long seed, long documents, List<String> text) {}
+  public record Contents(
+      long seed, long documents, List<String> text, boolean wide, boolean passages) {}
 
   /**
    * The first line.

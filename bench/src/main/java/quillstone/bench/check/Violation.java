@@ -17,6 +17,9 @@ public record Violation(Kind kind, String detail) {
     WRONG_TITLE(false),
     WRONG_ORDER(false),
     WRONG_COVERAGE(false),
+    /** A total or a facet. */
+    WRONG_COUNT(false),
+    WRONG_SNIPPET(false),
     /** A 409 or 410 for a write above every version ever sent. */
     WRONG_CONFLICT(false),
     /** Not the top 20 of an exhaustive search, or not its scores. */

@@ -68,9 +68,10 @@ public final class Inspector {
       long sentNanos = System.nanoTime();
       // A refusal is not a wrong answer. The report shows how many were audited.
       Response response = target.searchAtRest(query.requestBody()).exceptionally(_ -> null).join();
-      SearchAnswer answer = response != null && response.ok() ? inspect(response, sentNanos) : null;
+      SearchAnswer answer =
+          response != null && response.ok() ? inspect(response, query.page(), sentNanos) : null;
       if (answer != null && answer.isComplete()) {
-        samples.add(new Audit.Sample(query, sentNanos, answer.hits()));
+        samples.add(new Audit.Sample(query, sentNanos, Long.MAX_VALUE, answer));
       }
     }
     note(audit.check(samples, sinceNanos));
@@ -87,11 +88,11 @@ public final class Inspector {
   }
 
   /** Checks a successful response. Returns null if it is wrong in a way that counts. */
-  @Nullable SearchAnswer inspect(Response response, long sentNanos) {
+  @Nullable SearchAnswer inspect(Response response, TextQuery.Page page, long sentNanos) {
     answers.increment();
     try {
       SearchAnswer answer = SearchAnswer.parse(response.body());
-      return note(check.check(answer, sentNanos)) ? answer : null;
+      return note(check.check(answer, page, sentNanos)) ? answer : null;
     } catch (IOException e) {
       note(List.of(new Violation(Violation.Kind.MALFORMED_ANSWER, e.toString())));
       return null;
@@ -101,7 +102,7 @@ public final class Inspector {
   /** Checks the response to a query for the title of a document that was just written. */
   void inspectProbe(Response response, long sentNanos, Ledger.Entry write) {
     probes.increment();
-    SearchAnswer answer = inspect(response, sentNanos);
+    SearchAnswer answer = inspect(response, TextQuery.Page.TITLES, sentNanos);
     if (answer != null) {
       note(check.checkFound(answer, write));
     }

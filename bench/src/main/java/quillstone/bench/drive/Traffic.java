@@ -14,6 +14,8 @@ import quillstone.bench.report.Outcome;
 import quillstone.bench.report.Step;
 import quillstone.bench.workload.Clause;
 import quillstone.bench.workload.Corpus;
+import quillstone.bench.workload.Document;
+import quillstone.bench.workload.Filter;
 import quillstone.bench.workload.HugeQuery;
 import quillstone.bench.workload.QueryClass;
 import quillstone.bench.workload.TextQuery;
@@ -28,6 +30,7 @@ final class Traffic {
   private static final int WRITES_PER_PROBE = 10;
 
   private static final int PROBE_WORDS = 8;
+  private static final int COMMON_TITLE_WORDS = 3;
   private static final int MAX_RETARGETS = 16;
 
   /** Hears how a search ended. The answer is null if none came, or it was refused or wrong. */
@@ -54,6 +57,7 @@ final class Traffic {
     TextQuery query = ready.query();
     search(
         ready.body(),
+        query.page(),
         dueNanos,
         recorder,
         (outcome, answer, sentNanos, latencyNanos) -> {
@@ -62,7 +66,7 @@ final class Traffic {
             coverage = answer.successful() / (double) answer.shards();
             answer.hits().stream().limit(1).forEach(hit -> writes.sawTopHit(hit.number()));
             if (audited && answer.isComplete()) {
-              recorder.sample(new Audit.Sample(query, sentNanos, answer.hits()));
+              recorder.sample(new Audit.Sample(query, sentNanos, ledger.writesBegun(), answer));
             }
           }
           recorder.query(query.queryClass(), outcome, dueNanos, latencyNanos, coverage);
@@ -72,12 +76,14 @@ final class Traffic {
   void hugeQuery(long dueNanos, Recorder recorder) {
     search(
         HugeQuery.requestBody(corpus),
+        TextQuery.Page.TITLES,
         dueNanos,
         recorder,
         (outcome, _, _, latencyNanos) -> recorder.hugeQuery(outcome, latencyNanos));
   }
 
-  private void search(byte[] body, long dueNanos, Recorder recorder, Judged then) {
+  private void search(
+      byte[] body, TextQuery.Page page, long dueNanos, Recorder recorder, Judged then) {
     long sentNanos = System.nanoTime();
     recorder.sent(false, sentNanos - dueNanos);
     var _ =
@@ -88,7 +94,7 @@ final class Traffic {
                   long latencyNanos = System.nanoTime() - dueNanos;
                   SearchAnswer answer =
                       response != null && response.ok()
-                          ? inspector.inspect(response, sentNanos)
+                          ? inspector.inspect(response, page, sentNanos)
                           : null;
                   then.accept(
                       outcome(response, answer, latencyNanos), answer, sentNanos, latencyNanos);
@@ -178,8 +184,9 @@ final class Traffic {
 
   /** Asks for words that every revision's title has, so that a stale one would show as well. */
   private void probe(Ledger.Entry write) {
+    Document document = corpus.document(write.number(), 0);
     List<Clause.Word> words =
-        Arrays.stream(corpus.document(write.number(), 0).title())
+        Arrays.stream(document.title())
             .distinct()
             .limit(PROBE_WORDS)
             .mapToObj(term -> new Clause.Word(term, corpus.word(term)))
@@ -188,7 +195,11 @@ final class Traffic {
       return;
     }
     var clause = new Clause(Clause.Occur.MUST, Clause.Match.ALL, words);
-    byte[] body = new TextQuery(QueryClass.AND, List.of(clause), null).requestBody();
+    Integer day = document.publishedDay();
+    // So many share a title such as "Order" that the document would not be among the top 20.
+    Filter sameDay =
+        day != null && words.size() <= COMMON_TITLE_WORDS ? new Filter.Published(day, day) : null;
+    byte[] body = new TextQuery(QueryClass.AND, List.of(clause), sameDay).requestBody();
     long sentNanos = System.nanoTime();
     var _ =
         target

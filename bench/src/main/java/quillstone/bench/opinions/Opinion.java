@@ -11,13 +11,14 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jsoup.Jsoup;
 import org.jsoup.nodes.Element;
+import quillstone.bench.workload.Passages;
 
 /**
  * A court's opinion as plain text.
  *
  * @param published YYYY-MM-DD, or empty
  */
-public record Opinion(String id, String title, String published, List<String> paragraphs) {
+public record Opinion(String id, String title, String published, String body) {
   private static final String PAGE_AND_PARAGRAPH_NUMBERS = "span.star-pagination, span.num";
   private static final String BLOCKS = "p, div, center, blockquote, h1, h2, h3, h4, li, tr";
   private static final String PARAGRAPH_SEPARATOR = "\u2029";
@@ -38,24 +39,24 @@ public record Opinion(String id, String title, String published, List<String> pa
             "scotus-" + file.path("id").asText(),
             file.path("citation").path("case_name").asText(""),
             file.path("date_filed").asText(""),
-            paragraphs));
+            String.join("\n\n", paragraphs)));
   }
 
   public ObjectNode whole() {
-    return document(id, String.join("\n\n", paragraphs));
+    return document(id, body);
   }
 
   /** One document for each passage, all with the opinion's title and date. */
   public List<ObjectNode> passages() {
-    List<String> texts = Passages.cut(paragraphs);
+    List<String> texts = Passages.cut(body);
     return IntStream.range(0, texts.size())
         .mapToObj(i -> document(id + "-" + (i + 1), texts.get(i)))
         .toList();
   }
 
-  private ObjectNode document(String documentId, String body) {
+  private ObjectNode document(String documentId, String text) {
     ObjectNode json = JsonNodeFactory.instance.objectNode().put("id", documentId);
-    json.put("title", title).put("body", body).put("kind", "filing").put("source", "scotus");
+    json.put("title", title).put("body", text).put("kind", "filing").put("source", "scotus");
     return published.isEmpty() ? json : json.put("published", published);
   }
 

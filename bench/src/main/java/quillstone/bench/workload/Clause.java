@@ -1,13 +1,10 @@
 package quillstone.bench.workload;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 
-/** Words to find in the title or the body. The better field's score counts. */
-public record Clause(Occur occur, Match match, List<Word> words) {
-  /** A title match counts double. */
-  public static final int TITLE_BOOST = 2;
-
+/** A group of alternatives, of which at least one must match. Their scores add up. */
+public record Clause(Occur occur, List<Part> alternatives) {
   /** A clause's part in its query. */
   public enum Occur {
     MUST,
@@ -19,13 +16,47 @@ public record Clause(Occur occur, Match match, List<Word> words) {
   public enum Match {
     ANY,
     ALL,
-    PHRASE
+    PHRASE,
+    /** Any word that starts with the text of the part's only word. */
+    PREFIX
   }
 
-  /** A word, and its term number in the corpus, which is -1 if no document has it. */
+  /** A word, and its term number in the corpus, which is -1 for a prefix or an unknown word. */
   public record Word(int term, String text) {}
 
-  public String text() {
-    return words.stream().map(Word::text).collect(Collectors.joining(" "));
+  /**
+   * Words to find.
+   *
+   * @param slop how far a phrase's words may be out of place. Above 0, they must all differ.
+   */
+  public record Part(Match match, List<Word> words, int slop) {
+    public Part(Match match, List<Word> words) {
+      this(match, words, 0);
+    }
+
+    /** The words with a space between each two. */
+    String text() {
+      var text = new StringBuilder();
+      words.forEach(word -> text.append(text.isEmpty() ? "" : " ").append(word.text()));
+      return text.toString();
+    }
+
+    /** Whether it is several words that need not be together. */
+    boolean isLooseWords() {
+      return words.size() > 1 && match != Match.PHRASE;
+    }
+  }
+
+  public Clause(Occur occur, Match match, List<Word> words) {
+    this(occur, List.of(new Part(match, words)));
+  }
+
+  public List<Word> words() {
+    if (alternatives.size() == 1) {
+      return alternatives.getFirst().words();
+    }
+    var words = new ArrayList<Word>();
+    alternatives.forEach(part -> words.addAll(part.words()));
+    return words;
   }
 }

@@ -1,5 +1,7 @@
 package quillstone.bench.workload;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * An endless supply of documents, numbered from 0. Revision 0 is a document as first loaded, and
  * each later one has another title. Safe for any number of threads.
@@ -29,6 +31,9 @@ public interface Corpus {
 
   /** The title in {@link #source}, at a small part of the cost. */
   String title(long number, int revision);
+
+  /** The date of every revision, as in {@link #document}, at a small part of the cost. */
+  @Nullable Integer publishedDay(long number);
 
   String word(int term);
 }

@@ -9,4 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param publishedDay days since 1970, or null if the document has no date
  */
 public record Document(
-    int[] title, int[] body, String kind, String source, @Nullable Integer publishedDay) {}
+    int[] title, int[] body, String kind, String source, @Nullable Integer publishedDay) {
+  public Document withoutBody() {
+    return new Document(title, new int[0], kind, source, publishedDay);
+  }
+}

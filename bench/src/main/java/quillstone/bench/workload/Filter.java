@@ -20,6 +20,14 @@ public sealed interface Filter {
     }
   }
 
+  /** Two conditions at once. */
+  record Both(Filter first, Filter second) implements Filter {
+    @Override
+    public boolean accepts(Document document) {
+      return first.accepts(document) && second.accepts(document);
+    }
+  }
+
   /** Published on or between these days, counted from 1970. */
   record Published(int firstDay, int lastDay) implements Filter {
     @Override

@@ -1,22 +1,39 @@
 package quillstone.bench.workload;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import static quillstone.bench.workload.ClauseDrawer.only;
+
+import java.time.LocalDate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.bench.workload.Clause.Match;
 import quillstone.bench.workload.Clause.Occur;
-import quillstone.bench.workload.Clause.Word;
+import quillstone.bench.workload.TextQuery.Fields;
+import quillstone.bench.workload.TextQuery.Syntax;
 
-/**
- * Draws queries from the text of random documents. Words are picked by position, so a word is asked
- * for about as often as it is written, and most queries match a great many documents.
- */
+/** Draws queries from the text of random documents, so most match a great many. */
 final class QueryDrawer {
   private static final List<QueryClass> CLASSES = List.of(QueryClass.values());
 
-  /** The share of each {@link QueryClass}, in its order. */
-  private static final int[] CLASS_PERCENT = {45, 25, 13, 2, 12, 3};
+  /** Which queries there are. */
+  @SuppressWarnings("ImmutableEnumChecker") // Nothing writes to the array.
+  enum Repertoire {
+    WIDE(33, 20, 11, 2, 9, 2, 5, 4, 3, 4, 2, 1, 4),
+    LAWYERS(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 20, 80),
+    /** Only {@code multi_match} on both fields, with one filter at most. */
+    NARROW(45, 25, 13, 2, 12, 3);
+
+    /** The share of each {@link QueryClass}, in its order. */
+    private final int[] percent;
+
+    Repertoire(int... percent) {
+      this.percent = percent;
+    }
+
+    boolean has(QueryClass queryClass) {
+      int index = CLASSES.indexOf(queryClass);
+      return index < percent.length && percent[index] > 0;
+    }
+  }
 
   // The share of each length, from no words up.
   private static final int[] OR_LENGTHS = {0, 24, 30, 21, 11, 6, 3, 2, 1, 1, 1};
@@ -24,121 +41,157 @@ final class QueryDrawer {
   private static final int[] PHRASE_LENGTHS = {0, 0, 58, 27, 9, 4, 2};
   private static final int[] COMMON_PHRASE_LENGTHS = {0, 0, 35, 45, 20};
   private static final int[] BOOLEAN_LENGTHS = {0, 0, 20, 45, 23, 12};
+  private static final int[] LAWYER_GROUPS = {0, 0, 25, 38, 22, 10, 5};
 
   private static final double FILTERED_SHARE = 0.4;
+  private static final double ONE_SOURCE_IN_ONE_MONTH = 0.12;
 
-  /** People leave out most common words, but about one query word in seven is still one. */
-  private static final double COMMON_WORD_KEPT = 0.2;
+  /**
+   * What is settled before the words are drawn, so that avoiding repeats cannot skew it.
+   *
+   * @param size the number of words, or of groups in a class that has those
+   */
+  record Shape(QueryClass queryClass, int size, boolean filtered, Fields fields) {}
 
-  /** What is settled before the words are drawn, so that avoiding repeats cannot skew it. */
-  record Shape(QueryClass queryClass, int words, boolean filtered) {}
-
-  private final Corpus corpus;
-  private final long documents;
+  private final Repertoire repertoire;
   private final Dice dice;
+  private final WordPicker words;
+  private final ClauseDrawer clauses;
 
-  QueryDrawer(Corpus corpus, long documents, Dice dice) {
-    this.corpus = corpus;
-    this.documents = documents;
+  QueryDrawer(Repertoire repertoire, Corpus corpus, long documents, Dice dice) {
+    this.repertoire = repertoire;
     this.dice = dice;
+    this.words = new WordPicker(corpus, documents, dice);
+    this.clauses = new ClauseDrawer(words, dice);
   }
 
   QueryClass anyClass() {
-    return CLASSES.get(dice.percentile(CLASS_PERCENT));
+    return CLASSES.get(dice.percentile(repertoire.percent));
   }
 
   Shape shape(QueryClass queryClass) {
-    int words =
+    int size =
         switch (queryClass) {
           case OR -> dice.percentile(OR_LENGTHS);
           case AND -> dice.percentile(AND_LENGTHS);
           case PHRASE -> dice.percentile(PHRASE_LENGTHS);
           case COMMON_PHRASE -> dice.percentile(COMMON_PHRASE_LENGTHS);
-          case BOOLEAN -> dice.percentile(BOOLEAN_LENGTHS);
+          case BOOLEAN, EXCLUDED -> dice.percentile(BOOLEAN_LENGTHS);
           case LONG_BOOLEAN -> dice.between(6, 10);
+          case GROUPS, PROXIMITY -> dice.chance(0.7) ? 2 : 3;
+          case PREFIX -> dice.between(1, 3);
+          case COMMON_WORDS -> dice.between(1, 5);
+          case PARAGRAPH -> dice.between(30, 120);
+          case LAWYER, LAWYER_PREFIX -> dice.percentile(LAWYER_GROUPS);
+          case TITLE, NEWEST_FIRST -> 0;
         };
-    return new Shape(queryClass, words, dice.chance(FILTERED_SHARE));
+    boolean filtered = repertoire != Repertoire.LAWYERS && dice.chance(FILTERED_SHARE);
+    return new Shape(queryClass, size, filtered, fields(queryClass, size));
   }
 
   Document anyDocument() {
-    return corpus.document(dice.below(documents), 0);
+    return words.anyDocument();
   }
 
   /** A query of this shape from this document, or null if the document yielded none. */
   @Nullable TextQuery draw(Shape shape, Document document) {
-    int count = shape.words();
-    int[] text =
-        count <= document.title().length / 2 && dice.chance(0.25)
-            ? document.title()
-            : document.body();
-    List<Clause> clauses =
+    int size = shape.size();
+    int[] body = document.body();
+    boolean fromTitle =
+        shape.fields() == Fields.TITLE
+            || (shape.fields() == Fields.BOTH
+                && size <= document.title().length / 2
+                && dice.chance(0.25));
+    int[] text = fromTitle ? document.title() : body;
+    List<Clause> drawn =
         switch (shape.queryClass()) {
-          case OR -> List.of(new Clause(Occur.MUST, Match.ANY, scattered(text, count)));
-          case AND -> List.of(new Clause(Occur.MUST, Match.ALL, scattered(text, count)));
-          case PHRASE -> List.of(new Clause(Occur.MUST, Match.PHRASE, run(text, count, false)));
-          case COMMON_PHRASE ->
-              List.of(new Clause(Occur.MUST, Match.PHRASE, run(document.body(), count, true)));
-          case BOOLEAN, LONG_BOOLEAN -> bool(document.body(), count);
+          case OR -> only(Match.ANY, words.scattered(text, size));
+          case AND -> only(Match.ALL, words.scattered(text, size));
+          case PHRASE -> only(Match.PHRASE, words.run(text, size, false));
+          case COMMON_PHRASE -> only(Match.PHRASE, words.run(body, size, true));
+          case BOOLEAN, LONG_BOOLEAN -> clauses.bool(body, size);
+          case EXCLUDED -> clauses.excluded(text, size);
+          case GROUPS -> clauses.groups(body, size);
+          case PROXIMITY -> clauses.proximity(body, size);
+          case PREFIX -> clauses.prefix(text, size);
+          case COMMON_WORDS -> clauses.commonWords(body, size);
+          case PARAGRAPH -> only(Match.ANY, words.run(body, size, _ -> true));
+          case TITLE -> clauses.title(document.title());
+          case LAWYER -> clauses.lawyer(body, size, false);
+          case LAWYER_PREFIX -> clauses.lawyer(body, size, true);
+          case NEWEST_FIRST -> throw new IllegalArgumentException("that is an order, not a shape");
         };
+    Filter filter = shape.filtered() ? filter(document) : null;
     var query =
-        new TextQuery(shape.queryClass(), clauses, shape.filtered() ? filter(document) : null);
-    return query.wordCount() == count ? query : null;
+        new TextQuery(
+            shape.queryClass(),
+            drawn,
+            filter,
+            shape.fields(),
+            syntax(drawn),
+            TextQuery.Page.TITLES);
+    return isWhole(query, shape) ? query : null;
   }
 
-  /** Such as (a OR b) AND "c d" AND NOT e, with a required clause first and at least one other. */
-  private List<Clause> bool(int[] text, int count) {
-    var clauses = new ArrayList<Clause>();
-    List<Word> pool = scattered(text, count);
-    for (int used = 0; used < pool.size(); ) {
-      int size = dice.between(1, Math.clamp(pool.size() - Math.max(1, used), 1, 3));
-      Occur occur = used == 0 || dice.chance(0.6) ? Occur.MUST : Occur.SHOULD;
-      if (used > 0 && used + 1 == count && dice.chance(0.5)) {
-        clauses.add(new Clause(Occur.MUST_NOT, Match.ANY, scattered(anyDocument().body(), 1)));
-      } else if (size == 2 && dice.chance(0.3)) {
-        clauses.add(new Clause(occur, Match.PHRASE, run(text, size, false)));
-      } else {
-        clauses.add(new Clause(occur, Match.ANY, List.copyOf(pool.subList(used, used + size))));
+  private static boolean isWhole(TextQuery query, Shape shape) {
+    for (Clause clause : query.clauses()) {
+      for (Clause.Part part : clause.alternatives()) {
+        if (part.words().isEmpty()) {
+          return false;
+        }
       }
-      used += size;
     }
-    return clauses;
+    return switch (shape.queryClass()) {
+      case GROUPS, TITLE, LAWYER, LAWYER_PREFIX -> !query.clauses().isEmpty();
+      default -> query.wordCount() == shape.size();
+    };
   }
 
-  /** Distinct words from anywhere in the text: fewer than asked for if it is too poor. */
-  private List<Word> scattered(int[] text, int count) {
-    var words = new ArrayList<Word>(count);
-    for (int tries = 0; text.length > 0 && words.size() < count && tries < 8 * count; tries++) {
-      int term = text[dice.below(text.length)];
-      if ((term >= Corpus.COMMON_WORDS || dice.chance(COMMON_WORD_KEPT))
-          && words.stream().noneMatch(word -> word.term() == term)) {
-        words.add(word(term));
-      }
+  private Fields fields(QueryClass queryClass, int size) {
+    if (repertoire == Repertoire.NARROW) {
+      return Fields.BOTH;
     }
-    return words;
+    double titleShare =
+        switch (queryClass) {
+          case TITLE -> 0.7;
+          case OR, AND, PHRASE, PREFIX -> size <= 3 ? 0.1 : 0;
+          default -> 0;
+        };
+    if (dice.chance(titleShare)) {
+      return Fields.TITLE;
+    }
+    return queryClass == QueryClass.TITLE || dice.chance(0.65) ? Fields.BOTH : Fields.BODY;
   }
 
-  /**
-   * Neighbouring words that are all common, or else that end in one that is not. Empty if none were
-   * found.
-   */
-  private List<Word> run(int[] text, int count, boolean common) {
-    int starts = text.length - count + 1;
-    for (int tries = 0; tries < Math.min(starts, 64); tries++) {
-      int start = dice.below(starts);
-      int rarest = 0;
-      for (int i = start; i < start + count; i++) {
-        rarest = Math.max(rarest, text[i]);
-      }
-      if (common ? rarest < Corpus.COMMON_WORDS : text[start + count - 1] >= Corpus.COMMON_WORDS) {
-        return Arrays.stream(text, start, start + count).mapToObj(this::word).toList();
-      }
+  private Syntax syntax(List<Clause> drawn) {
+    if (repertoire != Repertoire.WIDE) {
+      return repertoire == Repertoire.NARROW ? Syntax.MATCH : Syntax.QUERY_STRING;
     }
-    return List.of();
+    boolean optionalBesideRequired = false;
+    boolean prefix = false;
+    for (Clause clause : drawn) {
+      optionalBesideRequired |=
+          clause.occur() == Occur.SHOULD && drawn.getFirst().occur() == Occur.MUST;
+      prefix |= clause.alternatives().getFirst().match() == Match.PREFIX;
+    }
+    if (!prefix && dice.chance(0.5)) {
+      return Syntax.MATCH;
+    }
+    return optionalBesideRequired || dice.chance(0.5)
+        ? Syntax.QUERY_STRING
+        : Syntax.SIMPLE_QUERY_STRING;
   }
 
   /** A filter that the document passes. Date ranges span from a month to twenty years. */
   private Filter filter(Document document) {
     Integer day = document.publishedDay();
+    if (day != null && repertoire == Repertoire.WIDE && dice.chance(ONE_SOURCE_IN_ONE_MONTH)) {
+      LocalDate date = LocalDate.ofEpochDay(day);
+      int first = day - date.getDayOfMonth() + 1;
+      return new Filter.Both(
+          new Filter.Source(document.source()),
+          new Filter.Published(first, first + date.lengthOfMonth() - 1));
+    }
     if (day == null || dice.chance(0.55)) {
       return dice.chance(0.6)
           ? new Filter.Kind(document.kind())
@@ -147,9 +200,5 @@ final class QueryDrawer {
     int days = (int) (30 * StrictMath.pow(240, dice.unit()));
     int first = day - dice.below(days);
     return new Filter.Published(first, first + days);
-  }
-
-  private Word word(int term) {
-    return new Word(term, corpus.word(term));
   }
 }

@@ -41,7 +41,7 @@ public final class QueryLines {
   private static TextQuery classified(List<Clause> clauses) {
     List<Clause.Word> words = clauses.stream().flatMap(clause -> clause.words().stream()).toList();
     Clause first = clauses.getFirst();
-    if (clauses.size() == 1 && first.match() == Match.PHRASE) {
+    if (clauses.size() == 1 && first.alternatives().getFirst().match() == Match.PHRASE) {
       boolean common =
           words.stream().allMatch(w -> w.term() >= 0 && w.term() < Corpus.COMMON_WORDS);
       return plain(common ? QueryClass.COMMON_PHRASE : QueryClass.PHRASE, Match.PHRASE, words);

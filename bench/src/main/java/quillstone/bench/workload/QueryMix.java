@@ -6,17 +6,32 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import quillstone.bench.workload.QueryDrawer.Repertoire;
+import quillstone.bench.workload.TextQuery.Page;
 
 /** An endless, seeded stream of queries, which counts its repeats. Safe for any thread. */
 public final class QueryMix {
-  /** How often queries repeat. */
+  /** Which queries are asked, and how often they repeat. */
   public enum Kind {
     /** Four queries in ten repeat an earlier one, chosen by Zipf's law. */
-    BUSY,
+    BUSY(Repertoire.WIDE),
     /** No query is asked twice, unless the corpus is too small to yield a new one. */
-    UNIQUE
+    UNIQUE(Repertoire.WIDE),
+    /** Unique queries that ask for a whole result page, a fifth of them newest first. */
+    PAGES(Repertoire.WIDE),
+    /** Unique Boolean query strings, four in five with a prefix. */
+    LAWYERS(Repertoire.LAWYERS),
+    NARROW_BUSY(Repertoire.NARROW),
+    NARROW_UNIQUE(Repertoire.NARROW);
+
+    private final Repertoire repertoire;
+
+    Kind(Repertoire repertoire) {
+      this.repertoire = repertoire;
+    }
   }
 
+  private static final double NEWEST_FIRST_SHARE = 0.2;
   private static final double BUSY_REPEAT_SHARE = 0.4;
 
   /** Repeats come from this many earlier queries, which new ones replace at random. */
@@ -54,16 +69,24 @@ public final class QueryMix {
     this.kind = kind;
     this.share = share;
     this.dice = new Dice(Dice.hash(seed, share.index()));
-    this.drawer = new QueryDrawer(corpus, documents, dice);
+    this.drawer = new QueryDrawer(kind.repertoire, corpus, documents, dice);
     this.given = given;
     this.givenByClass = given.stream().collect(Collectors.groupingBy(TextQuery::queryClass));
   }
 
   public synchronized TextQuery next() {
+    TextQuery query = anyQuery();
+    if (kind != Kind.PAGES) {
+      return query;
+    }
+    return query.with(dice.chance(NEWEST_FIRST_SHARE) ? Page.NEWEST_FIRST : Page.FULL);
+  }
+
+  private TextQuery anyQuery() {
     if (!given.isEmpty()) {
       return anyOf(given);
     }
-    if (kind == Kind.UNIQUE) {
+    if (kind != Kind.BUSY && kind != Kind.NARROW_BUSY) {
       return fresh(drawer::anyClass);
     }
     if (!popular.isEmpty() && dice.chance(BUSY_REPEAT_SHARE)) {
@@ -80,14 +103,22 @@ public final class QueryMix {
 
   /** Whether {@link #next(QueryClass)} has queries of this class. */
   public boolean has(QueryClass queryClass) {
-    return given.isEmpty() || givenByClass.containsKey(queryClass);
+    if (queryClass == QueryClass.NEWEST_FIRST) {
+      return kind == Kind.PAGES;
+    }
+    return given.isEmpty() ? kind.repertoire.has(queryClass) : givenByClass.containsKey(queryClass);
   }
 
   /** A query of one class. Even the busy mix does not try to repeat these. */
   public synchronized TextQuery next(QueryClass queryClass) {
-    return given.isEmpty()
-        ? fresh(() -> queryClass)
-        : anyOf(Objects.requireNonNull(givenByClass.get(queryClass)));
+    if (queryClass == QueryClass.NEWEST_FIRST) {
+      return anyQuery().with(Page.NEWEST_FIRST);
+    }
+    TextQuery query =
+        given.isEmpty()
+            ? fresh(() -> queryClass)
+            : anyOf(Objects.requireNonNull(givenByClass.get(queryClass)));
+    return kind == Kind.PAGES ? query.with(Page.FULL) : query;
   }
 
   /** How many of the queries so far had been returned before. */

@@ -1,6 +1,7 @@
 package quillstone.bench.workload;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static quillstone.bench.workload.Vocabulary.append;
 
 import java.time.LocalDate;
 import java.util.Arrays;
@@ -9,13 +10,19 @@ import java.util.stream.IntStream;
 /**
  * The standard workload's documents. Each belongs to a <em>story</em>, which has some rare names
  * and a date and belongs to a <em>topic</em>, which has a vocabulary. One in ten is a
- * near-duplicate, so equal scores are common.
+ * near-duplicate, and a quarter are {@link Forms} instead, so equal scores are common.
  */
 public final class StandardCorpus implements Corpus {
-  private static final double MEAN_WORDS = 250;
-  private static final double LENGTH_SIGMA = 1;
+  /** How long the documents that are no forms are, what kinds they have, and how many are forms. */
+  private record Profile(
+      double meanWords, double lengthSigma, int maxWords, int[] kindPercent, double formShare) {}
+
+  /** Forms are short, so all documents together have 250 words on average. Half are news. */
+  private static final Profile WIDE = new Profile(296, 1.5, 50_000, new int[] {67, 21, 12}, 0.25);
+
+  private static final Profile NARROW = new Profile(250, 1, 20_000, new int[] {55, 30, 15}, 0);
+  private static final int[] FORM_KIND_PERCENT = {0, 70, 30};
   private static final int MIN_WORDS = 5;
-  private static final int MAX_WORDS = 20_000;
   private static final int WORDS_PER_SENTENCE = 19;
 
   /** Stories and near-duplicates stay within runs of this many document numbers. */
@@ -29,7 +36,6 @@ public final class StandardCorpus implements Corpus {
   private static final String[] SOURCES =
       IntStream.range(0, 500).mapToObj(i -> Vocabulary.word(3000 + i)).toArray(String[]::new);
   private static final String[] KINDS = {"news", "filing", "record"};
-  private static final int[] KIND_PERCENT = {55, 30, 15};
   private static final int LAST_DAY = (int) LocalDate.of(2026, 12, 31).toEpochDay();
   private static final int DAYS = 36 * 365;
 
@@ -40,7 +46,8 @@ public final class StandardCorpus implements Corpus {
     TITLE(3),
     BODY(4),
     EDIT(5),
-    FIELDS(6);
+    FIELDS(6),
+    FORM(7);
 
     final int value;
 
@@ -49,10 +56,25 @@ public final class StandardCorpus implements Corpus {
     }
   }
 
+  private record Fields(String kind, String source, int day) {}
+
   private final long seed;
+  private final Profile profile;
+  private final Forms forms;
 
   public StandardCorpus(long seed) {
+    this(seed, WIDE);
+  }
+
+  private StandardCorpus(long seed, Profile profile) {
     this.seed = seed;
+    this.profile = profile;
+    this.forms = new Forms(seed);
+  }
+
+  /** The corpus with no forms, and with lengths that vary less. */
+  public static StandardCorpus narrow(long seed) {
+    return new StandardCorpus(seed, NARROW);
   }
 
   @Override
@@ -62,20 +84,45 @@ public final class StandardCorpus implements Corpus {
 
   @Override
   public String title(long number, int revision) {
-    long original = originalOf(number);
-    int[] terms = revised(proseOf(original, Salt.TITLE).title(), number, revision);
+    int[] terms = revised(firstTitle(number), number, revision);
     byte[] text = new byte[terms.length * (Vocabulary.MAX_LETTERS + 2)];
     return new String(text, 0, spell(terms, text, 0), US_ASCII);
   }
 
   @Override
+  public Integer publishedDay(long number) {
+    return fields(number).day();
+  }
+
+  @Override
   public Document document(long number, int revision) {
+    int[] title = firstTitle(number);
+    int[] body =
+        isForm(number)
+            ? forms.body(hash(Salt.FORM, number), revision)
+            : proseBody(number, revision, title);
+    Fields fields = fields(number);
+    return new Document(
+        revised(title, number, revision), body, fields.kind(), fields.source(), fields.day());
+  }
+
+  private boolean isForm(long number) {
+    return Dice.unit(hash(Salt.FORM, number)) < profile.formShare();
+  }
+
+  private int[] firstTitle(long number) {
+    return isForm(number)
+        ? forms.title(hash(Salt.FORM, number))
+        : proseOf(originalOf(number), Salt.TITLE).title();
+  }
+
+  private int[] proseBody(long number, int revision, int[] title) {
     long original = originalOf(number);
-    int[] title = proseOf(original, Salt.TITLE).title();
+    double sigma = profile.lengthSigma();
     var shape = new Dice(hash(Salt.FIELDS, original));
-    double logMean = StrictMath.log(MEAN_WORDS) - LENGTH_SIGMA * LENGTH_SIGMA / 2;
-    long length = Math.round(StrictMath.exp(logMean + LENGTH_SIGMA * shape.gaussian()));
-    int[] body = new int[Math.clamp(length, MIN_WORDS, MAX_WORDS)];
+    double logMean = StrictMath.log(profile.meanWords()) - sigma * sigma / 2;
+    long length = Math.round(StrictMath.exp(logMean + sigma * shape.gaussian()));
+    int[] body = new int[Math.clamp(length, MIN_WORDS, profile.maxWords())];
     proseOf(original, Salt.BODY).write(title, body, 0, body.length);
     long story = storyOf(original);
     if (original != number) {
@@ -84,15 +131,20 @@ public final class StandardCorpus implements Corpus {
     if (revision > 0) {
       edit(story, title, body, Dice.hash(hash(Salt.EDIT, number), revision), 0.5);
     }
+    return body;
+  }
 
-    // Kind, source and date go with the subject more often than not, as they do in an archive.
+  /** Kind, source and date go with the subject more often than not, as they do in an archive. */
+  private Fields fields(long number) {
+    long story = storyOf(originalOf(number));
+    int[] kindPercent = isForm(number) ? FORM_KIND_PERCENT : profile.kindPercent();
     var own = new Dice(hash(Salt.FIELDS, ~number));
     var topical = new Dice(topicOf(story));
-    String kind = KINDS[(own.chance(0.6) ? topical : own).percentile(KIND_PERCENT)];
+    String kind = KINDS[(own.chance(0.6) ? topical : own).percentile(kindPercent)];
     String source = SOURCES[SOURCE_RANKS.rank(own.chance(0.3) ? topicOf(story) : own.bits())];
     double age = Dice.unit(Dice.hash(story, -1));
     int day = LAST_DAY - (int) (age * age * DAYS) - own.below(30);
-    return new Document(revised(title, number, revision), body, kind, source, day);
+    return new Fields(kind, source, day);
   }
 
   @Override
@@ -166,18 +218,11 @@ public final class StandardCorpus implements Corpus {
       int first = at;
       for (int i = sentence; i < Math.min(terms.length, sentence + WORDS_PER_SENTENCE); i++) {
         at = Vocabulary.spell(terms[i], out, at);
-        out[at++] = ' ';
+        at = append(terms[i] == Vocabulary.VERSUS ? ". " : " ", out, at);
       }
       at--;
       out[first] = (byte) Character.toUpperCase(out[first]);
     }
     return at;
-  }
-
-  private static int append(String ascii, byte[] out, int at) {
-    for (int i = 0; i < ascii.length(); i++) {
-      out[at + i] = (byte) ascii.charAt(i);
-    }
-    return at + ascii.length();
   }
 }

@@ -6,17 +6,23 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.Mapping;
 
@@ -25,31 +31,33 @@ import quillstone.model.schema.Mapping;
  * to the title.
  */
 public final class TextCorpus implements Corpus {
-
   private static final String REVISION_PREFIX = "revision_";
 
-  private final List<ObjectNode> sources;
-  private final List<String> words;
-  private final Map<String, Integer> terms = new HashMap<>();
-  private final List<Document> documents;
+  /** How many documents are read before all cores analyze them. */
+  private static final int BATCH = 8192;
 
-  private TextCorpus(List<ObjectNode> sources) {
-    this.sources = sources;
-    var counts = new HashMap<String, Long>();
-    for (ObjectNode source : sources) {
-      tokens(source.path("title").asText()).forEach(word -> counts.merge(word, 1L, Long::sum));
-      tokens(source.path("body").asText()).forEach(word -> counts.merge(word, 1L, Long::sum));
+  /**
+   * @param rest the JSON that follows the title
+   */
+  private record Text(String title, byte[] rest, Document document) {}
+
+  private final List<Text> texts = new ArrayList<>();
+  private final Map<String, Integer> terms = new ConcurrentHashMap<>();
+  private final AtomicInteger nextTerm = new AtomicInteger();
+  private final List<String> words;
+
+  private TextCorpus(List<Path> files, boolean passages) throws IOException {
+    for (Path file : files) {
+      try {
+        add(file, passages);
+      } catch (DateTimeParseException e) {
+        throw new IOException(file + ": `published` must be YYYY-MM-DD: " + e.getParsedString(), e);
+      }
     }
-    words =
-        counts.entrySet().stream()
-            .sorted(
-                Map.Entry.<String, Long>comparingByValue()
-                    .reversed()
-                    .thenComparing(Map.Entry.comparingByKey()))
-            .map(Map.Entry::getKey)
-            .toList();
-    words.forEach(word -> terms.put(word, terms.size()));
-    documents = sources.parallelStream().map(this::analyze).toList();
+    if (texts.isEmpty()) {
+      throw new IOException("no documents in " + files);
+    }
+    words = renumberByFrequency();
   }
 
   /**
@@ -57,37 +65,31 @@ public final class TextCorpus implements Corpus {
    * title}, {@code body}, {@code kind}, {@code source} and perhaps {@code published} (YYYY-MM-DD).
    */
   public static TextCorpus read(List<Path> files) throws IOException {
-    var sources = new ArrayList<ObjectNode>();
-    for (Path file : files) {
-      try (InputStream raw = Files.newInputStream(file);
-          InputStream in = file.toString().endsWith(".gz") ? new GZIPInputStream(raw) : raw;
-          MappingIterator<ObjectNode> lines =
-              new ObjectMapper().readerFor(ObjectNode.class).readValues(in)) {
-        while (lines.hasNextValue()) {
-          sources.add(lines.nextValue().retain("title", "body", "kind", "source", "published"));
-        }
-      }
-    }
-    if (sources.isEmpty()) {
-      throw new IOException("no documents in " + files);
-    }
-    return new TextCorpus(sources);
+    return new TextCorpus(files, false);
+  }
+
+  /** As {@link #read}, with a document for each of the {@link Passages} of each body. */
+  public static TextCorpus readPassages(List<Path> files) throws IOException {
+    return new TextCorpus(files, true);
   }
 
   /** How many documents the files hold. */
   public int size() {
-    return sources.size();
+    return texts.size();
   }
 
   @Override
   public byte[] source(long number, int revision) {
-    ObjectNode source = sources.get(index(number)).deepCopy();
-    return source.put("title", title(number, revision)).toString().getBytes(UTF_8);
+    byte[] start = ("{\"title\":" + new TextNode(title(number, revision))).getBytes(UTF_8);
+    byte[] rest = text(number).rest();
+    byte[] source = Arrays.copyOf(start, start.length + rest.length);
+    System.arraycopy(rest, 0, source, start.length, rest.length);
+    return source;
   }
 
   @Override
   public Document document(long number, int revision) {
-    Document first = documents.get(index(number));
+    Document first = text(number).document();
     if (revision == 0) {
       return first;
     }
@@ -98,8 +100,13 @@ public final class TextCorpus implements Corpus {
 
   @Override
   public String title(long number, int revision) {
-    String title = sources.get(index(number)).path("title").asText();
+    String title = text(number).title();
     return revision == 0 ? title : title + " " + word(words.size() + revision);
+  }
+
+  @Override
+  public @Nullable Integer publishedDay(long number) {
+    return text(number).document().publishedDay();
   }
 
   @Override
@@ -109,30 +116,89 @@ public final class TextCorpus implements Corpus {
 
   /** The words that the standard analyzer finds in a query's text. */
   List<Clause.Word> words(String text) {
-    return tokens(text).stream().map(word -> new Clause.Word(term(word), word)).toList();
+    return tokens(text).map(word -> new Clause.Word(terms.getOrDefault(word, -1), word)).toList();
   }
 
-  private int term(String word) {
-    return terms.getOrDefault(word, -1);
+  private Text text(long number) {
+    return texts.get((int) (number % texts.size()));
   }
 
-  private int index(long number) {
-    return (int) (number % sources.size());
+  private void add(Path file, boolean passages) throws IOException {
+    try (InputStream raw = Files.newInputStream(file);
+        InputStream in = file.toString().endsWith(".gz") ? new GZIPInputStream(raw) : raw;
+        MappingIterator<ObjectNode> lines =
+            new ObjectMapper().readerFor(ObjectNode.class).readValues(in)) {
+      while (lines.hasNextValue()) {
+        var batch = new ArrayList<ObjectNode>();
+        while (batch.size() < BATCH && lines.hasNextValue()) {
+          batch.add(lines.nextValue().retain("title", "body", "kind", "source", "published"));
+        }
+        texts.addAll(
+            batch.parallelStream()
+                .flatMap(source -> passages ? passagesOf(source) : Stream.of(source))
+                .map(this::analyze)
+                .toList());
+      }
+    }
   }
 
-  private Document analyze(ObjectNode source) {
+  private static Stream<ObjectNode> passagesOf(ObjectNode source) {
+    return Passages.cut(source.path("body").asText("")).stream()
+        .map(passage -> source.deepCopy().put("body", passage));
+  }
+
+  private Text analyze(ObjectNode source) {
+    String title = source.path("title").asText("");
     JsonNode published = source.path("published");
-    return new Document(
-        tokens(source.path("title").asText()).stream().mapToInt(this::term).toArray(),
-        tokens(source.path("body").asText()).stream().mapToInt(this::term).toArray(),
-        source.path("kind").asText(),
-        source.path("source").asText(),
-        published.isTextual() ? (int) LocalDate.parse(published.asText()).toEpochDay() : null);
+    var document =
+        new Document(
+            numbered(title),
+            numbered(source.path("body").asText("")),
+            source.path("kind").asText("").intern(),
+            source.path("source").asText("").intern(),
+            published.isTextual() ? (int) LocalDate.parse(published.asText()).toEpochDay() : null);
+    // With both always written, a filter or a facet sees what the audit does.
+    source.put("kind", document.kind()).put("source", document.source()).remove("title");
+    byte[] rest = source.toString().getBytes(UTF_8);
+    rest[0] = ',';
+    return new Text(title, rest, document);
   }
 
-  private static List<String> tokens(String text) {
+  private int[] numbered(String text) {
+    return tokens(text).mapToInt(this::numberOnArrival).toArray();
+  }
+
+  private int numberOnArrival(String word) {
+    Integer known = terms.get(word);
+    return known != null ? known : terms.computeIfAbsent(word, _ -> nextTerm.getAndIncrement());
+  }
+
+  /** Gives the terms their lasting numbers, the commonest first, and returns their words. */
+  private List<String> renumberByFrequency() {
+    long[] counts = new long[terms.size()];
+    fields().forEach(field -> Arrays.stream(field).forEach(term -> counts[term]++));
+    List<String> ranked =
+        terms.entrySet().stream()
+            .sorted(
+                Comparator.<Map.Entry<String, Integer>>comparingLong(e -> -counts[e.getValue()])
+                    .thenComparing(Map.Entry::getKey))
+            .map(Map.Entry::getKey)
+            .toList();
+    int[] ranks = new int[counts.length];
+    for (int rank = 0; rank < ranks.length; rank++) {
+      ranks[numberOnArrival(ranked.get(rank))] = rank;
+    }
+    terms.replaceAll((_, term) -> ranks[term]);
+    fields().parallel().forEach(field -> Arrays.setAll(field, at -> ranks[field[at]]));
+    return ranked;
+  }
+
+  private Stream<int[]> fields() {
+    return texts.stream().flatMap(t -> Stream.of(t.document().title(), t.document().body()));
+  }
+
+  private static Stream<String> tokens(String text) {
     return Analyzers.tokens(Mapping.Analysis.STANDARD, text, Integer.MAX_VALUE).stream()
-        .map(Analyzers.Token::term)
-        .toList();
+        .map(Analyzers.Token::term);
   }
 }

@@ -3,6 +3,7 @@ package quillstone.bench.workload;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Spells the word of each rank: English function words first, then invented words that grow longer
@@ -33,7 +34,23 @@ final class Vocabulary {
 
   private static final byte[] READY = spellCommonest();
 
+  /** The words of forms' titles, whose ranks follow all that prose can have. */
+  private static final List<String> TITLE_WORDS =
+      List.of(
+          "v order notice appeal judgment motion dismiss show cause certificate service summons hearing"
+              .split(" ", -1));
+
+  private static final int FIRST_TITLE_WORD = Zipf.MAX_RANK + 1024;
+
+  static final int VERSUS = term("v");
+
   private Vocabulary() {}
+
+  /** The rank of a function word, or of a word of forms' titles. */
+  static int term(String word) {
+    int function = Arrays.asList(FUNCTION_WORDS).indexOf(word);
+    return function >= 0 ? function : FIRST_TITLE_WORD + TITLE_WORDS.indexOf(word);
+  }
 
   static String word(int rank) {
     byte[] letters = new byte[MAX_LETTERS];
@@ -42,6 +59,9 @@ final class Vocabulary {
 
   /** Writes the word at {@code at}, and returns where it ends. */
   static int spell(int rank, byte[] out, int at) {
+    if (rank >= FIRST_TITLE_WORD) {
+      return append(TITLE_WORDS.get(rank - FIRST_TITLE_WORD), out, at);
+    }
     if (rank >= READY_WORDS) {
       return invent(rank, out, at);
     }
@@ -61,11 +81,15 @@ final class Vocabulary {
       out[at++] = VOWELS[digit >> 4];
       shift += digit;
     }
-    String ending = ENDINGS[rank % ENDINGS.length];
-    for (int i = 0; i < ending.length(); i++) {
-      out[at++] = (byte) ending.charAt(i);
+    return append(ENDINGS[rank % ENDINGS.length], out, at);
+  }
+
+  /** Writes the text at {@code at}, and returns where it ends. */
+  static int append(String ascii, byte[] out, int at) {
+    for (int i = 0; i < ascii.length(); i++) {
+      out[at + i] = (byte) ascii.charAt(i);
     }
-    return at;
+    return at + ascii.length();
   }
 
   private static byte[] spellCommonest() {

@@ -6,7 +6,7 @@ import java.util.function.DoubleUnaryOperator;
 final class Zipf {
   private static final int STEP_BITS = 12;
   private static final int STEPS = 1 << STEP_BITS;
-  private static final int MAX_RANK = 1 << 30;
+  static final int MAX_RANK = 1 << 30;
 
   private final DoubleUnaryOperator quantile;
   private final float[] table = new float[STEPS];

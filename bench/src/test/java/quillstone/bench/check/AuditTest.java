@@ -1,19 +1,26 @@
 package quillstone.bench.check;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import quillstone.bench.check.SearchAnswer.Hit;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import quillstone.bench.testing.PlainLucene;
 import quillstone.bench.workload.Corpus;
+import quillstone.bench.workload.QueryClass;
 import quillstone.bench.workload.QueryLines;
 import quillstone.bench.workload.QueryMix;
 import quillstone.bench.workload.Share;
@@ -21,55 +28,120 @@ import quillstone.bench.workload.StandardCorpus;
 import quillstone.bench.workload.TextCorpus;
 import quillstone.bench.workload.TextQuery;
 
-/** The audit shares no ranking code with Lucene, so each checks the other. */
+/** The audit shares no parsing or ranking code with Lucene, so each checks the other. */
 class AuditTest {
   private static final int DOCUMENTS = 4000;
   private static final long SENT = 100;
+  private static final Corpus CORPUS = new StandardCorpus(7);
 
-  private final Corpus corpus = new StandardCorpus(7);
+  private static PlainLucene unchanged;
+
   private final Ledger ledger = new Ledger(DOCUMENTS, 0, Share.ALL);
-  private final Audit audit = new Audit(corpus, ledger, true);
-  private final List<TextQuery> queries =
-      Stream.generate(new QueryMix(QueryMix.Kind.UNIQUE, corpus, DOCUMENTS, 7)::next)
-          .limit(500)
-          .toList();
+  private final Audit audit = new Audit(CORPUS, ledger, true);
 
-  @Test
-  void agreesWithLucene() throws IOException {
-    PlainLucene lucene = loaded(corpus, DOCUMENTS);
+  @BeforeAll
+  static void load() throws IOException {
+    unchanged = loaded(CORPUS, DOCUMENTS);
+  }
 
-    assertThat(audit.check(answers(lucene, queries, 20, hits -> hits), SENT)).isEmpty();
+  @ParameterizedTest
+  @EnumSource(names = {"UNIQUE", "PAGES", "LAWYERS", "NARROW_UNIQUE"})
+  void agreesWithLucene(QueryMix.Kind kind) {
+    List<TextQuery> queries = drawn(kind, kind == QueryMix.Kind.UNIQUE ? 1500 : 200);
+    List<Audit.Sample> samples = answers(unchanged, queries, 20, _ -> {});
+
+    assertThat(audit.check(samples, SENT)).isEmpty();
+    assertThat(samples.stream().filter(sample -> sample.answer().hits().isEmpty()).count())
+        .as("queries that find nothing")
+        .isLessThan(queries.size() / 8);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"OR", "TITLE", "PREFIX", "NEWEST_FIRST"})
+  void catchesTheTwentyFirstHitInPlaceOfTheTwentiethEvenInATie(QueryClass queryClass) {
+    var kind = queryClass == QueryClass.NEWEST_FIRST ? QueryMix.Kind.PAGES : QueryMix.Kind.UNIQUE;
+    var mix = new QueryMix(kind, CORPUS, DOCUMENTS, 7);
+    List<TextQuery> full = withMoreThanAPage(Stream.generate(() -> mix.next(queryClass)), 100);
+    assertThat(answers(unchanged, full, 21, _ -> {}))
+        .extracting(sample -> sample.answer().hits())
+        .anyMatch(
+            hits ->
+                Float.compare(hits.get(19).score(), hits.get(20).score()) == 0
+                    && hits.get(19).sortValue() == hits.get(20).sortValue());
+
+    List<Audit.Sample> lies = answers(unchanged, full, 21, answer -> hits(answer).remove(19));
+
+    // A tie between documents with different terms cannot be told from rounding.
+    assertThat(audit.check(lies, SENT).size()).isGreaterThanOrEqualTo(full.size() * 98 / 100);
   }
 
   @Test
-  void catchesTheTwentyFirstHitInPlaceOfTheTwentiethEvenInATie() throws IOException {
-    PlainLucene lucene = loaded(corpus, DOCUMENTS);
-    List<TextQuery> full =
-        queries.stream().filter(q -> lucene.search(q.requestBody(), 21).size() == 21).toList();
-    List<Audit.Sample> honest = answers(lucene, full, 21, hits -> hits);
-    assertThat(honest).anyMatch(s -> s.hits().get(19).score() == s.hits().get(20).score());
+  void catchesAnyWrongPartOfAPage() {
+    var mix = new QueryMix(QueryMix.Kind.PAGES, CORPUS, DOCUMENTS, 7);
+    Stream<TextQuery> inBodies =
+        Stream.generate(() -> mix.next(QueryClass.OR))
+            .filter(query -> query.filter() == null && query.fields() == TextQuery.Fields.BODY);
+    List<TextQuery> pages = withMoreThanAPage(inBodies, 5);
+    List<Consumer<ObjectNode>> counts =
+        List.of(
+            answer -> addOne(answer.at("/hits/total"), "value"),
+            answer -> addOne(answer.at("/aggregations/sources/buckets/0"), "doc_count"),
+            answer -> addOne(answer.at("/aggregations/years/buckets/0"), "doc_count"),
+            answer -> answer.withArray("/aggregations/sources/buckets").remove(0),
+            answer -> answer.withArray("/aggregations/years/buckets").remove(0));
+    List<Consumer<ObjectNode>> snippets =
+        List.of(
+            answer -> answer.withArray("/hits/hits/0/highlight/body").removeAll(),
+            answer -> answer.withArray("/hits/hits/0/highlight/body").add("of another version"),
+            answer -> answer.withArray("/hits/hits/0/highlight/body").add("<em> </em>"));
 
-    List<Audit.Sample> lies = answers(lucene, full, 21, hits -> without(hits, 19));
-
-    // A tie between documents with different terms cannot be told from rounding.
-    assertThat(audit.check(lies, SENT).size()).isGreaterThan(full.size() * 98 / 100);
+    for (Consumer<ObjectNode> lie : Stream.concat(counts.stream(), snippets.stream()).toList()) {
+      assertThat(audit.check(answers(unchanged, pages, 20, lie), SENT))
+          .hasSameSizeAs(pages)
+          .extracting(Violation::kind)
+          .containsOnly(
+              counts.contains(lie) ? Violation.Kind.WRONG_COUNT : Violation.Kind.WRONG_SNIPPET);
+    }
   }
 
   @Test
   void forgivesOldStatisticsOnlyWithinTheirWindow() throws IOException {
-    PlainLucene lucene = loaded(corpus, DOCUMENTS);
+    List<TextQuery> queries = drawn(QueryMix.Kind.NARROW_UNIQUE, 500);
+    PlainLucene lucene = loaded(CORPUS, DOCUMENTS);
     for (int number = 0; number < DOCUMENTS; number += 50) {
-      Ledger.Entry write = ledger.begin(number, Ledger.Action.DELETE);
       lucene.delete(Corpus.id(number));
-      ledger.end(write, Ledger.Status.ACKNOWLEDGED, SENT - 10);
     }
+    deleteInLedger(SENT - 10);
     lucene.refresh(); // Lucene's statistics still count the deleted documents.
-    List<Audit.Sample> honest = answers(lucene, queries, 20, hits -> hits);
-    List<Audit.Sample> lies = answers(lucene, queries, 21, hits -> without(hits, 0));
+    List<Audit.Sample> honest = answers(lucene, queries, 20, _ -> {});
+    List<Audit.Sample> lies = answers(lucene, queries, 21, answer -> hits(answer).remove(0));
 
     assertThat(audit.check(honest, SENT - 20)).isEmpty();
     assertThat(audit.check(honest, SENT).size()).isGreaterThan(queries.size() * 9 / 10);
     assertThat(audit.check(lies, SENT - 20).size()).isGreaterThan(queries.size() * 9 / 10);
+  }
+
+  @Test
+  void aCountMayReflectAWriteOnlyIfThatBeganBeforeTheAnswerCame() throws IOException {
+    PlainLucene lucene = loaded(CORPUS, DOCUMENTS);
+    for (int number = 0; number < DOCUMENTS; number += 50) {
+      lucene.delete(Corpus.id(number));
+    }
+    lucene.refresh();
+    deleteInLedger(SENT + 10);
+    var mix = new QueryMix(QueryMix.Kind.PAGES, CORPUS, DOCUMENTS, 7);
+    List<TextQuery> pages =
+        Stream.generate(() -> mix.next(QueryClass.PARAGRAPH))
+            .filter(query -> query.filter() == null)
+            .limit(3)
+            .toList();
+    List<Audit.Sample> after = answers(lucene, pages, 20, _ -> {});
+    List<Audit.Sample> tooEarly =
+        after.stream().map(each -> new Audit.Sample(each.query(), SENT, 0, each.answer())).toList();
+
+    assertThat(audit.check(answers(unchanged, pages, 20, _ -> {}), SENT)).isEmpty();
+    assertThat(audit.check(after, SENT)).isEmpty();
+    assertThat(audit.check(tooEarly, SENT)).hasSameSizeAs(pages);
   }
 
   @Test
@@ -81,11 +153,35 @@ class AuditTest {
         Files.readAllLines(data.resolve("queries-search-benchmark-game.txt")).stream()
             .flatMap(line -> QueryLines.parse(line, real).stream())
             .toList();
-    List<Audit.Sample> samples = answers(loaded(real, real.size()), given, 20, hits -> hits);
+    Stream<TextQuery> drawn =
+        Stream.of(QueryMix.Kind.PAGES, QueryMix.Kind.LAWYERS)
+            .flatMap(
+                kind -> Stream.generate(new QueryMix(kind, real, real.size(), 7)::next).limit(200));
+    List<Audit.Sample> samples =
+        answers(
+            loaded(real, real.size()), Stream.concat(given.stream(), drawn).toList(), 20, _ -> {});
 
     assertThat(given).hasSizeGreaterThan(900);
     assertThat(new Audit(real, new Ledger(real.size(), 0, Share.ALL), true).check(samples, SENT))
         .isEmpty();
+  }
+
+  private void deleteInLedger(long acknowledgedNanos) {
+    for (int number = 0; number < DOCUMENTS; number += 50) {
+      Ledger.Entry write = ledger.begin(number, Ledger.Action.DELETE);
+      ledger.end(write, Ledger.Status.ACKNOWLEDGED, acknowledgedNanos);
+    }
+  }
+
+  private static List<TextQuery> drawn(QueryMix.Kind kind, int count) {
+    return Stream.generate(new QueryMix(kind, CORPUS, DOCUMENTS, 7)::next).limit(count).toList();
+  }
+
+  private static List<TextQuery> withMoreThanAPage(Stream<TextQuery> queries, int count) {
+    return queries
+        .filter(query -> hits(unchanged.search(query.requestBody(), 21)).size() == 21)
+        .limit(count)
+        .toList();
   }
 
   private static PlainLucene loaded(Corpus corpus, int documents) throws IOException {
@@ -98,17 +194,27 @@ class AuditTest {
   }
 
   private static List<Audit.Sample> answers(
-      PlainLucene lucene, List<TextQuery> queries, int size, UnaryOperator<List<Hit>> edit) {
-    return queries.stream()
-        .map(q -> new Audit.Sample(q, SENT, edit.apply(lucene.search(q.requestBody(), size))))
-        .toList();
+      PlainLucene lucene, List<TextQuery> queries, int size, Consumer<ObjectNode> edit) {
+    return queries.stream().map(query -> answer(lucene, query, size, edit)).toList();
   }
 
-  private static List<Hit> without(List<Hit> hits, int index) {
-    var rest = new ArrayList<>(hits);
-    if (index < rest.size()) {
-      rest.remove(index);
+  private static Audit.Sample answer(
+      PlainLucene lucene, TextQuery query, int size, Consumer<ObjectNode> edit) {
+    ObjectNode answer = lucene.search(query.requestBody(), size);
+    edit.accept(answer);
+    try {
+      SearchAnswer parsed = SearchAnswer.parse(answer.toString().getBytes(UTF_8));
+      return new Audit.Sample(query, SENT, Long.MAX_VALUE, parsed);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    return rest;
+  }
+
+  private static ArrayNode hits(ObjectNode answer) {
+    return answer.withArray("/hits/hits");
+  }
+
+  private static void addOne(JsonNode object, String field) {
+    ((ObjectNode) object).put(field, object.path(field).asLong() + 1);
   }
 }

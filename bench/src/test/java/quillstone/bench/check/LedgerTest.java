@@ -36,8 +36,7 @@ class LedgerTest {
 
     assertThat(ledger.judge(3, 0, 300)).isEqualTo(Kind.DELETED_HIT);
     assertThat(ledger.judge(3, 2, 300)).isNull();
-    assertThat(ledger.revisionsSince(3, 300)).containsExactly(2, Ledger.ABSENT);
-    assertThat(ledger.settled(3)).isNull();
+    assertThat(ledger.revisionsDuring(3, 300, Long.MAX_VALUE)).containsExactly(2, Ledger.ABSENT);
   }
 
   @Test
@@ -46,7 +45,7 @@ class LedgerTest {
 
     assertThat(ledger.judge(3, 0, 200)).isNull();
     assertThat(ledger.judge(3, 1, 200)).isEqualTo(Kind.UNWRITTEN_HIT);
-    assertThat(ledger.settled(3).revision()).isZero();
+    assertThat(ledger.revisionsDuring(3, 0, Long.MAX_VALUE)).containsExactly(0);
   }
 
   @Test

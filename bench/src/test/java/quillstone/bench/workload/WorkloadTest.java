@@ -1,10 +1,12 @@
 package quillstone.bench.workload;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.Predicate;
@@ -19,12 +21,24 @@ class WorkloadTest {
   private final Corpus corpus = new StandardCorpus(1);
 
   @Test
-  void theWorkloadHasNotChangedSinceEarlierCommitsWereMeasured() {
-    var sum = new CRC32();
-    IntStream.range(0, 2000).forEach(number -> sum.update(corpus.source(number, number % 3)));
-    queries(QueryMix.Kind.BUSY, Share.ALL, 2000).forEach(query -> sum.update(query.requestBody()));
+  void theWorkloadsHaveNotChangedSinceEarlierCommitsWereMeasured() {
+    assertThat(checksum(StandardCorpus.narrow(1), QueryMix.Kind.NARROW_BUSY))
+        .isEqualTo(3363100480L);
+    assertThat(checksum(corpus, QueryMix.Kind.BUSY)).isEqualTo(832023250L);
+    assertThat(checksum(corpus, QueryMix.Kind.PAGES)).isEqualTo(2600104132L);
+    assertThat(checksum(corpus, QueryMix.Kind.LAWYERS)).isEqualTo(2855882034L);
+  }
 
-    assertThat(sum.getValue()).isEqualTo(3363100480L);
+  @Test
+  void aQuarterAreFormsWhoseTitlesRepeatAndAFewAreVeryLong() {
+    List<Document> documents =
+        IntStream.range(0, 200_000).parallel().mapToObj(n -> corpus.document(n, 0)).toList();
+    List<String> titles = IntStream.range(0, DOCUMENTS).mapToObj(n -> corpus.title(n, 0)).toList();
+
+    assertThat(share(titles, title -> title.contains(" v. "))).isBetween(0.1, 0.2);
+    assertThat(share(titles, "Order"::equals)).isBetween(0.02, 0.07);
+    assertThat(documents.stream().mapToInt(each -> each.body().length).max()).hasValue(50_000);
+    assertThat(share(documents, each -> each.kind().equals("news"))).isCloseTo(0.5, within(0.03));
   }
 
   @Test
@@ -39,7 +53,7 @@ class WorkloadTest {
       early = number == DOCUMENTS / 10 ? vocabulary.cardinality() : early;
     }
 
-    assertThat(words / (double) DOCUMENTS).isCloseTo(250, within(8.0));
+    assertThat(words / (double) DOCUMENTS).isCloseTo(250, within(12.0));
     assertThat(Math.log10(vocabulary.cardinality() / (double) early)).isBetween(0.45, 0.7);
   }
 
@@ -56,14 +70,39 @@ class WorkloadTest {
   @Test
   void queriesHaveTheStandardShape() {
     List<TextQuery> queries = queries(QueryMix.Kind.UNIQUE, Share.ALL, 20_000);
-    var lengths = queries.stream().mapToInt(TextQuery::wordCount).summaryStatistics();
+    var lengths =
+        queries.stream()
+            .filter(query -> query.queryClass() != QueryClass.PARAGRAPH)
+            .mapToInt(TextQuery::wordCount)
+            .summaryStatistics();
 
     assertThat(lengths.getMin()).isEqualTo(1);
     assertThat(lengths.getMax()).isEqualTo(10);
-    assertThat(lengths.getAverage()).isCloseTo(3, within(0.15));
+    assertThat(lengths.getAverage()).isCloseTo(3, within(0.3));
     assertThat(share(queries, query -> query.filter() != null)).isCloseTo(0.4, within(0.02));
+    assertThat(share(queries, query -> query.filter() instanceof Filter.Both)).isGreaterThan(0.03);
     assertThat(queries.stream().map(TextQuery::queryClass).distinct())
-        .containsExactlyInAnyOrder(QueryClass.values());
+        .containsExactlyInAnyOrderElementsOf(EnumSet.range(QueryClass.OR, QueryClass.TITLE));
+    assertThat(queries.stream().map(query -> List.of(query.fields(), query.syntax())).distinct())
+        .hasSize(3 * 3);
+  }
+
+  @Test
+  void aFifthOfPagesAreNewestFirst() {
+    List<TextQuery> queries = queries(QueryMix.Kind.PAGES, Share.ALL, 5000);
+
+    assertThat(queries).noneMatch(query -> query.page() == TextQuery.Page.TITLES);
+    assertThat(share(queries, query -> query.page() == TextQuery.Page.NEWEST_FIRST))
+        .isCloseTo(0.2, within(0.02));
+  }
+
+  @Test
+  void fourInFiveLawyersQueriesHaveAPrefixAndMostAreLong() {
+    List<TextQuery> queries = queries(QueryMix.Kind.LAWYERS, Share.ALL, 5000);
+
+    assertThat(share(queries, query -> new String(query.requestBody(), UTF_8).contains("*")))
+        .isCloseTo(0.8, within(0.02));
+    assertThat(share(queries, query -> query.wordCount() > 7)).isBetween(0.5, 0.7);
   }
 
   @Test
@@ -106,6 +145,14 @@ class WorkloadTest {
     assertThat(queries).isCloseTo(300_000, within(3000));
     assertThat(writes.getSum() / (double) queries).isCloseTo(0.24, within(0.005));
     assertThat(writes.getMax() / writes.getAverage()).isGreaterThan(3.5);
+  }
+
+  private static long checksum(Corpus corpus, QueryMix.Kind kind) {
+    var sum = new CRC32();
+    IntStream.range(0, 2000).forEach(number -> sum.update(corpus.source(number, number % 3)));
+    var mix = new QueryMix(kind, corpus, DOCUMENTS, 1);
+    IntStream.range(0, 2000).forEach(_ -> sum.update(mix.next().requestBody()));
+    return sum.getValue();
   }
 
   private List<TextQuery> queries(QueryMix.Kind kind, Share share, int count) {

@@ -1,21 +1,21 @@
-package quillstone.bench.opinions;
+package quillstone.bench.workload;
 
 import java.util.ArrayList;
 import java.util.List;
 
 /** Cuts a text into passages, at the ends of paragraphs, or of sentences in a long paragraph. */
-final class Passages {
+public final class Passages {
   private static final int WORDS_BEFORE_A_PARAGRAPH_ENDS_ONE = 60;
   private static final int WORDS_BEFORE_A_SENTENCE_ENDS_ONE = 130;
 
   private Passages() {}
 
-  /** The paragraphs' words must be separated by single spaces. */
-  static List<String> cut(List<String> paragraphs) {
+  /** Paragraphs end at a blank line. */
+  public static List<String> cut(String text) {
     var passages = new ArrayList<String>();
     var passage = new StringBuilder();
     int length = 0;
-    for (String paragraph : paragraphs) {
+    for (String paragraph : text.split("\n\n", -1)) {
       String[] words = paragraph.split(" ", -1);
       for (int i = 0; i < words.length; i++) {
         boolean endsParagraph = i == words.length - 1;
@@ -29,7 +29,7 @@ final class Passages {
         }
       }
     }
-    if (length > 0) {
+    if (!passage.toString().isBlank()) {
       passages.add(passage.toString().strip());
     }
     return passages;
