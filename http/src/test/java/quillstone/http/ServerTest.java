@@ -136,7 +136,8 @@ class ServerTest {
   @Test
   void shedsLargeBodiesPastTheBudgetAndGetsItBackFromADeadClient() throws IOException {
     try (var served =
-        Served.ready(s -> new Settings(s.address(), null, s.authenticator(), 9, BUDGET))) {
+        Served.ready(
+            s -> new Settings(s.address(), null, s.authenticator(), 9, BUDGET, s.stall()))) {
       byte[] large = document(1, 600_000);
       try (var stalled = served.connect()) {
         stalled.sendHead("PUT /archive/_doc/1", large.length + 1L);
@@ -159,7 +160,8 @@ class ServerTest {
   @Test
   void closesConnectionsPastTheLimit() throws IOException {
     try (var served =
-        Served.ready(s -> new Settings(s.address(), null, s.authenticator(), 1, BUDGET))) {
+        Served.ready(
+            s -> new Settings(s.address(), null, s.authenticator(), 1, BUDGET, s.stall()))) {
       assertThat(served.client.call("GET /_search").status()).isEqualTo(200);
       try (var extra = served.connect()) {
         assertThat(extra.closedByServer()).isTrue();

@@ -26,8 +26,8 @@ sealed interface Aggregation permits TermsAggregation, DateHistogram {
   /** What the shards must count: nothing, if the mapping lacks the field. */
   Optional<Facet> facet();
 
-  /** How many buckets {@link #write} will go through. Throws if they are too many. */
-  long weigh(Map<Value, Long> counts);
+  /** How many buckets {@link #write} will show at most, counted up to one past the limit. */
+  long shown(Map<Value, Long> counts);
 
   /** Chooses the buckets, and writes the aggregation's fields. */
   void write(JsonGenerator json, Map<Value, Long> counts) throws IOException;

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import quillstone.http.input.Options;
 import quillstone.http.query.DateFormat;
 import quillstone.http.server.ApiException;
@@ -18,12 +19,10 @@ record Bucket(Value key, long count) {
   static final Comparator<Bucket> BY_KEY = (a, b) -> HitOrder.compareValue(a.key, b.key, false);
   static final Comparator<Bucket> BY_COUNT = Comparator.comparingLong(Bucket::count);
 
-  static List<Bucket> ranked(Map<Value, Long> counts, long minCount, Comparator<Bucket> order) {
+  static Stream<Bucket> atLeast(long minCount, Map<Value, Long> counts) {
     return counts.entrySet().stream()
         .map(entry -> new Bucket(entry.getKey(), entry.getValue()))
-        .filter(bucket -> bucket.count >= minCount)
-        .sorted(order)
-        .toList();
+        .filter(bucket -> bucket.count >= minCount);
   }
 
   /** Reads an aggregation's {@code order}. Ties go to the lower key. */

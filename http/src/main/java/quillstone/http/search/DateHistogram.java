@@ -7,11 +7,11 @@ import java.time.Instant;
 import java.time.Period;
 import java.time.ZoneOffset;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.input.Options;
 import quillstone.http.query.DateFormat;
@@ -47,25 +47,21 @@ record DateHistogram(
   }
 
   @Override
-  public long weigh(Map<Value, Long> counts) {
-    long buckets = minCount > 0 ? counts.size() : starts(counts).limit(MAX_BUCKETS + 1).count();
-    if (buckets > MAX_BUCKETS) {
-      throw new ApiException(
-          400,
-          "too_many_buckets_exception",
-          "[%s] has over %d buckets: use a longer interval or [min_doc_count] 1"
-              .formatted(name, MAX_BUCKETS));
-    }
-    return buckets;
+  public long shown(Map<Value, Long> counts) {
+    return minCount > 0
+        ? counts.values().stream().filter(count -> count >= minCount).count()
+        : starts(counts).limit(MAX_BUCKETS + 1).count();
   }
 
   @Override
   public void write(JsonGenerator json, Map<Value, Long> counts) throws IOException {
-    var filled = new HashMap<>(counts);
-    if (minCount == 0) {
-      starts(counts).forEach(start -> filled.putIfAbsent(new Value.Numeric(start), 0L));
-    }
-    Bucket.writeAll(json, Bucket.ranked(filled, minCount, order), Mapping.Type.DATE, dates);
+    Stream<Bucket> buckets =
+        minCount > 0
+            ? Bucket.atLeast(minCount, counts)
+            : starts(counts)
+                .mapToObj(Value.Numeric::new)
+                .map(start -> new Bucket(start, counts.getOrDefault(start, 0L)));
+    Bucket.writeAll(json, buckets.sorted(order).toList(), Mapping.Type.DATE, dates);
   }
 
   private static Facet facetOf(String field, Options options) {

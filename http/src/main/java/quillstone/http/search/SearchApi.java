@@ -2,7 +2,6 @@ package quillstone.http.search;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -115,7 +114,8 @@ public final class SearchApi {
             _ -> {
               List<Result> results = pending.stream().map(CompletableFuture::join).toList();
               return Response.json(200, json -> writeMany(json, results, request.arrivalNanos()))
-                  .expecting(results.stream().mapToLong(Result::expectedBytes).sum());
+                  .expecting(results.stream().mapToLong(Result::expectedBytes).sum())
+                  .dueBy(results.stream().mapToLong(Result::dueNanos).max().orElseThrow());
             });
   }
 
@@ -151,7 +151,6 @@ public final class SearchApi {
 
   private static void writeMany(JsonGenerator json, List<Result> results, long arrivalNanos)
       throws IOException {
-    json.writeNumberField("took", Duration.ofNanos(System.nanoTime() - arrivalNanos).toMillis());
     json.writeArrayFieldStart("responses");
     for (Result result : results) {
       json.writeStartObject();
@@ -162,6 +161,7 @@ public final class SearchApi {
       json.writeEndObject();
     }
     json.writeEndArray();
+    Response.writeTook(json, arrivalNanos);
   }
 
   private SearchRequest.Policy policy(Request request, SearchRequest.Policy base) {

@@ -4,12 +4,12 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import quillstone.http.server.ApiException;
 import quillstone.http.server.Response;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Finding;
@@ -28,14 +28,21 @@ record SearchResult(String index, SearchRequest request, Answer.Found found, lon
   private static final SerializableString VERSION = new SerializedString("_version");
   private static final SerializableString SCORE = new SerializedString("_score");
 
-  /** Throws if an aggregation has too many buckets. */
+  /** Throws if the aggregations have too many buckets. */
   Result toResult() {
     var counts = new ArrayList<Map<Value, Long>>();
     Iterator<Map<Value, Long>> facets = found.ranked().facets().iterator();
     long bytes = 0;
+    long buckets = 0;
     for (Aggregation aggregation : request.aggregations()) {
       counts.add(aggregation.facet().isPresent() ? facets.next() : Map.of());
-      bytes += BUCKET_BYTES * aggregation.weigh(counts.getLast());
+      long shown = aggregation.shown(counts.getLast());
+      buckets += shown;
+      if (buckets > Aggregation.MAX_BUCKETS) {
+        throw tooManyBuckets(aggregation);
+      }
+      // Buckets that are only passed over take time too, which the size stands for.
+      bytes += BUCKET_BYTES * Math.max(shown, counts.getLast().size());
     }
     String cursor = ScoreCursor.write(request.search(), found.statistics());
     for (Hit hit : page()) {
@@ -48,6 +55,15 @@ record SearchResult(String index, SearchRequest request, Answer.Found found, lon
     return new Result(200, bytes, json -> write(json, counts, cursor));
   }
 
+  private static ApiException tooManyBuckets(Aggregation last) {
+    return new ApiException(
+        400,
+        "too_many_buckets_exception",
+        ("[%s] takes this search over %d buckets: use a longer interval, [min_doc_count] 1,"
+                + " a smaller [size] or fewer aggregations")
+            .formatted(last.name(), Aggregation.MAX_BUCKETS));
+  }
+
   private List<Hit> page() {
     List<Hit> hits = found.ranked().hits();
     return hits.subList(Math.min(request.from(), hits.size()), hits.size());
@@ -55,7 +71,6 @@ record SearchResult(String index, SearchRequest request, Answer.Found found, lon
 
   private void write(JsonGenerator json, List<Map<Value, Long>> counts, @Nullable String cursor)
       throws IOException {
-    json.writeNumberField("took", Duration.ofNanos(System.nanoTime() - arrivalNanos).toMillis());
     CoverageFields.write(json, found.coverage());
     json.writeObjectFieldStart("hits");
     if (request.showTotal()) {
@@ -75,6 +90,7 @@ record SearchResult(String index, SearchRequest request, Answer.Found found, lon
     if (!counts.isEmpty()) {
       writeAggregations(json, counts);
     }
+    Response.writeTook(json, arrivalNanos);
   }
 
   private void writeTotal(JsonGenerator json) throws IOException {

@@ -22,8 +22,8 @@ import quillstone.model.search.Task;
 /** Runs a search so that its response can leave within the timeout. */
 record SearchRunner(Searches searches, Door door, int shardCount) {
   /**
-   * The shards get all but a tenth of the timeout. Writing a response takes microseconds: the 25 ms
-   * are for a busy machine's delays in waking the threads that read the request and send it.
+   * The shards get all but a tenth of the timeout. Writing most responses takes microseconds: the
+   * 25 ms are for a busy machine's delays in waking the threads that read the request and send it.
    */
   private static final int MARGIN_DIVISOR = 10;
 
@@ -76,7 +76,11 @@ record SearchRunner(Searches searches, Door door, int shardCount) {
     return answer.thenApplyAsync(
         done -> {
           backstop.cancel(false);
-          return resultOf(done, policy, present);
+          // The last of the margin is for sending. A result that a pause has made late already
+          // still gets the usual time to be written, as a refusal would be late too.
+          long leftNanos = request.arrivalNanos() + timeoutNanos - System.nanoTime();
+          long dueNanos = System.nanoTime() + Math.max(leftNanos - graceNanos / 2, graceNanos);
+          return resultOf(done, policy, present).dueBy(dueNanos);
         },
         search.facets().isEmpty() ? request.loop() : FOR_FACETS);
   }

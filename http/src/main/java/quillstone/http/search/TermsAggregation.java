@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.input.Options;
 import quillstone.http.query.DateFormat;
@@ -48,17 +49,24 @@ record TermsAggregation(
   }
 
   @Override
-  public long weigh(Map<Value, Long> counts) {
-    return counts.size();
+  public long shown(Map<Value, Long> counts) {
+    return Math.min(size, counts.size());
   }
 
   @Override
   public void write(JsonGenerator json, Map<Value, Long> counts) throws IOException {
-    List<Bucket> ranked = Bucket.ranked(counts, minCount, order);
-    int shown = Math.min(size, ranked.size());
+    var best = new PriorityQueue<Bucket>(order.reversed());
+    long others = 0;
+    for (Bucket bucket : Bucket.atLeast(minCount, counts).toList()) {
+      if (best.size() == size && order.compare(bucket, best.element()) > 0) {
+        others += bucket.count();
+      } else {
+        best.add(bucket);
+        others += best.size() > size ? best.remove().count() : 0;
+      }
+    }
     json.writeNumberField("doc_count_error_upper_bound", 0);
-    json.writeNumberField(
-        "sum_other_doc_count", ranked.stream().skip(shown).mapToLong(Bucket::count).sum());
-    Bucket.writeAll(json, ranked.subList(0, shown), type, dates);
+    json.writeNumberField("sum_other_doc_count", others);
+    Bucket.writeAll(json, best.stream().sorted(order).toList(), type, dates);
   }
 }

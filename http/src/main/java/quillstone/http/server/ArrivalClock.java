@@ -6,11 +6,12 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
+import java.time.Duration;
 
 /**
  * Tells when a connection's latest bytes reached this machine. They may have lain in the socket's
- * buffer through a collection, a pause or a busy loop, and the client's time ran all the while.
- * Owned by the channel's event loop.
+ * buffer through a collection, a pause or a busy loop, and the client's time ran all the while. It
+ * also tells whether bytes are still leaving. Owned by the channel's event loop.
  */
 final class ArrivalClock {
   /** The kernel counts in ticks, so it may overstate a wait by one. */
@@ -29,13 +30,24 @@ final class ArrivalClock {
     return System.nanoTime() - waitedNanos;
   }
 
+  /** Whether the kernel has sent data this recently. Only epoll knows, and elsewhere it has not. */
+  boolean sentWithin(Duration time) {
+    return refresh() && info.lastDataSent() + TICK_MILLIS < time.toMillis();
+  }
+
   private long waitedMillis() {
+    return refresh() ? info.lastDataRecv() : 0;
+  }
+
+  private boolean refresh() {
     try {
-      return channel instanceof EpollSocketChannel socket && socket.isActive()
-          ? socket.tcpInfo(info).lastDataRecv()
-          : 0;
+      if (channel instanceof EpollSocketChannel socket && socket.isActive()) {
+        socket.tcpInfo(info);
+        return true;
+      }
+      return false;
     } catch (ChannelException _) {
-      return 0; // A sandbox may refuse the question, which is no reason to drop the request.
+      return false; // A sandbox may refuse the question, which is no reason to drop the request.
     }
   }
 }

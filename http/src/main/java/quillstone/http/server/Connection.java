@@ -17,6 +17,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +33,6 @@ import quillstone.http.server.Exchange.Waiting;
  * leave in the order of the requests. Owned by the channel's event loop.
  */
 final class Connection extends SimpleChannelInboundHandler<HttpObject> {
-  /** A client that stalls in mid-request, or stops reading, is dropped after this long. */
-  static final int STALL_SECONDS = 30;
-
   /** A connection with nothing to do is closed after this many stalls: an hour. */
   private static final int IDLE_STALLS = 120;
 
@@ -46,6 +44,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private final Channel channel;
   private final HeadCheck headCheck;
   private final Resources resources;
+  private final Duration stall;
   private final ArrivalClock arrivalClock;
   private final Queue<Exchange> unanswered = new ArrayDeque<>();
 
@@ -57,8 +56,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private boolean advanceAgain;
   private int stalls;
 
-  Connection(Channel channel, HeadCheck headCheck, Resources resources) {
+  Connection(Channel channel, HeadCheck headCheck, Resources resources, Duration stall) {
     this.channel = channel;
+    this.stall = stall;
     this.headCheck = headCheck;
     this.resources = resources;
     this.arrivalClock = new ArrivalClock(channel);
@@ -97,7 +97,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (event instanceof IdleStateEvent idle) {
       stalls = idle.isFirst() ? 1 : stalls + 1;
       boolean working = unanswered.stream().anyMatch(next -> next.stage instanceof Running);
-      if (!working && (incoming != null || !channel.isWritable() || stalls >= IDLE_STALLS)) {
+      // The socket's buffer can hold more than a slow client reads in one stall.
+      boolean reading = !channel.isWritable() && arrivalClock.sentWithin(stall);
+      boolean stuck = incoming != null || !channel.isWritable() || stalls >= IDLE_STALLS;
+      if (stuck && !working && !reading) {
         var _ = channel.close();
       }
     } else if (event instanceof Farewell && !closing && unanswered.isEmpty()) {

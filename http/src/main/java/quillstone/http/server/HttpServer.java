@@ -49,22 +49,25 @@ public final class HttpServer implements AutoCloseable {
    *
    * @param tls null for plain HTTP
    * @param bytesInFlight the most that large request bodies may hold, and large responses again
+   * @param stall a client that stops in mid-request, or stops reading, is dropped after this long
    */
   public record Settings(
       Address address,
       @Nullable SslContext tls,
       Authenticator authenticator,
       int connections,
-      long bytesInFlight) {
+      long bytesInFlight,
+      Duration stall) {
     /** Plain HTTP, open to whoever can reach the address. */
     public static Settings open(Address address) {
       // A bulk is held about twice over while it is parsed, and again as it is replicated.
       long bytesInFlight = Math.min(Runtime.getRuntime().maxMemory() / 16, 1 << 30);
-      return new Settings(address, null, Authenticator.NONE, 10_000, bytesInFlight);
+      return new Settings(
+          address, null, Authenticator.NONE, 10_000, bytesInFlight, Duration.ofSeconds(30));
     }
 
     public Settings secured(@Nullable SslContext tls, Authenticator authenticator) {
-      return new Settings(address, tls, authenticator, connections, bytesInFlight);
+      return new Settings(address, tls, authenticator, connections, bytesInFlight, stall);
     }
   }
 
@@ -139,7 +142,9 @@ public final class HttpServer implements AutoCloseable {
       connections.add(channel);
       channel
           .pipeline()
-          .addLast(new IdleStateHandler(true, 0, 0, Connection.STALL_SECONDS, TimeUnit.SECONDS));
+          .addLast(
+              new IdleStateHandler(0, 0, settings.stall().toNanos(), TimeUnit.NANOSECONDS),
+              new ResponseSlicer());
       if (settings.tls() != null) {
         channel.pipeline().addLast(settings.tls().newHandler(channel.alloc()));
       }
@@ -153,7 +158,7 @@ public final class HttpServer implements AutoCloseable {
           .addLast(
               new HttpRequestDecoder(decoding),
               new HttpResponseEncoder(),
-              new Connection(channel, headCheck, resources));
+              new Connection(channel, headCheck, resources, settings.stall()));
     }
   }
 }

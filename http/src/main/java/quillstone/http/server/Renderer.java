@@ -67,21 +67,25 @@ record Renderer(ByteBufAllocator allocator, boolean pretty) {
   }
 
   private ByteBuf content(Response response) throws IOException {
-    ByteBuf plain = fill(response.expectedBytes(), response.body());
+    ByteBuf plain = fill(response, response.body());
     if (!pretty || !response.contentType().equals(Response.JSON_TYPE)) {
       return plain;
     }
     try {
-      return fill(plain.readableBytes(), out -> indent(new ByteBufInputStream(plain), out));
+      return fill(response, out -> indent(new ByteBufInputStream(plain), out));
     } finally {
       plain.release();
     }
   }
 
-  private ByteBuf fill(long expectedBytes, Response.Body body) throws IOException {
-    ByteBuf buffer = allocator.ioBuffer(Math.toIntExact(expectedBytes));
+  private ByteBuf fill(Response response, Response.Body body) throws IOException {
+    // A small body takes no longer to write than its refusal would.
+    boolean timed =
+        response.dueNanos().isPresent() && response.expectedBytes() > Limits.SMALL_RESPONSE_BYTES;
+    ByteBuf buffer = allocator.ioBuffer(Math.toIntExact(response.expectedBytes()));
     try {
-      body.writeTo(new ByteBufOutputStream(buffer));
+      var out = new ByteBufOutputStream(buffer);
+      body.writeTo(timed ? new TimeLimitedOutput(out, response.dueNanos().getAsLong()) : out);
       return buffer.retain();
     } finally {
       buffer.release();

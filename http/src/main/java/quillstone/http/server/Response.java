@@ -7,16 +7,24 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamWriteFeature;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /**
  * An answer whose body is yet to be written, straight into the socket's buffer.
  *
  * @param expectedBytes a guess at the body's size, which decides the thread that writes it
+ * @param dueNanos the {@link System#nanoTime} at which a large body is given up for a 429
  */
 public record Response(
-    int status, String contentType, Map<String, String> headers, long expectedBytes, Body body) {
+    int status,
+    String contentType,
+    Map<String, String> headers,
+    long expectedBytes,
+    OptionalLong dueNanos,
+    Body body) {
   static final String JSON_TYPE = "application/json; charset=UTF-8";
   private static final int SMALL_BYTES = 512;
 
@@ -34,6 +42,12 @@ public record Response(
   /** Writes some JSON. */
   public interface JsonWriter {
     void write(JsonGenerator json) throws IOException;
+  }
+
+  /** A response that may take any time to write. */
+  public Response(
+      int status, String contentType, Map<String, String> headers, long expectedBytes, Body body) {
+    this(status, contentType, headers, expectedBytes, OptionalLong.empty(), body);
   }
 
   /** A JSON object with these fields. */
@@ -78,13 +92,23 @@ public record Response(
     ((OutputStream) json.getOutputTarget()).write(value);
   }
 
+  /** Writes {@code took}. As a search's last field, it counts the time spent on the others. */
+  public static void writeTook(JsonGenerator json, long arrivalNanos) throws IOException {
+    json.writeNumberField("took", Duration.ofNanos(System.nanoTime() - arrivalNanos).toMillis());
+  }
+
   public Response expecting(long bytes) {
-    return new Response(status, contentType, headers, SMALL_BYTES + bytes, body);
+    return new Response(status, contentType, headers, SMALL_BYTES + bytes, dueNanos, body);
+  }
+
+  /** Only for a request that changes nothing, since a 429 says that nothing was done. */
+  public Response dueBy(long nanos) {
+    return new Response(status, contentType, headers, expectedBytes, OptionalLong.of(nanos), body);
   }
 
   public Response withHeader(String name, String value) {
     var all = new HashMap<>(headers);
     all.put(name, value);
-    return new Response(status, contentType, all, expectedBytes, body);
+    return new Response(status, contentType, all, expectedBytes, dueNanos, body);
   }
 }
