@@ -8,13 +8,16 @@ import java.time.ZoneOffset;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Dates in OpenSearch's default format, {@code strict_date_optional_time||epoch_millis}. */
+/**
+ * Dates in OpenSearch's default format, {@code strict_date_optional_time||epoch_millis}, or with a
+ * space before the time and the offset, as databases export them.
+ */
 public final class Dates {
   private static final Pattern ISO =
       Pattern.compile(
           "(-?\\d{4})(?:-(\\d\\d)(?:-(\\d\\d))?)?"
-              + "(?:T(?:(\\d\\d)(?::(\\d\\d)(?::(\\d\\d)(?:[.,](\\d{1,9}))?)?)?"
-              + "(Z|[+-]\\d\\d(?::?\\d\\d)?|[A-Za-z][\\w/+-]{1,40})?)?)?");
+              + "(?:(?:T| (?=\\d\\d:))(?:(\\d\\d)(?::(\\d\\d)(?::(\\d\\d)(?:[.,](\\d{1,9}))?)?)?"
+              + "(?: (?=[+-]|UTC$))?(Z|[+-]\\d\\d(?::?\\d\\d)?|[A-Za-z][\\w/+-]{1,40})?)?)?");
   private static final Pattern EPOCH_MILLIS = Pattern.compile("-?\\d{1,18}(?:\\.\\d{1,6})?");
 
   private Dates() {}

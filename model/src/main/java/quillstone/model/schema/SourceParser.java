@@ -158,7 +158,11 @@ public final class SourceParser {
               sink.text(field, keyword(text));
             }
           }
-          case DATE -> sink.number(field, Dates.parse(text));
+          case DATE -> {
+            if (!text.isEmpty()) {
+              sink.number(field, Dates.parse(text));
+            }
+          }
           case LONG, DOUBLE -> {
             if (!text.isEmpty()) {
               boolean whole = field.type() == Mapping.Type.LONG;

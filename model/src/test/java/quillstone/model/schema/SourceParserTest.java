@@ -38,6 +38,8 @@ class SourceParserTest {
           {"court":[{"name":7},{"name":true}],"court.name":"c"} | court.name=7 court.name=true court.name=c
           {"pages":["12",-3.9,"",1e2],"fee":0} | pages=12 pages=-3 pages=100 fee=0
           {"filed":["1970-01-02","1970-01-01T01:00:00.5+01:00",12345,"1971"]} | filed=86400000 filed=500 filed=12345 filed=31536000000
+          {"filed":["","1970-01-01 00:00:01","1970-01-01 01:00:02.000001+01"]} | filed=1000 filed=2000
+          {"filed":["1970-01-01 00:00:03 UTC","1970-01-01 01:00:04 +0100"]} | filed=3000 filed=4000
           """)
   void givesEveryMappedValueInOrder(String source, String expected) {
     var values = new ArrayList<String>();
@@ -69,6 +71,8 @@ class SourceParserTest {
           {"title":{"a":1}} | [title] takes a value
           {"court":"x"} | [court] takes an object
           {"filed":"2023-02-30"} | [filed]
+          {"filed":"2023-02-03 10:00 PM"} | is not a date
+          {"filed":"2023 10"} | is not a date
           {"filed":"March 1"} | [March 1] is not a date
           {"pages":1e999999999} | out of range
           {"pages":9223372036854775808} | out of range
