@@ -1,8 +1,10 @@
 <configuration>
+  <conversionRule conversionWord="redactedFailure" class="quillstone.cli.text.RedactingConverter"/>
+
   <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
     <encoder>
-      <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSSXXX} %-5level %logger{0} %msg%n</pattern>
+      <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSSXXX} %-5level %logger{0} %msg%n%redactedFailure</pattern>
     </encoder>
   </appender>
 

@@ -15,6 +15,7 @@ import quillstone.model.runtime.Disk;
 import quillstone.model.runtime.DiskGate;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
+import quillstone.model.runtime.RedactedFailure;
 import quillstone.model.store.ShardSearcher;
 import quillstone.transport.disk.FileDisk;
 import quillstone.transport.fault.Faults;
@@ -61,7 +62,7 @@ final class Machine {
     try {
       System.err.println(
           "The node is stopping after a failure in thread " + Thread.currentThread().getName());
-      failure.printStackTrace(System.err);
+      RedactedFailure.of(failure).printStackTrace(System.err);
     } finally {
       Runtime.getRuntime().halt(1);
     }

@@ -16,6 +16,7 @@ import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quillstone.model.runtime.RedactedFailure;
 import quillstone.model.schema.Archive;
 import quillstone.postings.LiveRows;
 import quillstone.postings.segment.PackedSegment;
@@ -62,7 +63,8 @@ public final class RowsFiles {
       return file;
     } catch (IOException | RuntimeException e) {
       IOUtils.closeWhileHandlingException(in);
-      LOG.warn("Ignoring {}, which only makes this start slower: {}", name, e.toString());
+      LOG.warn(
+          "Ignoring {}, which only makes this start slower: {}", name, RedactedFailure.describe(e));
       return null;
     }
   }

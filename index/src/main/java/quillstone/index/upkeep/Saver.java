@@ -12,6 +12,7 @@ import quillstone.index.disk.RowsFiles;
 import quillstone.index.state.Derived;
 import quillstone.index.state.Ledger;
 import quillstone.model.runtime.Disk;
+import quillstone.model.runtime.RedactedFailure;
 import quillstone.postings.LiveRows;
 
 /**
@@ -126,7 +127,8 @@ public final class Saver implements AutoCloseable {
     } catch (IOException | IllegalStateException e) {
       // A segment that has been merged away is closed, and its successor will be saved instead.
       if (rows.segment().isOpen()) {
-        LOG.warn("Could not save rows, which will slow the next start: {}", e.toString());
+        LOG.warn(
+            "Could not save rows, which will slow the next start: {}", RedactedFailure.describe(e));
       }
     }
   }

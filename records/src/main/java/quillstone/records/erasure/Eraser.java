@@ -19,6 +19,7 @@ import quillstone.model.document.Head;
 import quillstone.model.document.Key;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
+import quillstone.model.runtime.RedactedFailure;
 import quillstone.model.store.ShardStore;
 import quillstone.records.erasure.Messages.Order;
 import quillstone.records.erasure.Messages.Report;
@@ -153,7 +154,8 @@ public final class Eraser {
           ended();
         },
         failure -> {
-          LOG.warn("erasure failed, and will be tried again: {}", failure.toString());
+          LOG.warn(
+              "erasure failed, and will be tried again: {}", RedactedFailure.describe(failure));
           pass.completeExceptionally(failure);
           dueNanos = loop.nanos() + Math.min(periodNanos, RETRY_NANOS);
           ended();

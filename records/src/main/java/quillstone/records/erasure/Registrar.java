@@ -27,6 +27,7 @@ import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
+import quillstone.model.runtime.RedactedFailure;
 import quillstone.records.listing.Listings;
 import quillstone.records.listing.Selection;
 
@@ -95,7 +96,8 @@ public final class Registrar {
                 loop),
         _ -> pauseAfter(unerased.get() == 0),
         failure -> {
-          LOG.warn("cannot tell yet which takedowns are erased: {}", failure.toString());
+          LOG.warn(
+              "cannot tell yet which takedowns are erased: {}", RedactedFailure.describe(failure));
           pauseAfter(false);
         });
   }

@@ -5,6 +5,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Loop;
+import quillstone.model.runtime.RedactedFailure;
 import quillstone.model.store.ShardImport;
 
 /**
@@ -41,7 +42,10 @@ public final class Imports {
         files.finish(),
         _ -> record(shards, () -> then.accept(true)),
         failure -> {
-          LOG.warn("the files copied for shard {} are of no use: {}", shard, failure.toString());
+          LOG.warn(
+              "the files copied for shard {} are of no use: {}",
+              shard,
+              RedactedFailure.describe(failure));
           files.abort();
           record(shards, () -> then.accept(false));
         });

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.runtime.RedactedFailure;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Coverage;
 import quillstone.model.search.Search;
@@ -85,7 +86,7 @@ final class Outcomes {
         brief(laggards),
         brief(missing),
         unlogged,
-        brief(search.query()));
+        brief(RedactedFailure.LOG_USER_TEXT ? search.query() : QueryShape.of(search.query())));
     hasLogged = true;
     loggedNanos = nowNanos;
     unlogged = 0;

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.runtime.RedactedFailure;
 import quillstone.model.wire.WireReader;
 
 /** Reads one connection's frames, and closes it at the first that is wrong. */
@@ -62,7 +63,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       log.warn(
           "Closing the connection with {}: {}",
           context.channel().remoteAddress(),
-          cause.toString());
+          RedactedFailure.describe(cause));
     }
     var _ = context.close();
   }
