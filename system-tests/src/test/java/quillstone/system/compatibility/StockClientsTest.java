@@ -1,21 +1,28 @@
 package quillstone.system.compatibility;
 
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
-import java.net.URISyntaxException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.hc.core5.http.HttpHost;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.opensearch.client.json.JsonData;
 import org.opensearch.client.json.jackson.JacksonJsonpMapper;
 import org.opensearch.client.opensearch.OpenSearchClient;
@@ -32,13 +39,18 @@ import org.opensearch.client.opensearch.core.SearchRequest;
 import org.opensearch.client.opensearch.core.search.Hit;
 import org.opensearch.client.transport.OpenSearchTransport;
 import org.opensearch.client.transport.httpclient5.ApacheHttpClient5TransportBuilder;
+import org.opensearch.client.transport.httpclient5.ResponseException;
 import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
 
-/** The official Java and npm clients, unmodified, on a real cluster. */
+/** The official Java, npm and Python clients, unmodified, on a real cluster. */
 class StockClientsTest {
   private static final String INDEX = "archive";
   private static final String PATIENT = "30s";
+  private static final String PYTHON =
+      System.getenv().getOrDefault("QUILLSTONE_TEST_PYTHON", "python3");
+
+  @TempDir static Path npmProject;
 
   private static RunningCluster cluster;
   private static OpenSearchTransport transport;
@@ -48,7 +60,7 @@ class StockClientsTest {
   public record Filing(String title, String body, String kind, String published) {}
 
   @BeforeAll
-  static void start(@TempDir Path folder) throws URISyntaxException {
+  static void start(@TempDir Path folder) {
     cluster = new RunningCluster(folder, 3, 8);
     transport = transportTo("n1");
     client = new OpenSearchClient(transport);
@@ -178,20 +190,123 @@ class StockClientsTest {
   }
 
   @Test
-  void theNpmClientIndexesLoadsSearchesPagesAndDeletes(@TempDir Path folder) throws IOException {
-    assumeTrue(Program.run("bash", "-c", "command -v npm").exitCode() == 0, "npm is not installed");
-    Path project = Program.HOME.resolve("system-tests/src/test/npm");
-    for (String file : List.of("package.json", "package-lock.json", "client.mjs")) {
-      Files.copy(project.resolve(file), folder.resolve(file));
-    }
-    Program.run("npm", "ci", "--prefix", folder, "--ignore-scripts", "--no-audit").expectSuccess();
-    Program.run("node", folder.resolve("client.mjs"), cluster.http("n2").url()).expectSuccess();
+  void theNpmClientIndexesLoadsSearchesPagesAndDeletes() throws IOException {
+    Program.run("node", npmScript("client.mjs"), cluster.http("n2").url()).expectSuccess();
   }
 
-  private static OpenSearchTransport transportTo(String node) throws URISyntaxException {
-    return ApacheHttpClient5TransportBuilder.builder(HttpHost.create(cluster.http(node).url()))
+  @Test
+  void thePythonClientIndexesLoadsSearchesAndDeletes() {
+    Program.run(PYTHON, pythonScript("client.py"), cluster.http("n3").url()).expectSuccess();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"java", "npm", "python"})
+  void noClientSendsAWriteAgainWhoseOutcomeIsUnknown(String language) throws Exception {
+    String source = language + "-stalled";
+    Callable<Integer> indexOnce = indexOnce(language, source, "n1", "n2", "n3");
+    cluster.names().forEach(node -> addFault(node, "{\"kind\": \"disk_stall\"}"));
+
+    int status = untilHealed(indexOnce);
+
+    assertThat(status).isEqualTo(500);
+    assertThat(copiesOf(source)).isLessThanOrEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"java", "npm", "python"})
+  void aClientThatIsRefusedByACutOffNodeHasStoredNothing(String language) throws Exception {
+    String source = language + "-cut";
+    Callable<Integer> indexOnce = indexOnce(language, source, "n1");
+    addFault("n1", "{\"kind\": \"cut\", \"peers\": [\"n2\", \"n3\"], \"direction\": \"both\"}");
+
+    int status = untilHealed(indexOnce);
+
+    assertThat(status).isEqualTo(503);
+    assertThat(copiesOf(source)).isZero();
+  }
+
+  /** A put with no id, by a client on its defaults, which gives the last status that it got. */
+  private static Callable<Integer> indexOnce(String language, String source, String... nodes)
+      throws IOException {
+    if (language.equals("java")) {
+      return () -> indexOnceInJava(source, nodes);
+    }
+    var command = new ArrayList<Object>();
+    command.addAll(
+        language.equals("npm")
+            ? List.of("node", npmScript("index-once.mjs"), source)
+            : List.of(PYTHON, pythonScript("index_once.py"), source));
+    Stream.of(nodes).forEach(node -> command.add(cluster.http(node).url()));
+    return () ->
+        Integer.valueOf(Program.run(command.toArray()).expectSuccess().lines().toList().getLast());
+  }
+
+  private static int indexOnceInJava(String source, String... nodes) throws IOException {
+    try (var own = transportTo(nodes)) {
+      new OpenSearchClient(own).index(i -> i.index(INDEX).document(Map.of("source", source)));
+      return 201;
+    } catch (ResponseException e) {
+      return e.status();
+    } catch (OpenSearchException e) {
+      return e.status();
+    }
+  }
+
+  private static OpenSearchTransport transportTo(String... nodes) {
+    HttpHost[] hosts =
+        Stream.of(nodes)
+            .map(node -> URI.create(cluster.http(node).url()))
+            .map(HttpHost::create)
+            .toArray(HttpHost[]::new);
+    return ApacheHttpClient5TransportBuilder.builder(hosts)
         .setMapper(new JacksonJsonpMapper())
         .build();
+  }
+
+  private static void addFault(String node, String fault) {
+    assertThat(cluster.http(node).post("/_faults", fault).status()).isEqualTo(200);
+  }
+
+  private static int untilHealed(Callable<Integer> call) throws Exception {
+    try {
+      return call.call();
+    } finally {
+      cluster.names().forEach(node -> cluster.http(node).send("DELETE", "/_faults", ""));
+      for (String node : cluster.names()) {
+        await()
+            .atMost(RunningCluster.PATIENCE)
+            .until(() -> cluster.http(node).put("healed", "healed").status() < 300);
+        cluster.awaitGreen(node);
+      }
+    }
+  }
+
+  private static int copiesOf(String source) {
+    var reply =
+        cluster.http("n2").get("/archive/_search?timeout=30s&q=source:%22" + source + "%22");
+    assertThat(reply.partial()).isFalse();
+    return reply.hits().size();
+  }
+
+  private static Path npmScript(String name) throws IOException {
+    assumeTrue(Program.run("bash", "-c", "command -v npm").exitCode() == 0, "npm is not installed");
+    if (!Files.exists(npmProject.resolve("node_modules"))) {
+      try (Stream<Path> files = Files.list(Program.HOME.resolve("system-tests/src/test/npm"))) {
+        for (Path file : files.filter(Files::isRegularFile).toList()) {
+          Files.copy(file, npmProject.resolve(file.getFileName()), REPLACE_EXISTING);
+        }
+      }
+      Program.run("npm", "ci", "--prefix", npmProject, "--ignore-scripts", "--no-audit")
+          .expectSuccess();
+    }
+    return npmProject.resolve(name);
+  }
+
+  private static Path pythonScript(String name) {
+    assumeTrue(
+        Program.run("env", PYTHON, "-c", "import opensearchpy").exitCode() == 0,
+        "set QUILLSTONE_TEST_PYTHON to a Python that has opensearch-py");
+    return Program.HOME.resolve("system-tests/src/test/python").resolve(name);
   }
 
   private static SearchRequest.Builder search(Query query) {
