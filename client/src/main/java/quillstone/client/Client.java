@@ -34,6 +34,7 @@ public final class Client implements AutoCloseable {
   private final EventLoop loop;
   private final List<ConnectionPool> pools;
   private final Router router;
+  private final String collection;
   private final String collectionPath;
   private final Set<Call> unanswered = ConcurrentHashMap.newKeySet();
 
@@ -55,6 +56,7 @@ public final class Client implements AutoCloseable {
             .map(address -> new ConnectionPool(sockets, address, options))
             .toList();
     router = new Router(pools.size(), options.hedging(), new SplittableRandom());
+    collection = options.collection();
     collectionPath = "/" + Request.escape(options.collection());
   }
 
@@ -119,6 +121,10 @@ public final class Client implements AutoCloseable {
   /** Sends the lines of a {@code _bulk} request. Each action has its own status in the answer. */
   public CompletableFuture<Response> bulk(byte[] ndjson) {
     return send(Request.write("POST", collectionPath + "/_bulk", ndjson));
+  }
+
+  public String collection() {
+    return collection;
   }
 
   /** The escaped path of the collection, such as {@code /archive}. */

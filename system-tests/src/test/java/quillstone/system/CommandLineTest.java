@@ -3,6 +3,7 @@ package quillstone.system;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static quillstone.system.harness.Program.quillstone;
 
 import java.io.IOException;
@@ -13,12 +14,15 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.client.Request;
 import quillstone.system.harness.FreePorts;
 import quillstone.system.harness.Http;
 import quillstone.system.harness.Program;
@@ -77,7 +81,7 @@ class CommandLineTest {
   void takedownReadsAFileWithAnyLineEnds() throws IOException {
     Path file = Files.writeString(scratch.resolve("ids"), "end-1\rend-2\r\nend-3\nend-4\r");
 
-    assertThat(quillstone("takedown", "--dir", cluster.folder(), "--file", file).expectSuccess())
+    assertThat(takedown("--include-absent", "--file", file).expectSuccess())
         .contains("4 taken down");
 
     for (int i = 1; i <= 4; i++) {
@@ -85,37 +89,76 @@ class CommandLineTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"\"d1\"", "d1\tsealed", "d1\u00A0", "\u200Bd1", "d1,"})
-  void takedownRefusesAFileWithAnIdThatIsProbablyNotMeant(String line) throws IOException {
-    Path file = Files.writeString(scratch.resolve("ids"), "spared\r\n" + line + "\r\n");
+  @Test
+  void takedownTakesDownWhatExistsAndListsTheRest() throws IOException {
+    List.of("e1", "e2", "e3", "e4", "e5, Jr.").forEach(id -> api.put(Request.escape(id), "tapir"));
+    api.takedown("e6");
+    Path file =
+        Files.writeString(
+            scratch.resolve("ids.csv"),
+            """
+            id
+            e1
+            e2,Sealed
+            “e3”
+            {"_index": "other", "_id": "e4"}
+            e5, Jr.
+            e6
+            e7
+            {"_id": "e1", "_index": "archive"}
+            {"_id":
+            """);
 
-    var result = quillstone("takedown", "--dir", cluster.folder(), "--file", file);
+    var result = takedown("--file", file);
 
     assertThat(result.exitCode()).isEqualTo(1);
-    assertThat(result.output()).contains("line 2: the id ");
-    assertThat(api.get("/archive/_takedown/spared?timeout=20s").status()).isEqualTo(404);
+    assertThat(result.output())
+        .contains(
+            "line 1: the id [id] looks like a heading",
+            "line 3: the id [e2,Sealed] has a comma",
+            "line 4: the id [“e3”] starts with a quote",
+            "line 5: its _index is \"other\"",
+            "line 8: no document has the id [e7]",
+            "line 10: not one JSON object",
+            "4 taken down",
+            "6 failed");
+    assertThat(api.match("tapir", "10s").ids()).containsExactlyInAnyOrder("e2", "e3", "e4");
+    assertThat(api.put("e7", "loaded later").status()).isEqualTo(201);
+    assertThat(takedown("e1", "e2").expectSuccess())
+        .contains("e1 is taken down, as it was already.", "e2 is taken down.\n");
   }
 
   @Test
-  void takedownNamesTheIdsThatNoDocumentHad() throws IOException {
-    List.of("e1", "e2", "e3").forEach(id -> api.put(id, "tapir"));
-    Path file = Files.writeString(scratch.resolve("ids.csv"), "e1\ne2,Sealed\n");
+  void takedownNeverTakesAStrayLineForAnAbsentId() throws IOException {
+    List<String> stray =
+        List.of(
+            "\"d1\"", "d1\tsealed", "d1\u00A0", "\u200Bd1", "d1,", "d1;why", "‘d1’", "# d1", "ID");
+    Path file = Files.write(scratch.resolve("ids"), stray);
+    Files.writeString(file, "later\n{\"_id\": \"later, too\"}\n", StandardOpenOption.APPEND);
 
-    assertThat(quillstone("takedown", "--dir", cluster.folder(), "--file", file).expectSuccess())
-        .contains("line 2: no document had the id [e2,Sealed]", "2 taken down, of which 1 had no")
-        .doesNotContain("line 1");
-    assertThat(quillstone("takedown", "--dir", cluster.folder(), "e3", "E2").expectSuccess())
-        .contains("e3 is taken down.\n", "E2 is taken down. No document had that id.");
+    var result = takedown("--include-absent", "--file", file);
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.output()).contains("2 taken down, of which 2 had no document, 9 failed");
+    for (String id : stray) {
+      assertThat(api.put(Request.escape(id), "free").status()).as(id).isEqualTo(201);
+    }
+    assertThat(api.put("later", "too late").status()).isEqualTo(410);
   }
 
   @Test
-  void takedownChecksEveryArgumentFirst() {
-    var result = quillstone("takedown", "--dir", cluster.folder(), "spared", "d1\r");
+  void takedownHoldsArgumentsToTheRulesOfLines() {
+    var result = takedown("spared", "d2\r");
 
     assertThat(result.exitCode()).isEqualTo(1);
-    assertThat(result.output()).contains("invisible character");
+    assertThat(result.output()).contains("no document has the id [spared]", "invisible character");
     assertThat(api.get("/archive/_takedown/spared?timeout=20s").status()).isEqualTo(404);
+  }
+
+  private static Program.Result takedown(Object... arguments) {
+    return quillstone(
+        Stream.concat(Stream.of("takedown", "--dir", cluster.folder()), Stream.of(arguments))
+            .toArray());
   }
 
   @Test
@@ -124,7 +167,7 @@ class CommandLineTest {
     assertThat(bare.exitCode()).isEqualTo(2);
     assertThat(bare.output()).contains("after --");
 
-    quillstone("takedown", "--dir", cluster.folder(), "--", "-Vx7").expectSuccess();
+    takedown("--include-absent", "--", "-Vx7").expectSuccess();
     assertThat(api.get("/archive/_takedown/-Vx7?timeout=20s").status()).isEqualTo(200);
   }
 
@@ -143,7 +186,7 @@ class CommandLineTest {
     return Program.run(
         "sh",
         "-c",
-        "LC_ALL=C \"$0\" takedown --dir \"$1\" \"$(printf \"$2\")\"",
+        "LC_ALL=C \"$0\" takedown --include-absent --dir \"$1\" \"$(printf \"$2\")\"",
         Program.HOME.resolve("bin/quillstone"),
         cluster.folder(),
         idInOctal);
@@ -168,6 +211,27 @@ class CommandLineTest {
 
     assertThat(result.exitCode()).isEqualTo(1);
     assertThat(result.output()).contains("0 loaded", "a bulk got no answer, so run this again");
+  }
+
+  @Test
+  void aSlowSearchIsLoggedWithoutItsWords() throws IOException {
+    String late = "{\"kind\": \"slow_shards\", \"share\": 1, \"delay_ms\": 200}";
+    String search =
+        "/archive/_search?timeout=20s&q=title:%22marlowe+vane%22+kind:marlowe*+_id:marlowe";
+    Path log = cluster.folder().resolve("n1.log");
+    cluster.names().forEach(node -> cluster.http(node).post("/_faults", late));
+    try {
+      await()
+          .atMost(RunningCluster.PATIENCE)
+          .until(
+              () ->
+                  api.get(search).status() == 200
+                      && Files.readString(log).contains("phrase(title, 2)"));
+    } finally {
+      cluster.names().forEach(node -> cluster.http(node).send("DELETE", "/_faults", ""));
+    }
+
+    assertThat(log).content().contains("wildcard(kind)").doesNotContain("marlowe");
   }
 
   @Test
@@ -202,6 +266,40 @@ class CommandLineTest {
 
     assertThat(result.exitCode()).isEqualTo(1);
     assertThat(result.output()).contains("[" + line + "]: give a value");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a north, is in east above", "A east, was spelled a above", "Host Rack, a heading"})
+  void planRefusesALineThatIsNotAnotherMachineOrNode(String line, String cause) throws IOException {
+    Path hosts = Files.writeString(scratch.resolve("hosts"), "a east\nb west\n" + line + "\n");
+
+    var result = quillstone("cluster", "plan", "--hosts", hosts, "--out", scratch, "--data", "/d");
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.output()).contains("line 3: ", cause);
+  }
+
+  @Test
+  void planReadsAMappingWithAByteOrderMark() throws IOException {
+    Path hosts = Files.writeString(scratch.resolve("hosts"), "a east\nb west\nc north\n");
+    String json = "\uFEFF{\"properties\":\r\n{\"title\":{\"type\":\"text\"}}}\r\n";
+    Path mapping = Files.writeString(scratch.resolve("fields.json"), json);
+
+    quillstone(
+            "cluster",
+            "plan",
+            "--insecure",
+            "--hosts",
+            hosts,
+            "--mapping",
+            mapping,
+            "--out",
+            scratch,
+            "--data",
+            "/d")
+        .expectSuccess();
+
+    assertThat(scratch.resolve("a.properties")).content().contains("mapping=mapping.json");
   }
 
   @ParameterizedTest

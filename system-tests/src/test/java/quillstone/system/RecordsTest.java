@@ -56,7 +56,9 @@ class RecordsTest {
       cluster.http("n3").post("/_faults", "{\"kind\": \"lag\", \"ms\": 600000}");
       List<String> docket = IntStream.range(0, 10_000).mapToObj(i -> "docket " + i).toList();
       Path ids = Files.write(folder.resolve("docket.txt"), docket);
-      assertThat(run(cluster, "takedown", "--file", ids, "--reason", "order 7").expectSuccess())
+      assertThat(
+              run(cluster, "takedown", "--include-absent", "--file", ids, "--reason", "order 7")
+                  .expectSuccess())
           .contains("10,000 taken down");
       double declined = cluster.http("n3").metric("quillstone_proofs_declined_total");
       Path list = export(cluster, "list.ndjson");

@@ -76,7 +76,7 @@ public final class LoadCommand implements Callable<Integer> {
           anyGood = true;
         }
       } catch (BadLineException e) {
-        tally.failed(lines.place(), String.valueOf(e.getMessage()));
+        tally.failed(lines.place(), e.getMessage());
         if (!anyGood && ++bad == MAX_BAD_FIRST_LINES) {
           throw new IOException(
               lines.place() + ": no line of this file so far is a document, so loading stops here",

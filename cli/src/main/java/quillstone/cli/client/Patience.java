@@ -28,7 +28,7 @@ public final class Patience {
     Thread.sleep(pauseMillis);
   }
 
-  void progressed() {
+  public void progressed() {
     sinceNanos = System.nanoTime();
   }
 }

@@ -43,7 +43,7 @@ public final class Tally {
     }
   }
 
-  synchronized void failed(String place, String reason) {
+  public synchronized void failed(String place, String reason) {
     failed++;
     System.err.println(place + ": " + Terminal.safe(reason));
   }

@@ -1,10 +1,12 @@
 package quillstone.cli.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
+import quillstone.cli.text.TextLines;
 import quillstone.http.mapping.MappingJson;
 import quillstone.model.schema.Archive;
 import quillstone.model.schema.Mapping;
@@ -49,7 +51,7 @@ final class ArchiveOptions {
 
   private static Mapping read(Path file) throws IOException {
     try {
-      return MappingJson.parse(Files.readAllBytes(file));
+      return MappingJson.parse(String.join("\n", TextLines.readAll(file)).getBytes(UTF_8));
     } catch (IllegalArgumentException e) {
       throw new IOException(file + ": " + e.getMessage(), e);
     }

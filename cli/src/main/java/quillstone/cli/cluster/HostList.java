@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quillstone.cli.text.Terminal;
 import quillstone.cli.text.TextLines;
 import quillstone.model.cluster.Role;
@@ -28,6 +29,7 @@ record HostList(List<Layout.Place> places, Map<Layout.Place, Set<Role>> roles) {
     var roles = new HashMap<Layout.Place, Set<Role>>();
     var nodesOnHost = new HashMap<String, Integer>();
     var racks = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
+    var firstOnHost = new TreeMap<String, Layout.Place>(String.CASE_INSENSITIVE_ORDER);
     List<String> lines = TextLines.readAll(file);
     for (int i = 0; i < lines.size(); i++) {
       String line = lines.get(i).strip();
@@ -53,17 +55,40 @@ record HostList(List<Layout.Place> places, Map<Layout.Place, Set<Role>> roles) {
       if (earlier != null && !earlier.equals(rack)) {
         throw new IOException(where + "the rack " + rack + " was spelled " + earlier + " above");
       }
+      if (host.matches("(?i)host(s|_?name)?") && rack.matches("(?i)racks?")) {
+        throw new IOException(where + "this looks like a heading: start it with #");
+      }
+      requireOneRack(firstOnHost.get(host), host, rack, where);
       int nth = nodesOnHost.merge(host, 1, Integer::sum);
       int port = firstPort + 2 * (nth - 1);
       if (port < 1 || port >= 65_535) {
         throw new IOException(where + "its two ports, from --port on, must lie from 1 to 65535");
       }
       places.add(new Layout.Place(nth == 1 ? host : host + "_" + nth, rack, host, port, port + 1));
+      firstOnHost.putIfAbsent(host, places.getLast());
       if (words.length == 3) {
         roles.put(places.getLast(), parseRoles(words[2], where));
       }
     }
     return new HostList(places, roles);
+  }
+
+  /** One machine in two racks would hold two replicas of a shard. Loopback is only for trials. */
+  private static void requireOneRack(
+      Layout.@Nullable Place earlier, String host, String rack, String where) throws IOException {
+    if (earlier == null) {
+      return;
+    }
+    if (!earlier.host().equals(host)) {
+      throw new IOException(
+          where + "the host " + host + " was spelled " + earlier.host() + " above");
+    }
+    if (!earlier.rack().equals(rack) && !host.matches("localhost|127(\\.\\d+){3}")) {
+      throw new IOException(
+          where
+              + "the host %s is in %s above, and a machine is in one rack"
+                  .formatted(host, earlier.rack()));
+    }
   }
 
   private static Set<Role> parseRoles(String list, String where) throws IOException {

@@ -10,7 +10,6 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quillstone.cli.text.Terminal;
 import quillstone.cli.text.TextLines;
@@ -19,8 +18,7 @@ import quillstone.http.input.Names;
 import quillstone.model.schema.Json;
 
 /**
- * A file of ids to take down. A line is an id, or a JSON object with an {@code _id}. An exported
- * list has a receipt on each line, and ends with a {@link Seal}.
+ * An exported list of takedowns. It has a receipt on each line, and ends with a {@link Seal}.
  *
  * @param seal null unless the file is a whole exported list
  */
@@ -28,18 +26,6 @@ record TakedownList(List<Entry> entries, @Nullable Seal seal) {
   private static final int FORMAT = 1;
   private static final ObjectMapper JSON =
       new ObjectMapper(Json.FACTORY.copy()).enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
-
-  private record Doubt(Pattern pattern, String what) {}
-
-  /** Any id can be taken down, so a stray character would silently leave the right one up. */
-  private static final List<Doubt> DOUBTS =
-      List.of(
-          new Doubt(Pattern.compile("^\\p{Z}|\\p{Z}$"), "starts or ends with a space"),
-          new Doubt(
-              Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]"),
-              "has a tab or an invisible character"),
-          new Doubt(Pattern.compile("^[\"'\\[]"), "starts with a quote or a bracket"),
-          new Doubt(Pattern.compile("[,;]$"), "ends with a comma or a semicolon"));
 
   /**
    * One line.
@@ -78,7 +64,7 @@ record TakedownList(List<Entry> entries, @Nullable Seal seal) {
           if (seal != null) {
             throw new BadLineException("the exported list has already ended");
           }
-          JsonNode fields = fieldsOf(line);
+          JsonNode fields = JSON.readTree(line);
           if (fields.has("as_of")) {
             seal = seal(fields, entries.size());
           } else {
@@ -91,37 +77,6 @@ record TakedownList(List<Entry> entries, @Nullable Seal seal) {
       }
     }
     return new TakedownList(entries, seal);
-  }
-
-  /** Holds arguments to the rules of a file's lines, since {@code xargs} makes them of those. */
-  static void check(List<String> ids) throws IOException {
-    for (String id : ids) {
-      try {
-        var _ = bareId(id);
-      } catch (BadLineException e) {
-        throw new IOException(Terminal.safe("[" + id + "]: " + e.getMessage()), e);
-      }
-    }
-  }
-
-  private static JsonNode fieldsOf(String line) throws IOException {
-    if (line.stripLeading().startsWith("{")) {
-      return JSON.readTree(line);
-    }
-    return JSON.createObjectNode().put("_id", bareId(line));
-  }
-
-  private static String bareId(String id) throws BadLineException {
-    for (Doubt doubt : DOUBTS) {
-      if (doubt.pattern.matcher(id).find()) {
-        throw new BadLineException(
-            "the id " + doubt.what + ": remove it, or give --file the line {\"_id\": \"...\"}");
-      }
-    }
-    if (!Names.isId(id)) {
-      throw new BadLineException("expected an id of 1 to " + Names.ID_BYTES + " bytes");
-    }
-    return id;
   }
 
   private static Entry entry(JsonNode fields, String line, String place) throws BadLineException {

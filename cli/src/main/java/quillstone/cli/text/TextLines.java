@@ -25,8 +25,16 @@ public final class TextLines implements AutoCloseable {
 
   /** A line that cannot be used, and why. */
   public static final class BadLineException extends IOException {
+    private final String reason;
+
     public BadLineException(String reason) {
       super(reason);
+      this.reason = reason;
+    }
+
+    @Override
+    public String getMessage() {
+      return reason;
     }
   }
 

@@ -1,0 +1,74 @@
+package quillstone.cli.records;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import quillstone.cli.client.Connection;
+import quillstone.cli.client.Patience;
+import quillstone.client.Client;
+import quillstone.client.Request;
+import quillstone.client.Response;
+
+/** Finds out what a cluster has under some ids. */
+record IdLookup(Client client) {
+  /** The replicas send the coordinator each whole document, so a batch is kept small. */
+  static final int BATCH = 100;
+
+  enum State {
+    LIVE,
+    TAKEN_DOWN,
+    ABSENT,
+    /** The cluster could not tell just now. */
+    UNKNOWN
+  }
+
+  /** The state of each of at most {@link #BATCH} ids. */
+  List<State> states(List<String> ids) throws IOException {
+    var body = JsonNodeFactory.instance.objectNode();
+    ids.forEach(body.putArray("ids")::add);
+    String target = client.collectionPath() + "/_mget?_source=false";
+    Response response = client.send(Request.read(target, body.toString().getBytes(UTF_8))).join();
+    if (Patience.isPassing(response.status())) {
+      return Collections.nCopies(ids.size(), State.UNKNOWN);
+    }
+    JsonNode docs = Connection.expectOk(response).path("docs");
+    var receipts = new ArrayList<CompletableFuture<Response>>();
+    for (int i = 0; i < ids.size(); i++) {
+      if (isAbsent(docs.path(i))) {
+        String path = client.collectionPath() + "/_takedown/" + Request.escape(ids.get(i));
+        receipts.add(client.send(Request.read(path)));
+      }
+    }
+    var answers = receipts.iterator();
+    var states = new ArrayList<State>();
+    for (int i = 0; i < ids.size(); i++) {
+      if (isAbsent(docs.path(i))) {
+        states.add(byReceipt(answers.next().join()));
+      } else {
+        states.add(docs.path(i).path("found").asBoolean() ? State.LIVE : State.UNKNOWN);
+      }
+    }
+    return states;
+  }
+
+  private static boolean isAbsent(JsonNode answer) {
+    return !answer.path("found").asBoolean(true);
+  }
+
+  private static State byReceipt(Response response) throws IOException {
+    if (Patience.isPassing(response.status())) {
+      return State.UNKNOWN;
+    }
+    if (isAbsent(response.json())) {
+      return State.ABSENT;
+    }
+    Connection.expectOk(response);
+    return State.TAKEN_DOWN;
+  }
+}
