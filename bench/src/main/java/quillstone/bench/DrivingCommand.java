@@ -55,7 +55,7 @@ abstract class DrivingCommand extends ReportingCommand {
 
   /** Whether nodes on other machines are stopped by {@link PauseCommand}. */
   boolean hostsPauseThemselves() {
-    return false;
+    return writes().hostsPause();
   }
 
   final boolean isLocal() {
@@ -86,7 +86,7 @@ abstract class DrivingCommand extends ReportingCommand {
         new Plan(loaded.corpus(), mix, writesPerQuery, seed, writes().faults(), queries.audited());
     require(
         isLocal() || hostsPauseThemselves() || faults().stream().noneMatch(Fault::stopsNodes),
-        "pauses and rack need a local cluster: give --dir, or use `bench faults` with `bench pause`");
+        "pauses and rack need a local cluster: give --dir, or see `bench pause`");
     try (Target target = cluster.connect(faults());
         var _ = new LedgerKeeper(file, header.afterRun(share), ledger)) {
       boolean quillstone = target.engine() == Engine.QUILLSTONE;

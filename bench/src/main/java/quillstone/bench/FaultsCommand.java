@@ -56,7 +56,7 @@ final class FaultsCommand extends JointCommand {
       throws IOException, InterruptedException {
     require(goodput > 0 && goodput <= 1e7, "--goodput must be from 0 to 1e7");
     boolean stopsNodes = faults().stream().anyMatch(Fault::stopsNodes);
-    long startNanos = startNanos(stopsNodes && !isLocal());
+    long startNanos = startNanos(stopsNodes && !isLocal(), warmUp);
     return experiments.faultTable(
         timetable.slots(startNanos, warmUp), ownPart(FaultTable.LOAD * goodput));
   }

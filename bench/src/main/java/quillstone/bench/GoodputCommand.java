@@ -20,16 +20,24 @@ final class GoodputCommand extends DrivingCommand {
       names = "--duration",
       paramLabel = "TIME",
       converter = Converters.ToDuration.class,
-      defaultValue = "20s",
-      description = "How long each rate is measured.")
+      defaultValue = "10s",
+      description = "How long each rate of the search is tried.")
   private Duration duration = Duration.ZERO;
+
+  @Option(
+      names = "--hold",
+      paramLabel = "TIME",
+      converter = Converters.ToDuration.class,
+      defaultValue = "60s",
+      description = "How long the best rate must then be held. If it is missed, it is lowered.")
+  private Duration hold = Duration.ZERO;
 
   @Option(
       names = "--budget",
       paramLabel = "TIME",
       converter = Converters.ToDuration.class,
       defaultValue = "6m",
-      description = "Start no step that would end later than this, the warm-up included.")
+      description = "End the search in time to hold one rate within this, the warm-up included.")
   private Duration budget = Duration.ZERO;
 
   @Option(
@@ -60,6 +68,7 @@ final class GoodputCommand extends DrivingCommand {
   List<Step> run(Experiments experiments, Duration warmUp)
       throws IOException, InterruptedException {
     require(duration.isPositive() && precision > 0, "--duration and --precision must be above 0");
-    return experiments.goodput(warmUp, from, duration, precision / 100, budget);
+    return experiments.goodput(
+        warmUp, new Experiments.GoodputSearch(from, precision / 100, duration, hold, budget));
   }
 }

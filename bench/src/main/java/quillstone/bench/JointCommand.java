@@ -1,5 +1,6 @@
 package quillstone.bench;
 
+import java.time.Duration;
 import picocli.CommandLine.Mixin;
 import quillstone.bench.workload.Share;
 
@@ -21,7 +22,7 @@ abstract class JointCommand extends DrivingCommand {
   /**
    * @param withPausers whether {@link PauseCommand}s on other machines must start at the same time
    */
-  final long startNanos(boolean withPausers) {
-    return start.nanos(share().count() == 1 && !withPausers);
+  final long startNanos(boolean withPausers, Duration warmUp) {
+    return start.nanos(share().count() == 1 && !withPausers, warmUp);
   }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -28,6 +29,12 @@ final class LoadCommand extends ReportingCommand {
   @Option(names = "--concurrency", paramLabel = "N", description = "Bulk requests in flight.")
   private int concurrency = 16;
 
+  @Option(
+      names = "--resume",
+      paramLabel = "N",
+      description = "Go on with an interrupted load, from the last number that it printed, or 0.")
+  private @Nullable Long resume;
+
   private long lastProgressNanos = System.nanoTime();
 
   @Override
@@ -38,8 +45,12 @@ final class LoadCommand extends ReportingCommand {
     Share share = driver.share();
     try (Target target = cluster.connect(Set.of())) {
       long startNanos = System.nanoTime();
-      new Loader(target, described.corpus(), contents.documents(), share, batch)
-          .load(concurrency, this::progress);
+      var loader = new Loader(target, described.corpus(), contents.documents(), share, batch);
+      if (resume != null) {
+        require(resume >= 0, "--resume must be 0 or more");
+        loader.resumeFrom(resume);
+      }
+      loader.load(concurrency, this::progress);
       double seconds = (System.nanoTime() - startNanos) / 1e9;
       var header = LedgerFile.Header.fresh(contents);
       LedgerFile.write(corpus.ledgerFile(cluster), header, header.emptyLedger(Share.ALL));
@@ -49,7 +60,7 @@ final class LoadCommand extends ReportingCommand {
           Report.Kind.LOAD,
           cluster.setting(target, contents, "none", WriteOptions.none(), share),
           List.of(share.index() + 1),
-          seconds,
+          resume == null ? seconds : 0,
           target.local().diskBytes(),
           List.of(),
           Findings.NONE);
@@ -59,7 +70,7 @@ final class LoadCommand extends ReportingCommand {
   private synchronized void progress(long documents) {
     if (System.nanoTime() - lastProgressNanos > PROGRESS_NANOS) {
       lastProgressNanos = System.nanoTime();
-      print(documents + " documents");
+      print("loaded up to document " + documents);
     }
   }
 }

@@ -6,19 +6,21 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import quillstone.bench.cluster.Fault;
 import quillstone.bench.cluster.FaultRun;
 import quillstone.bench.cluster.FaultTable;
+import quillstone.bench.cluster.RandomPauses;
 import quillstone.bench.cluster.Target;
 
 @Command(
     name = "pause",
-    description = "Stops and wakes this host's nodes, on the timetable of `bench faults`.")
-final class PauseCommand implements Callable<Integer> {
+    description =
+        "Stops and wakes this host's nodes, at random or on the timetable of `bench faults`.")
+final class PauseCommand extends BenchSubcommand {
   @Mixin private ClusterOptions cluster = new ClusterOptions();
   @Mixin private TimetableOptions timetable = new TimetableOptions();
   @Mixin private StartOption start = new StartOption();
@@ -37,20 +39,35 @@ final class PauseCommand implements Callable<Integer> {
       description = "As given to `bench faults`.")
   private Duration warmUp = DrivingCommand.QUILLSTONE_WARM_UP;
 
+  @Option(
+      names = "--for",
+      paramLabel = "TIME",
+      converter = Converters.ToDuration.class,
+      description = "Pause at random from now on for so long, with no timetable or --url.")
+  private @Nullable Duration length;
+
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  int execute() throws IOException, InterruptedException {
+    if (length == null) {
+      followTimetable();
+    } else {
+      print(RandomPauses.apply(pids, length, timetable.seed()) + " pauses");
+    }
+    return 0;
+  }
+
+  private void followTimetable() throws IOException, InterruptedException {
     try (Target target = cluster.connect(Set.of())) {
       target.adopt(pids);
-      for (FaultTable.Slot slot : timetable.slots(start.nanos(false), warmUp)) {
+      for (FaultTable.Slot slot : timetable.slots(start.nanos(false, warmUp), warmUp)) {
         Set<Fault> pauses = slot.row().faults();
         pauses.removeIf(fault -> !fault.stopsNodes());
-        Duration length = slot.row().length();
+        Duration span = slot.row().length();
         long fromNanos = slot.measuredFromNanos();
-        try (var _ = new FaultRun(pauses, target, fromNanos, length, slot.seed(), _ -> {})) {
-          NANOSECONDS.sleep(fromNanos + length.toNanos() - System.nanoTime());
+        try (var _ = new FaultRun(pauses, target, fromNanos, span, slot.seed(), _ -> {})) {
+          NANOSECONDS.sleep(fromNanos + span.toNanos() - System.nanoTime());
         }
       }
     }
-    return 0;
   }
 }

@@ -58,6 +58,6 @@ final class RunCommand extends JointCommand {
         rates.stream().allMatch(rate -> rate > 0 && rate <= 1e7), "--rate must be from 0 to 1e7");
     require(duration.isPositive(), "--duration must be above 0");
     List<Double> own = rates.stream().map(this::ownPart).toList();
-    return experiments.fixedRates(own, startNanos(false), warmUp, duration, rest);
+    return experiments.fixedRates(own, startNanos(false, warmUp), warmUp, duration, rest);
   }
 }

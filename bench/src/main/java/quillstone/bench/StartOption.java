@@ -15,14 +15,19 @@ final class StartOption {
       description = "When to start, as `date +%%s` gives it. Several drivers need the same.")
   private @Nullable Long startAt;
 
-  /** On the clock of {@link System#nanoTime}. It may be left out only by a program on its own. */
-  long nanos(boolean alone) {
+  /**
+   * On the clock of {@link System#nanoTime}. It may be left out only by a program on its own. One
+   * that is late may still join during the warm-up.
+   */
+  long nanos(boolean alone, Duration warmUp) {
     require(startAt != null || alone, "programs that run together need --start-at");
     Duration wait =
         startAt == null
             ? Duration.ZERO
             : Duration.between(Instant.now(), Instant.ofEpochSecond(startAt));
-    require(!wait.isNegative(), "--start-at passed " + -wait.toMillis() + " ms ago");
+    require(
+        !wait.plus(warmUp).isNegative(),
+        "--start-at passed " + -wait.toMillis() + " ms ago, and the warm-up is over");
     return System.nanoTime() + wait.toNanos();
   }
 }

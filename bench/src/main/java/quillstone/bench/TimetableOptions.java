@@ -21,6 +21,10 @@ final class TimetableOptions {
   @Option(names = "--pause-seed", paramLabel = "N", description = "Decides who is paused when.")
   private long seed = 1;
 
+  long seed() {
+    return seed;
+  }
+
   List<FaultTable.Row> rows() {
     return rows == null ? List.of(FaultTable.Row.values()) : rows;
   }

@@ -23,6 +23,18 @@ final class WriteOptions {
       description = "slow-shards, pauses, rack, lag or huge-queries, in every measured step.")
   private @Nullable List<Fault> faults;
 
+  @Option(
+      names = "--hosts-pause",
+      description = "With --url and --fault pauses: `bench pause --for` is running on every host.")
+  private boolean hostsPause;
+
+  boolean hostsPause() {
+    require(
+        !hostsPause || (faults().contains(Fault.PAUSES) && !faults().contains(Fault.RACK)),
+        "--hosts-pause goes with --fault pauses, and cannot stop a rack");
+    return hostsPause;
+  }
+
   /** No writes and no faults. */
   static WriteOptions none() {
     var none = new WriteOptions();

@@ -150,6 +150,34 @@ class BenchCommandTest {
   }
 
   @Test
+  void goodputIsARateThatWasHeldAndNotOneThatWasOnlyTried() throws IOException {
+    Result result =
+        drive("goodput --from 20 --warm-up 0s --duration 500ms --hold 1s --budget 0s --audit 5");
+
+    assertThat(result.output()).contains("step 1");
+    assertThat(report().steps().stream().filter(Step::met))
+        .singleElement()
+        .matches(step -> step.name().startsWith("hold") && step.seconds() == 1);
+  }
+
+  @Test
+  void anInterruptedLoadGoesOnAndLeavesNoDocumentOut() {
+    assertThat(drive("load --docs 500 --batch 30 --resume 280").headline())
+        .startsWith("loaded the rest");
+
+    assertThat(drive("audit --mix pages").headline()).startsWith("exact 100 answers");
+  }
+
+  @Test
+  void aLateDriverJoinsDuringTheWarmUpButNotAfter() {
+    String late = "run --rate 20 --duration 1s --audit 0 --start-at ";
+    long start = Instant.now().getEpochSecond() - 20;
+
+    assertThat(drive(late + start + " --warm-up 10s").output()).contains("the warm-up is over");
+    assertThat(drive(late + start + " --warm-up 23s").exitCode()).isZero();
+  }
+
+  @Test
   void aFaultIsInjectedShownInTheSeriesAndCleared() throws IOException {
     drive("run --rate 50 --warm-up 0s --duration 2s --audit 0 --fault slow-shards");
 

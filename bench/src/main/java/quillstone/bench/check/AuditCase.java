@@ -15,9 +15,6 @@ import quillstone.bench.workload.TextQuery.Page;
 
 /** One answer under audit. Any thread may offer it documents. */
 final class AuditCase {
-  /** Servers score in floats, and the audit in doubles. */
-  private static final double ROUNDING = 1e-5;
-
   private final Audit.Sample sample;
   private final List<Hit> hits;
   private final Page page;
@@ -56,7 +53,10 @@ final class AuditCase {
       if (lastLowest == PlainScorer.NO_MATCH) {
         fail(Kind.NOT_EXACT, hit + " does not match");
       } else if (page != Page.NEWEST_FIRST
-          && (hit.score() < lastLowest * (1 - ROUNDING) || hit.score() > high * (1 + ROUNDING))) {
+          && Math.abs(
+                  hit.score()
+                      - Math.clamp((double) hit.score(), lastLowest, Math.max(lastLowest, high)))
+              > highest.roundingOf(high)) {
         fail(Kind.NOT_EXACT, hit + " should score from " + lastLowest + " to " + high);
       } else if (page != Page.TITLES) {
         boolean due = lowest.score(Counted.of(document.withoutBody(), slots)) < 0;
@@ -117,7 +117,7 @@ final class AuditCase {
       long lastMillis = hits.getLast().sortValue();
       return millis > lastMillis || (millis == lastMillis && winsTie(number));
     }
-    return score * (1 - ROUNDING) > hits.getLast().score()
+    return score - highest.roundingOf(score) > hits.getLast().score()
         || (score == lastLowest && winsTie(number) && ties(counted, last));
   }
 

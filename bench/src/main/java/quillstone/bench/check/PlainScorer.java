@@ -20,6 +20,9 @@ final class PlainScorer {
   private static final double K1 = 1.2;
   private static final double B = 0.75;
 
+  /** Servers score in floats, and this class in doubles. */
+  private static final double ROUNDING = 1e-5;
+
   /** A document, with the terms of interest counted. */
   record Counted(Document document, TermCounts title, TermCounts body) {
     static Counted of(Document document, TermSlots slots) {
@@ -46,6 +49,7 @@ final class PlainScorer {
   private final Map<String, Integer> terms = new HashMap<>();
   private final Node root;
   private int constants;
+  private double idfSum;
 
   PlainScorer(TextQuery query, TermSlots slots, Weights title, Weights body) {
     this.query = query;
@@ -62,6 +66,14 @@ final class PlainScorer {
     Filter filter = query.filter();
     boolean accepted = filter == null || filter.accepts(counted.document());
     return accepted ? root.applyAsDouble(counted) : NO_MATCH;
+  }
+
+  /**
+   * How far a server's score may be from this one by rounding alone. Lucene subtracts two floats
+   * that are each nearly a term's weight, so a faint match in a long text has few good digits.
+   */
+  double roundingOf(double score) {
+    return ROUNDING * score + 2 * Math.ulp(1f) * TextQuery.TITLE_BOOST * idfSum;
   }
 
   private Node node(Query part) {
@@ -88,6 +100,7 @@ final class PlainScorer {
     boolean isTitle = isTitle(field);
     Weights weights = isTitle ? title : body;
     int slot = slots.ofTerm(termOf(text));
+    idfSum += weights.idf()[slot];
     return counted -> {
       TermCounts counts = counted.field(isTitle);
       return bm25(weights.idf()[slot], counts.count(slot), counts, weights);
@@ -100,6 +113,7 @@ final class PlainScorer {
     int[] words = phrase.terms().stream().mapToInt(this::termOf).toArray();
     int[] wordSlots = Arrays.stream(words).map(slots::ofTerm).toArray();
     double idf = Arrays.stream(wordSlots).mapToDouble(slot -> weights.idf()[slot]).sum();
+    idfSum += idf;
     return counted -> {
       TermCounts counts = counted.field(isTitle);
       for (int slot : wordSlots) {

@@ -26,11 +26,6 @@ public final class FaultRun implements AutoCloseable {
 
   private static final long RACK_MILLIS = 10_000;
   private static final long LAG_MILLIS = 30_000;
-  private static final long MIN_PAUSE_MILLIS = 50;
-  private static final long MAX_PAUSE_MILLIS = 1000;
-
-  /** 99 times the mean pause. */
-  private static final double MEAN_GAP_MILLIS = 99 * (MIN_PAUSE_MILLIS + MAX_PAUSE_MILLIS) / 2.0;
 
   private final Target target;
   private final Consumer<String> log;
@@ -107,11 +102,9 @@ public final class FaultRun implements AutoCloseable {
   private void pauseAtRandom(long millis, SplittableRandom random) {
     List<LocalNodes.Node> nodes = target.members();
     for (int node = 0; node < nodes.size(); node++) {
-      long at = 0;
-      while ((at += (long) (random.nextExponential() * MEAN_GAP_MILLIS)) < millis) {
-        long length = random.nextLong(MIN_PAUSE_MILLIS, MAX_PAUSE_MILLIS + 1);
-        pause(List.of(node), at, length, nodes.get(node).name() + " stopped");
-        at += length;
+      for (RandomPauses.Pause pause : RandomPauses.within(millis, random)) {
+        String what = nodes.get(node).name() + " stopped";
+        pause(List.of(node), pause.atMillis(), pause.lengthMillis(), what);
       }
     }
   }

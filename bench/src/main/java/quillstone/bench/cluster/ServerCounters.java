@@ -29,22 +29,29 @@ public final class ServerCounters {
     this.target = target;
   }
 
-  /** Reads every node, and reports for each that answers how far its counters have risen. */
+  /**
+   * Reads every node, and reports for each that answers how far its counters have risen. Another
+   * thread sends the requests, since there may be a thousand.
+   */
   public CompletableFuture<Void> poll(Consumer<Map<String, Double>> rises) {
-    return CompletableFuture.allOf(
-            IntStream.range(0, target.members().size())
-                .mapToObj(
-                    node ->
-                        target
-                            .sendTo(node, METRICS)
-                            .thenAccept(page -> rises.accept(rise(node, page.text()))))
-                .toArray(CompletableFuture[]::new))
+    return CompletableFuture.supplyAsync(() -> ask(rises))
+        .thenCompose(CompletableFuture::allOf)
         .exceptionally(_ -> null);
+  }
+
+  private CompletableFuture<?>[] ask(Consumer<Map<String, Double>> rises) {
+    return IntStream.range(0, target.members().size())
+        .mapToObj(
+            node ->
+                target
+                    .sendTo(node, METRICS)
+                    .thenAccept(page -> rises.accept(rise(node, page.text()))))
+        .toArray(CompletableFuture<?>[]::new);
   }
 
   private synchronized Map<String, Double> rise(int node, String page) {
     var now = new TreeMap<String, Double>();
-    for (String line : page.lines().toList()) {
+    for (String line : page.lines().filter(each -> each.contains("_total")).toList()) {
       Matcher counter = COUNTER.matcher(line);
       if (counter.matches()) {
         String labels = Objects.requireNonNullElse(counter.group(2), "").replace("\"", "");

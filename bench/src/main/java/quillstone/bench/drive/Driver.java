@@ -129,6 +129,13 @@ public final class Driver {
     return measured;
   }
 
+  /** Checks every answer, but spares the seconds that an audit takes. */
+  Step runUnaudited(OpenLoop step) throws IOException, InterruptedException {
+    Step measured = run(step, plan.faults(), nextSeed());
+    unaudited.clear();
+    return measured;
+  }
+
   /** Audits the answers that were set aside for it. It may take seconds. */
   void audit() {
     inspector.auditUnderLoad(unaudited);
@@ -181,14 +188,19 @@ public final class Driver {
     return recorder.step(step.name(), 0, System.nanoTime() - startNanos, usage().minus(before));
   }
 
-  /** Ramps up over the first half, since cold code at the full rate builds a lasting backlog. */
+  /**
+   * Ramps up over the first half, since cold code at the full rate builds a lasting backlog. A
+   * driver that starts late leaves out what it has missed.
+   */
   private void leadIn(OpenLoop step, Recorder recorder) throws InterruptedException {
     Duration slice = step.leadIn().dividedBy(2 * RAMP_SLICES);
+    long joinedNanos = System.nanoTime();
     for (int i = 0; i < 2 * RAMP_SLICES; i++) {
       double rate = step.rate() * Math.min(1, (i + 1.0) / RAMP_SLICES);
-      pace(
-          new Stretch(rate, step.startNanos() + i * slice.toNanos(), slice, Set.of(), false, false),
-          recorder);
+      long startNanos = step.startNanos() + i * slice.toNanos();
+      if (joinedNanos - startNanos < Step.DEADLINE_NANOS) {
+        pace(new Stretch(rate, startNanos, slice, Set.of(), false, false), recorder);
+      }
     }
   }
 

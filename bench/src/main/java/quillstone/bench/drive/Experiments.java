@@ -18,6 +18,7 @@ public final class Experiments {
 
   private static final Duration WARM_UP_STEP = Duration.ofSeconds(1);
   private static final Duration IDLE_PAUSE = Duration.ofMillis(20);
+  private static final int MAX_HOLDS = 6;
   private static final int MAX_CONCURRENCY = 1024;
 
   // A closed loop is held between these medians: busy, but short of the deadline.
@@ -63,24 +64,59 @@ public final class Experiments {
   }
 
   /**
-   * Warms up, and searches until the precision is reached or no step fits in the time left.
+   * How goodput is looked for.
    *
    * @param guess the first rate to try, or 0 to take one from the warm-up
+   * @param trial how long each rate of the search is tried
+   * @param hold how long the rate that is reported must be held, if that is longer than a trial
+   * @param budget no trial starts unless it and one hold would end within this, warm-up included
    */
-  public List<Step> goodput(
-      Duration warmUp, double guess, Duration length, double precision, Duration budget)
+  public record GoodputSearch(
+      double guess, double precision, Duration trial, Duration hold, Duration budget) {
+    boolean holds() {
+      return hold.compareTo(trial) > 0;
+    }
+  }
+
+  /**
+   * Warms up, searches until the precision is reached or the time is up, and holds the best rate. A
+   * trial that was met but not held is not among the steps returned.
+   */
+  public List<Step> goodput(Duration warmUp, GoodputSearch plan)
       throws IOException, InterruptedException {
-    long endNanos = System.nanoTime() + budget.minus(length).minus(LEAD_IN).toNanos();
+    Duration reserved = plan.trial().plus(LEAD_IN).plus(plan.holds() ? plan.hold() : Duration.ZERO);
+    long endNanos = System.nanoTime() + plan.budget().minus(reserved).toNanos();
     double throughput = warmUp(warmUp);
-    var search = new RateSearch(guess > 0 ? guess : FIRST_GUESS * throughput, precision);
+    var search =
+        new RateSearch(
+            plan.guess() > 0 ? plan.guess() : FIRST_GUESS * throughput, plan.precision());
     var steps = new ArrayList<Step>();
     do {
-      String name = "step " + (steps.size() + 1);
-      long nowNanos = System.nanoTime();
-      steps.add(run(new Driver.OpenLoop(name, search.rate(), nowNanos, LEAD_IN, length, true)));
+      Driver.OpenLoop trial = now("step " + (steps.size() + 1), search.rate(), plan.trial());
+      steps.add(plan.holds() ? shown(driver.runUnaudited(trial)) : run(trial));
       search.record(steps.getLast().met());
     } while (!search.isDone() && !driver.voided() && System.nanoTime() < endNanos);
+    if (plan.holds() && !driver.voided()) {
+      steps.removeIf(Step::met);
+      steps.addAll(hold(search.best(), plan));
+    }
     return steps;
+  }
+
+  /** Each miss lowers the rate by twice as much as the last did. */
+  private List<Step> hold(double first, GoodputSearch plan)
+      throws IOException, InterruptedException {
+    var steps = new ArrayList<Step>();
+    double rate = first;
+    do {
+      steps.add(run(now("hold " + (steps.size() + 1), rate, plan.hold())));
+      rate /= 1 + plan.precision() * (1 << (steps.size() - 1));
+    } while (!steps.getLast().met() && !driver.voided() && steps.size() < MAX_HOLDS);
+    return steps;
+  }
+
+  private static Driver.OpenLoop now(String name, double rate, Duration length) {
+    return new Driver.OpenLoop(name, rate, System.nanoTime(), LEAD_IN, length, true);
   }
 
   /** Runs the rows on their timetable. The audits wait until the end, so as not to delay it. */

@@ -10,11 +10,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import quillstone.bench.cluster.Target;
@@ -36,8 +36,9 @@ public final class Loader {
   private final long documents;
   private final Share share;
   private final int batchSize;
-  private final AtomicLong nextBatch = new AtomicLong();
-  private final AtomicLong loaded = new AtomicLong();
+  private final TreeSet<Long> startsInFlight = new TreeSet<>();
+  private long nextStart;
+  private boolean resumed;
   private volatile boolean failed;
 
   public Loader(Target target, Corpus corpus, long documents, Share share, int batchSize) {
@@ -46,9 +47,21 @@ public final class Loader {
     this.documents = documents;
     this.share = share;
     this.batchSize = batchSize;
+    this.nextStart = (long) share.index() * batchSize;
   }
 
-  /** Returns once every document is acknowledged. Tells of progress after each batch. */
+  /** Leaves out the batches before this document, and accepts that later ones may be there. */
+  public synchronized void resumeFrom(long number) {
+    long stride = (long) share.count() * batchSize;
+    nextStart += number / stride * stride;
+    resumed = true;
+  }
+
+  /**
+   * Returns once every document is acknowledged.
+   *
+   * @param progress hears after each batch below which number this driver has loaded all its own
+   */
   public void load(int concurrency, LongConsumer progress)
       throws IOException, InterruptedException {
     Callable<Void> worker =
@@ -73,13 +86,13 @@ public final class Loader {
 
   private void work(LongConsumer progress) throws IOException, InterruptedException {
     while (!failed) {
-      long first = (nextBatch.getAndIncrement() * share.count() + share.index()) * batchSize;
+      long first = beginBatch();
       if (first >= documents) {
         return;
       }
       List<Long> batch =
           LongStream.range(first, Math.min(documents, first + batchSize)).boxed().toList();
-      List<Long> left = send(batch, false);
+      List<Long> left = send(batch, resumed);
       for (int tries = 0; !left.isEmpty(); tries++) {
         if (tries == MAX_TRIES) {
           throw new IOException("the cluster keeps refusing or timing out");
@@ -87,8 +100,20 @@ public final class Loader {
         Thread.sleep(Math.min(MAX_BACKOFF_MILLIS, 50L << tries));
         left = send(left, true);
       }
-      progress.accept(loaded.addAndGet(batch.size()));
+      progress.accept(endBatch(first));
     }
+  }
+
+  private synchronized long beginBatch() {
+    long start = nextStart;
+    nextStart += (long) share.count() * batchSize;
+    startsInFlight.add(start);
+    return start;
+  }
+
+  private synchronized long endBatch(long start) {
+    startsInFlight.remove(start);
+    return Math.min(documents, startsInFlight.isEmpty() ? nextStart : startsInFlight.first());
   }
 
   /** Returns the documents to send again, which their external versions make safe. */

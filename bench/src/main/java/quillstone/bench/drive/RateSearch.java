@@ -29,6 +29,11 @@ final class RateSearch {
     return next;
   }
 
+  /** The highest rate that was met, or the next to try if none was. */
+  double best() {
+    return highestMet > 0 ? highestMet : next;
+  }
+
   void record(boolean met) {
     if (met) {
       highestMet = next;

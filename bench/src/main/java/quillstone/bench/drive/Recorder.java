@@ -98,10 +98,10 @@ final class Recorder {
     secondAt(System.nanoTime()).faults.add(what);
   }
 
-  /** Whether a step of this many queries and writes has already missed by a wide margin. */
+  /** Whether a step of this many queries and writes has already missed, even if a few more come. */
   synchronized boolean isHopeless(double queries, double writes) {
-    return queryMisses > 10 + 2 * queries / Step.QUERIES_PER_MISS
-        || writeMisses > 10 + 2 * writes / Step.WRITES_PER_MISS;
+    return queryMisses > 1 + 1.2 * queries / Step.QUERIES_PER_MISS
+        || writeMisses > 1 + 1.2 * writes / Step.WRITES_PER_MISS;
   }
 
   /** Waits until no more than this many queries are out, and no more writes. */

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * The result of one command.
  *
  * @param drivers which of the setting's drivers it covers, counted from 1
- * @param loadSeconds how long the corpus took to load, or 0 if this command did not load it
+ * @param loadSeconds how long the corpus took to load, or 0 if this command did not load it all
  * @param diskBytes all nodes' stored state, or 0 if not known
  */
 public record Report(

@@ -50,7 +50,11 @@ public final class ReportText {
     if (report.kind() != Report.Kind.LOAD) {
       lines.addAll(findings(report));
     }
-    String repeats = rated ? format(", %.1f%% repeats", repeatPercent(shown(report))) : "";
+    String repeats =
+        rated
+            ? format(
+                ", %.1f%% repeats, %.0f s", repeatPercent(shown(report)), shown(report).seconds())
+            : "";
     lines.add(headline(report) + " (" + setting(report) + repeats + ")");
     return lines;
   }
@@ -154,7 +158,11 @@ public final class ReportText {
       return "VOID: wrong answers";
     }
     return switch (report.kind()) {
-      case LOAD -> format("loaded %.0f documents/s", loadRate(report)) + disk(report);
+      case LOAD ->
+          (report.loadSeconds() == 0
+                  ? "loaded the rest"
+                  : format("loaded %.0f documents/s", loadRate(report)))
+              + disk(report);
       case FIXED_RATE ->
           format(
               "%s %.1f queries/s, %s good",

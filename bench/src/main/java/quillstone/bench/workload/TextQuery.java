@@ -22,7 +22,7 @@ public record TextQuery(
   public static final int TOP = 20;
 
   /** Beside the body, a title match counts double. */
-  static final int TITLE_BOOST = 2;
+  public static final int TITLE_BOOST = 2;
 
   /** Where the words are looked for. */
   public enum Fields {

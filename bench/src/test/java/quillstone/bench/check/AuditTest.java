@@ -13,12 +13,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import quillstone.bench.testing.PlainLucene;
+import quillstone.bench.workload.Clause;
 import quillstone.bench.workload.Corpus;
 import quillstone.bench.workload.QueryClass;
 import quillstone.bench.workload.QueryLines;
@@ -142,6 +145,29 @@ class AuditTest {
     assertThat(audit.check(answers(unchanged, pages, 20, _ -> {}), SENT)).isEmpty();
     assertThat(audit.check(after, SENT)).isEmpty();
     assertThat(audit.check(tooEarly, SENT)).hasSameSizeAs(pages);
+  }
+
+  @Test
+  void forgivesLucenesRoundingOfAFaintMatchInALongText(@TempDir Path dir) throws IOException {
+    Path file = dir.resolve("long.ndjson");
+    Files.write(
+        file,
+        IntStream.range(0, 2000)
+            .mapToObj(
+                n -> n < 10 ? "rare " + "x ".repeat(30 + n) + "word" + " y".repeat(5000) : "z")
+            .map(body -> "{\"title\":\"t\",\"body\":\"" + body + "\"}")
+            .toList());
+    TextCorpus corpus = TextCorpus.read(List.of(file));
+    List<Clause.Word> words =
+        QueryLines.parse("rare word", corpus).orElseThrow().clauses().getFirst().words();
+    var near =
+        new Clause(Clause.Occur.MUST, List.of(new Clause.Part(Clause.Match.PHRASE, words, 50)));
+    var query = new TextQuery(QueryClass.PROXIMITY, List.of(near), null);
+    List<Audit.Sample> samples = answers(loaded(corpus, 2000), List.of(query), 20, _ -> {});
+
+    assertThat(samples.getFirst().answer().hits()).hasSize(10);
+    assertThat(new Audit(corpus, new Ledger(2000, 0, Share.ALL), true).check(samples, SENT))
+        .isEmpty();
   }
 
   @Test
