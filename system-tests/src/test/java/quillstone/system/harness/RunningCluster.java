@@ -31,6 +31,16 @@ public final class RunningCluster implements AutoCloseable {
     quillstone(command.toArray()).expectSuccess();
   }
 
+  private RunningCluster(Path folder) {
+    this.folder = folder;
+  }
+
+  /** Starts the stopped cluster that the folder holds. */
+  public static RunningCluster reopen(Path folder) {
+    quillstone("cluster", "up", "--dir", folder, "--faults").expectSuccess();
+    return new RunningCluster(folder);
+  }
+
   public Path folder() {
     return folder;
   }
@@ -49,6 +59,26 @@ public final class RunningCluster implements AutoCloseable {
 
   public Path data(String node) {
     return Path.of(entry(node).get("data").asText());
+  }
+
+  public Path settings(String node) {
+    return folder.resolve(node + ".properties");
+  }
+
+  public String setting(String node, String name) throws IOException {
+    return Files.readAllLines(settings(node)).stream()
+        .filter(line -> line.startsWith(name + "="))
+        .map(line -> line.substring(name.length() + 1))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Changes a node's setting, from its next start. */
+  public void set(String node, String name, String value) throws IOException {
+    var lines = new ArrayList<>(Files.readAllLines(settings(node)));
+    lines.removeIf(line -> line.startsWith(name + "="));
+    lines.add(name + "=" + value);
+    Files.write(settings(node), lines);
   }
 
   /** The nodes that hold the shard. */
