@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.security.Security;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -57,6 +58,10 @@ public final class Quillstone {
   private Quillstone() {}
 
   public static void main(String[] args) {
+    // A node may return under its host name at another IP address. By default Java would keep the
+    // old one for 30 s, and the fact that there was none for 10 s.
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
     for (String argument : args) {
       // Java puts this in place of bytes that it cannot decode, which would make an id another.
       if (argument.contains("\uFFFD")) {

@@ -21,6 +21,7 @@ import quillstone.control.state.Command;
 import quillstone.control.status.ClusterStatus;
 import quillstone.control.wire.Reply;
 import quillstone.control.wire.Request;
+import quillstone.model.cluster.ClusterIds;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
@@ -62,7 +63,7 @@ public final class ControlClient implements Controllers {
     this.self = self;
     this.settings = settings;
     this.link = link;
-    memory = new MemoryFile(loop, disk, self.id());
+    memory = new MemoryFile(loop, disk);
     copy = new LocalCopy(self);
     reads = new Reads(loop, link, copy, settings.retryNanos() / 4);
     submissions = new Submissions(loop, link, copy, settings.retryNanos());
@@ -95,6 +96,22 @@ public final class ControlClient implements Controllers {
    */
   public CompletableFuture<ClusterState> joined() {
     return joined;
+  }
+
+  /** The id of the cluster that this node has joined. */
+  public long cluster() {
+    return memory.cluster();
+  }
+
+  /** Fails the join or, if the node has joined, the loop. */
+  public void stop(String reason) {
+    loop.execute(
+        () -> {
+          var refusal = new IllegalStateException(reason);
+          if (!joined.completeExceptionally(refusal) && !joined.isCompletedExceptionally()) {
+            throw refusal;
+          }
+        });
   }
 
   @Override
@@ -222,10 +239,7 @@ public final class ControlClient implements Controllers {
 
   private void refused(long cluster) {
     if (memory.hasCluster() && !memory.admits(cluster)) {
-      var refusal = new IllegalStateException(memory.describeRefusal(cluster));
-      if (!joined.completeExceptionally(refusal) && !joined.isCompletedExceptionally()) {
-        throw refusal;
-      }
+      stop(ClusterIds.describeMismatch(self.id(), memory.cluster(), cluster));
     }
   }
 }

@@ -10,7 +10,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Executors;
-import quillstone.model.cluster.Member;
+import quillstone.control.client.MemoryFile;
 import quillstone.model.runtime.Disk;
 import quillstone.model.runtime.DiskGate;
 import quillstone.model.runtime.Loop;
@@ -23,6 +23,7 @@ import quillstone.transport.fault.FaultyNetwork;
 import quillstone.transport.fault.FaultySearcher;
 import quillstone.transport.net.Address;
 import quillstone.transport.net.LinkSecurity;
+import quillstone.transport.net.NodeIdentity;
 import quillstone.transport.net.TcpNetwork;
 import quillstone.transport.thread.SocketThreads;
 import quillstone.transport.thread.ThreadLoop;
@@ -44,10 +45,13 @@ final class Machine {
   Machine(NodeConfig config, LinkSecurity security) throws IOException {
     folder = new DataFolder(config.data(), config.self().id());
     var sockets = new SocketThreads("sockets", Math.clamp(cores / 4, 1, 4));
-    tcp =
-        new TcpNetwork(
-            config.self().id(), Address.parse(config.self().address()), security, sockets, metrics);
-    config.controllers().forEach(tcp::learn);
+    var identity =
+        new NodeIdentity(
+            config.self().id(),
+            Address.parse(config.self().address()),
+            MemoryFile.clusterIn(folder.membership()),
+            config.controllers());
+    tcp = new TcpNetwork(identity, security, sockets, metrics);
     tcp.bind(config.listen());
     network = new FaultyNetwork(tcp, faults);
     new JvmGcMetrics().bindTo(metrics);
@@ -110,8 +114,9 @@ final class Machine {
             Thread.ofPlatform().name("late-shards").daemon().factory()));
   }
 
-  void learn(Member member) {
-    tcp.learn(member.id(), Address.parse(member.address()));
+  /** The network beneath any faults. */
+  TcpNetwork tcp() {
+    return tcp;
   }
 
   void disconnect() {

@@ -16,10 +16,13 @@ import quillstone.control.ControlSettings;
 import quillstone.control.Controller;
 import quillstone.control.Founding;
 import quillstone.control.state.ClusterState;
+import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.runtime.Loop;
+import quillstone.transport.net.Address;
+import quillstone.transport.net.TcpNetwork;
 
 /** Joins the node to its cluster, and runs its controller if it has one. */
 final class Membership {
@@ -54,14 +57,20 @@ final class Membership {
     var client =
         ControlClient.start(
             loop, machine.network(), disk, config.self(), controllers, settings, machine.metrics());
-    client.watch(loop, new AddressBook(machine));
+    TcpNetwork tcp = machine.tcp();
+    client.watch(loop, new AddressWatcher(tcp));
+    client.reportProblemsFrom(() -> tcp.nameClashes().stream().map(HealthProblem::yellow).toList());
+    var _ = tcp.expelled().thenAccept(client::stop);
     return client;
   }
 
-  static ClusterState awaitJoined(ControlClient client) throws IOException, InterruptedException {
+  static ClusterState awaitJoined(ControlClient client, Machine machine)
+      throws IOException, InterruptedException {
     while (true) {
       try {
-        return client.joined().get(REMINDER_SECONDS, TimeUnit.SECONDS);
+        ClusterState state = client.joined().get(REMINDER_SECONDS, TimeUnit.SECONDS);
+        machine.tcp().belongTo(client.cluster());
+        return state;
       } catch (TimeoutException _) {
         LOG.warn(
             "Still waiting to join: {}",
@@ -80,19 +89,19 @@ final class Membership {
   /**
    * Tells the network where the members listen. Most states change only marks, and cost it nothing.
    */
-  private static final class AddressBook implements Consumer<ClusterState> {
-    private final Machine machine;
+  private static final class AddressWatcher implements Consumer<ClusterState> {
+    private final TcpNetwork tcp;
     private List<Member> known = List.of();
 
-    AddressBook(Machine machine) {
-      this.machine = machine;
+    AddressWatcher(TcpNetwork tcp) {
+      this.tcp = tcp;
     }
 
     @Override
     public void accept(ClusterState state) {
       if (!state.members().equals(known)) {
         known = state.members();
-        known.forEach(machine::learn);
+        known.forEach(member -> tcp.learn(member.id(), Address.parse(member.address())));
       }
     }
   }

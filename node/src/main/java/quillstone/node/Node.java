@@ -44,7 +44,7 @@ public final class Node {
     log.info("{} is waiting to join through {}", config.self().id(), config.controllers());
     var apiWarmUp = warmUp(config.self().has(Role.COORDINATOR), Node::warmUpApi);
     var rankingWarmUp = warmUp(config.self().has(Role.DATA), RankingWarmUp::run);
-    Archive archive = Membership.awaitJoined(control).archive();
+    Archive archive = Membership.awaitJoined(control, machine).archive();
 
     if (config.self().has(Role.DATA)) {
       DataRole.start(machine, control, archive, config.eraseWithin());

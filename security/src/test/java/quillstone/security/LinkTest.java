@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +25,7 @@ import quillstone.model.wire.Codec;
 import quillstone.testkit.net.Loopback;
 import quillstone.transport.net.Address;
 import quillstone.transport.net.LinkSecurity;
+import quillstone.transport.net.NodeIdentity;
 import quillstone.transport.net.TcpNetwork;
 import quillstone.transport.thread.SocketThreads;
 import quillstone.transport.thread.ThreadLoop;
@@ -117,8 +119,8 @@ class LinkTest {
   }
 
   private TcpNetwork network(String name, Address address, LinkSecurity security) {
-    networks.add(
-        new TcpNetwork(new NodeId(name), address, security, threads, new SimpleMeterRegistry()));
+    var identity = new NodeIdentity(new NodeId(name), address, 1, Map.of());
+    networks.add(new TcpNetwork(identity, security, threads, new SimpleMeterRegistry()));
     return networks.getLast();
   }
 }

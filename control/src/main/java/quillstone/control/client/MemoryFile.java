@@ -1,12 +1,15 @@
 package quillstone.control.client;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.control.log.Memory;
 import quillstone.control.log.StoredFormat;
-import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Disk;
 import quillstone.model.runtime.Loop;
 import quillstone.model.wire.Codec;
@@ -27,15 +30,22 @@ public final class MemoryFile {
 
   private final Loop loop;
   private final Disk disk;
-  private final NodeId self;
-  private Memory stored = Memory.BLANK;
+  private volatile Memory stored = Memory.BLANK;
   private boolean loaded;
   private boolean writing;
 
-  public MemoryFile(Loop loop, Disk disk, NodeId self) {
+  public MemoryFile(Loop loop, Disk disk) {
     this.loop = loop;
     this.disk = disk;
-    this.self = self;
+  }
+
+  /** The cluster that the file in this folder names, or 0. It blocks, so it is for a start only. */
+  public static long clusterIn(Path folder) throws IOException {
+    try {
+      return FORMAT.decode(Files.readAllBytes(folder.resolve(NAME))).cluster();
+    } catch (NoSuchFileException | MalformedException _) {
+      return 0;
+    }
   }
 
   public void load(Runnable onLoaded, Consumer<Throwable> onRefusal) {
@@ -54,6 +64,11 @@ public final class MemoryFile {
           }
         },
         onRefusal);
+  }
+
+  /** The one that is stored, or 0. Any thread may call it. */
+  public long cluster() {
+    return stored.cluster();
   }
 
   public boolean hasCluster() {
@@ -87,13 +102,6 @@ public final class MemoryFile {
           LOG.warn("Cannot write the membership file: {}", failure.toString());
           rest();
         });
-  }
-
-  public String describeRefusal(long cluster) {
-
-    return ("the data folder of %s belongs to cluster %s, but its controllers hold cluster %s:"
-            + " give it the right controllers, restore their folders, or give it an empty folder")
-        .formatted(self, Long.toHexString(stored.cluster()), Long.toHexString(cluster));
   }
 
   private void rest() {

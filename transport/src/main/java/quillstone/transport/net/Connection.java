@@ -5,6 +5,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -16,22 +18,31 @@ import quillstone.model.wire.WireReader;
 /** Reads one connection's frames, and closes it at the first that is wrong. */
 final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger log = LoggerFactory.getLogger(Connection.class);
-  private static final int HELLO_TIMEOUT_SECONDS = 30;
+  private static final int HANDSHAKE_TIMEOUT_SECONDS = 10;
 
-  /** Where the frames go. A method throws to refuse one. */
+  /** Reads the first frame, and gives the process at the far end, or null to hang up. */
+  interface FirstFrame {
+    @Nullable PeerProcess read(WireReader frame, Channel channel);
+  }
+
+  /** Where the other frames go. It throws to refuse one. */
   interface Sink {
-    void greet(Hello hello, Channel channel);
-
     void deliver(NodeId from, WireReader frame);
   }
 
+  private final FirstFrame firstFrame;
   private final Sink sink;
-  private @Nullable NodeId peer;
+  private final CompletableFuture<Channel> admitted = new CompletableFuture<>();
+  private @Nullable PeerProcess peer;
 
-  /** The peer is null on an accepted connection, until it says hello. */
-  Connection(Sink sink, @Nullable NodeId peer) {
+  Connection(FirstFrame firstFrame, Sink sink) {
+    this.firstFrame = firstFrame;
     this.sink = sink;
-    this.peer = peer;
+  }
+
+  /** Completes once the channel may carry messages, and fails if it closes before. */
+  CompletableFuture<Channel> admitted() {
+    return admitted;
   }
 
   @Override
@@ -42,18 +53,34 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             var _ = context.close();
           }
         };
-    var _ = context.executor().schedule(closeIfNameless, HELLO_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    var _ =
+        context.executor().schedule(closeIfNameless, HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    admitted.completeExceptionally(new ClosedChannelException());
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
     var in = new WireReader(frame.nioBuffer());
     if (peer != null) {
-      sink.deliver(peer, in);
+      sink.deliver(peer.name(), in);
     } else if (context.channel().isActive()) {
-      Hello hello = Hello.read(in);
-      sink.greet(hello, context.channel());
-      peer = hello.from();
+      peer = firstFrame.read(in, context.channel());
+      if (peer == null) {
+        var _ = context.close();
+      } else {
+        admitted.complete(context.channel());
+      }
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (peer != null) {
+      peer.noteHeard();
     }
   }
 

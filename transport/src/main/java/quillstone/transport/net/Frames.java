@@ -1,5 +1,6 @@
 package quillstone.transport.net;
 
+import io.netty.channel.Channel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.nio.ByteBuffer;
 import quillstone.model.wire.Codec;
@@ -16,6 +17,13 @@ final class Frames {
     out.number(kind);
     codec.write(out, message);
     return out.asBuffer();
+  }
+
+  /** Writes one frame at once. Only a handshake does, before a {@link Link} has the channel. */
+  static void write(Channel channel, ByteBuffer frame) {
+    var _ =
+        channel.writeAndFlush(
+            channel.alloc().ioBuffer().writeInt(frame.remaining()).writeBytes(frame));
   }
 
   static LengthFieldBasedFrameDecoder splitter() {

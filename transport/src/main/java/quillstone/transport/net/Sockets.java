@@ -7,17 +7,16 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.ChannelMatchers;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 import quillstone.model.cluster.NodeId;
-import quillstone.model.wire.MalformedException;
 import quillstone.transport.thread.SocketThreads;
 
 /** Opens and accepts a node's connections. */
@@ -32,14 +31,17 @@ final class Sockets {
 
   private final SocketThreads threads;
   private final LinkSecurity security;
+  private final Handshakes handshakes;
   private final Connection.Sink sink;
   private final ChannelGroup open;
 
-  /** Looking up a name blocks, so it is kept off the event loops. */
+  /** Looking up a name blocks, so it is kept off the event loops, and from other look-ups. */
   private final ExecutorService resolver =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("resolver").daemon().factory());
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("resolver").daemon().factory());
 
-  Sockets(SocketThreads threads, LinkSecurity security, Connection.Sink sink) {
+  Sockets(
+      SocketThreads threads, LinkSecurity security, Handshakes handshakes, Connection.Sink sink) {
+    this.handshakes = handshakes;
     this.security = security;
     this.threads = threads;
     this.sink = sink;
@@ -50,7 +52,7 @@ final class Sockets {
     ChannelFuture bound =
         threads
             .server()
-            .childHandler(pipeline(null))
+            .childHandler(pipeline(true, () -> new Connection(handshakes::readHello, sink)))
             .bind(address.resolve())
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
@@ -60,12 +62,18 @@ final class Sockets {
     open.add(bound.channel());
   }
 
-  CompletableFuture<Channel> dial(Address address, Hello hello, EventLoop loop) {
+  CompletableFuture<Channel> dial(Address address, NodeId peer, Lane lane, EventLoop loop) {
     if (resolver.isShutdown()) {
       return CompletableFuture.failedFuture(new IOException("the network is closed"));
     }
     return CompletableFuture.supplyAsync(address::resolve, resolver)
-        .thenCompose(resolved -> connect(resolved, hello, loop));
+        .thenCompose(resolved -> connect(resolved, peer, lane, loop));
+  }
+
+  /** Closes every connection, and returns once they are closed. It goes on listening. */
+  void hangUp() {
+    // After `close`, the group would also close every later connection.
+    open.disconnect(ChannelMatchers.isNonServerChannel()).awaitUninterruptibly();
   }
 
   void close() {
@@ -74,34 +82,23 @@ final class Sockets {
   }
 
   private CompletableFuture<Channel> connect(
-      InetSocketAddress address, Hello hello, EventLoop loop) {
+      InetSocketAddress address, NodeId peer, Lane lane, EventLoop loop) {
     if (address.isUnresolved()) {
       return CompletableFuture.failedFuture(new IOException("unknown host " + address));
     }
+    var connection = new Connection(handshakes::readAnswer, sink);
     ChannelFuture connecting =
         threads
             .client()
             .clone(loop)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-            .handler(pipeline(hello.to()))
+            .handler(pipeline(false, () -> connection))
             .connect(address);
     Channel channel = connecting.channel();
     return done(connecting)
         .thenCompose(_ -> done(security.established(channel)))
-        .thenApply(_ -> greet(channel, hello));
-  }
-
-  private Channel greet(Channel channel, Hello hello) {
-    if (!security.vouchesFor(channel, hello.to())) {
-      var refusal = new MalformedException("the listener lacks the certificate of " + hello.to());
-      channel.pipeline().fireExceptionCaught(refusal);
-      throw refusal;
-    }
-    ByteBuffer frame = hello.toFrame();
-    var _ =
-        channel.writeAndFlush(
-            channel.alloc().ioBuffer().writeInt(frame.remaining()).writeBytes(frame));
-    return channel;
+        .thenAccept(_ -> handshakes.sendHello(channel, peer, lane))
+        .thenCompose(_ -> connection.admitted());
   }
 
   private static CompletableFuture<Void> done(Future<?> step) {
@@ -118,7 +115,7 @@ final class Sockets {
     return result;
   }
 
-  private ChannelInitializer<Channel> pipeline(@Nullable NodeId peer) {
+  private ChannelInitializer<Channel> pipeline(boolean accepted, Supplier<Connection> connection) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
@@ -126,8 +123,8 @@ final class Sockets {
         channel
             .config()
             .setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_LIMIT_MILLIS);
-        security.prepare(channel, peer == null);
-        channel.pipeline().addLast(Frames.splitter(), new Connection(sink, peer));
+        security.prepare(channel, accepted);
+        channel.pipeline().addLast(Frames.splitter(), connection.get());
         open.add(channel);
       }
     };

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,7 +14,6 @@ import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 import quillstone.model.runtime.Protocol;
-import quillstone.model.wire.MalformedException;
 import quillstone.model.wire.WireReader;
 import quillstone.transport.thread.SocketThreads;
 
@@ -36,28 +36,26 @@ public final class TcpNetwork implements Network, AutoCloseable {
   }
 
   private final NodeId self;
-  private final Address advertised;
   private final SocketThreads threads;
-  private final LinkSecurity security;
+  private final AddressBook addresses;
+  private final Refusals refusals;
+  private final PeerProcesses peers = new PeerProcesses();
+  private final Handshakes handshakes;
   private final Sockets sockets;
-  private final Map<NodeId, Address> addresses = new ConcurrentHashMap<>();
   private final Map<Route, Link> links = new ConcurrentHashMap<>();
   private final Map<Integer, Listener<?>> listeners = new ConcurrentHashMap<>();
   private final MeterRegistry metrics;
   private final Counter dropped;
 
-  /** Other nodes are told to reach this one at {@code advertised}. */
   public TcpNetwork(
-      NodeId self,
-      Address advertised,
-      LinkSecurity security,
-      SocketThreads threads,
-      MeterRegistry metrics) {
-    this.self = self;
-    this.advertised = advertised;
+      NodeIdentity identity, LinkSecurity security, SocketThreads threads, MeterRegistry metrics) {
+    this.self = identity.name();
     this.threads = threads;
-    this.sockets = new Sockets(threads, security, new Arrivals());
-    this.security = security;
+    this.addresses = new AddressBook(identity);
+    this.refusals = new Refusals(identity.controllers().keySet(), metrics);
+    this.handshakes =
+        new Handshakes(identity, security, addresses, peers, refusals, this::accepted);
+    this.sockets = new Sockets(threads, security, handshakes, this::deliver);
     this.metrics = metrics;
     this.dropped = metrics.counter("quillstone.network.dropped");
   }
@@ -67,9 +65,32 @@ public final class TcpNetwork implements Network, AutoCloseable {
     sockets.bind(address);
   }
 
-  /** Records where a node listens. */
+  /** Records where the cluster's state says that a node listens. */
   public void learn(NodeId node, Address address) {
-    addresses.put(node, address);
+    if (addresses.register(node, address)) {
+      peers.hangUpUnlessAt(node, address);
+    }
+  }
+
+  /**
+   * Talks only with this cluster from now on. A node that had none must call it before it listens
+   * for anything but the control protocols, which check the cluster themselves. It may block.
+   */
+  public void belongTo(long cluster) {
+    if (handshakes.belongTo(cluster)) {
+      // Those peers were judged by their settings, which a cluster's successor may share.
+      sockets.hangUp();
+    }
+  }
+
+  /** Completes, with the reason, if most controllers refuse this process for good. */
+  public CompletableFuture<String> expelled() {
+    return refusals.expelled();
+  }
+
+  /** Says which names two live processes have lately called this node under. */
+  public List<String> nameClashes() {
+    return refusals.nameClashes();
   }
 
   @Override
@@ -124,35 +145,30 @@ public final class TcpNetwork implements Network, AutoCloseable {
   }
 
   private CompletableFuture<Channel> dial(Route route, EventLoop loop) {
-    Address address = addresses.get(route.peer);
+    Address address = addresses.of(route.peer);
     if (address == null) {
       return CompletableFuture.failedFuture(new IOException("no address for " + route.peer));
     }
-    return sockets.dial(address, new Hello(self, route.peer, advertised, route.lane), loop);
+    return sockets
+        .dial(address, route.peer, route.lane, loop)
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                addresses.failed(route.peer, address);
+              }
+            });
   }
 
-  private final class Arrivals implements Connection.Sink {
-    @Override
-    public void greet(Hello hello, Channel channel) {
-      if (!hello.to().equals(self)) {
-        throw new MalformedException(
-            hello.from() + " called for " + hello.to() + ", and this is " + self);
-      }
-      if (!security.vouchesFor(channel, hello.from())) {
-        throw new MalformedException("the caller lacks the certificate of " + hello.from());
-      }
-      learn(hello.from(), hello.address());
-      link(new Route(hello.from(), hello.lane())).use(channel);
-    }
+  private void accepted(Hello hello, Channel channel) {
+    link(new Route(hello.from().name(), hello.lane())).use(channel);
+  }
 
-    @Override
-    public void deliver(NodeId from, WireReader frame) {
-      Listener<?> listener = listeners.get(frame.intNumber());
-      if (listener == null) {
-        dropped.increment(); // This node lacks the role, or is still starting it.
-      } else {
-        listener.read(from, frame);
-      }
+  private void deliver(NodeId from, WireReader frame) {
+    Listener<?> listener = listeners.get(frame.intNumber());
+    if (listener == null) {
+      dropped.increment(); // This node lacks the role, or is still starting it.
+    } else {
+      listener.read(from, frame);
     }
   }
 }

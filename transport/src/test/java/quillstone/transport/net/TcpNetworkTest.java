@@ -3,7 +3,9 @@ package quillstone.transport.net;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 
+import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -12,6 +14,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -19,6 +22,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Protocol;
 import quillstone.model.wire.Codec;
@@ -36,6 +41,10 @@ class TcpNetworkTest {
   private static final Protocol<Note> NOTES =
       new Protocol<>(99, Protocol.Traffic.CHANGES, Codec.of(Note.class));
 
+  private static final long OURS = 1;
+  private static final long THEIRS = 2;
+  private static final long NONE = 0;
+
   private final SocketThreads threads = new SocketThreads("test", 2);
   private final List<Throwable> failures = new ArrayList<>();
   private final ThreadLoop loop = new ThreadLoop("test", failures::add);
@@ -49,11 +58,22 @@ class TcpNetworkTest {
     final FaultyNetwork network;
     final BlockingQueue<Note> received = new LinkedBlockingQueue<>();
 
+    final MeterRegistry meters = new SimpleMeterRegistry();
+
     Peer(String name, Address address) throws IOException {
+      this(name, address, OURS, Map.of());
+    }
+
+    Peer(String name, Address address, long cluster, Map<NodeId, Address> controllers)
+        throws IOException {
       this.id = new NodeId(name);
       this.address = address;
       tcp =
-          new TcpNetwork(id, address, new LinkSecurity.None(), threads, new SimpleMeterRegistry());
+          new TcpNetwork(
+              new NodeIdentity(id, address, cluster, controllers),
+              new LinkSecurity.None(),
+              threads,
+              meters);
       network = new FaultyNetwork(tcp, faults);
       network.listen(NOTES, loop, (_, note) -> received.add(note));
       tcp.bind(address);
@@ -62,6 +82,28 @@ class TcpNetworkTest {
 
     void send(Peer to, int number) {
       network.port(NOTES).send(to.id, new Note(number, new byte[0]));
+    }
+
+    /** Sends until it arrives, as a protocol would. */
+    void reach(Peer to, int number) throws InterruptedException {
+      Note note;
+      do {
+        send(to, number);
+        note = to.received.poll(20, MILLISECONDS);
+      } while (note == null || note.number() != number);
+    }
+
+    /** Sends until the other end has refused a connection, and checks that nothing arrived. */
+    void failToReach(Peer to) throws InterruptedException {
+      double before = to.refusals();
+      while (to.refusals() == before) {
+        send(to, -1);
+        assertThat(to.received.poll(20, MILLISECONDS)).isNull();
+      }
+    }
+
+    double refusals() {
+      return meters.counter("quillstone.network.refused").count();
     }
 
     int next() throws InterruptedException {
@@ -79,7 +121,7 @@ class TcpNetworkTest {
 
   @Test
   void carriesSmallAndLargeMessagesAndRepliesWithoutKnowingTheCaller() throws Exception {
-    Peer b = new Peer("b", new Address(Loopback.HOST, Loopback.freePort()));
+    Peer b = new Peer("b", freeAddress());
     Peer a = knowing(b);
     byte[] large = new byte[20 << 20];
     new Random(1).nextBytes(large);
@@ -99,7 +141,7 @@ class TcpNetworkTest {
 
   @Test
   void reachesAPeerAgainAfterItRestarts() throws Exception {
-    Peer b = new Peer("b", new Address(Loopback.HOST, Loopback.freePort()));
+    Peer b = new Peer("b", freeAddress());
     Peer a = knowing(b);
     a.send(b, 1);
     assertThat(b.next()).isEqualTo(1);
@@ -116,7 +158,7 @@ class TcpNetworkTest {
 
   @Test
   void aCutDropsOneDirectionUntilItIsCleared() throws Exception {
-    Peer b = new Peer("b", new Address(Loopback.HOST, Loopback.freePort()));
+    Peer b = new Peer("b", freeAddress());
     Peer a = knowing(b);
     a.send(b, 0);
     assertThat(b.next()).isZero();
@@ -132,15 +174,13 @@ class TcpNetworkTest {
 
   @Test
   void hangsUpOnAnotherWireVersionAWrongNameOrNoiseAndServesOthers() throws Exception {
-    Peer b = new Peer("b", new Address(Loopback.HOST, Loopback.freePort()));
-    var stranger = new NodeId("x");
+    Peer b = new Peer("b", freeAddress());
+    var stranger = new Introduction(new NodeId("x"), b.address, 1, OURS, Map.of());
     var frames = new ArrayList<ByteBuffer>();
     frames.add(
         Frames.encode(
-            Hello.WIRE_VERSION + 1,
-            Codec.of(Hello.class),
-            new Hello(stranger, b.id, b.address, Lane.BULK)));
-    frames.add(new Hello(stranger, new NodeId("c"), b.address, Lane.BULK).toFrame());
+            Hello.WIRE_VERSION + 1, Codec.of(Hello.class), new Hello(stranger, b.id, Lane.BULK)));
+    frames.add(new Hello(stranger, new NodeId("c"), Lane.BULK).toFrame());
     var random = new Random(1);
     for (int i = 0; i < 50; i++) {
       byte[] noise = new byte[random.nextInt(100)];
@@ -161,8 +201,102 @@ class TcpNetworkTest {
     assertThat(b.next()).isEqualTo(7);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 2", "0, 2", "1, 0", "0, 0"})
+  void aNodeOfAnotherClusterIsNotHeardWhetherOrNotEitherHasJoined(long callers, long listeners)
+      throws Exception {
+    // Both lists have the same names, and one address has passed from one cluster to the other.
+    Address reused = freeAddress();
+    Peer b = new Peer("b", reused, listeners, controllers(reused, freeAddress(), freeAddress()));
+    Peer a =
+        new Peer("a", freeAddress(), callers, controllers(reused, freeAddress(), freeAddress()));
+
+    a.failToReach(b);
+
+    b.send(a, 1);
+    assertThat(a.received.poll(200, MILLISECONDS)).as("b has learnt no address").isNull();
+  }
+
+  @Test
+  void aNewNodeIsHeardThoughControllersHaveMovedUntilItJoinsAnotherCluster() throws Exception {
+    Address ofB = freeAddress();
+    Address movedC = freeAddress();
+    Peer b = new Peer("b", ofB, OURS, controllers(ofB, freeAddress(), freeAddress()));
+    b.tcp.learn(new NodeId("c"), movedC);
+    Peer a = new Peer("a", freeAddress(), NONE, controllers(ofB, movedC, freeAddress()));
+    a.send(b, 1);
+    assertThat(b.next()).isEqualTo(1);
+
+    a.tcp.belongTo(THEIRS);
+
+    a.failToReach(b);
+    b.failToReach(a);
+  }
+
+  @Test
+  void onlyMostOfItsOwnControllersCanExpelANodeFromAnotherCluster() throws Exception {
+    Address ofB = freeAddress();
+    Address ofC = freeAddress();
+    Address ofD = freeAddress();
+    Peer a = new Peer("a", freeAddress(), OURS, controllers(ofB, ofC, ofD));
+    Peer b = new Peer("b", ofB, THEIRS, controllers(ofB, ofC, ofD));
+    Peer c = new Peer("c", ofC, THEIRS, controllers(freeAddress(), ofC, freeAddress()));
+    for (int round = 0; round < 3; round++) {
+      a.failToReach(b);
+      a.failToReach(c);
+    }
+    assertThat(a.tcp.expelled()).isNotDone();
+
+    Peer d = new Peer("d", ofD, THEIRS, controllers(ofB, ofC, ofD));
+    while (!a.tcp.expelled().isDone()) {
+      a.failToReach(b);
+      a.failToReach(d);
+    }
+    assertThat(a.tcp.expelled().join()).contains("belongs to cluster 1", "hold cluster 2");
+  }
+
+  @Test
+  void aNameStaysWithItsLiveProcessAndPassesOnOnceThatFallsSilent() throws Exception {
+    Peer b = new Peer("b", freeAddress());
+    Peer first = knowing(b);
+    Peer second = knowing(b);
+    first.reach(b, 1);
+    b.received.clear();
+
+    second.failToReach(b);
+    assertThat(b.tcp.nameClashes())
+        .singleElement(STRING)
+        .contains(first.address.toString(), second.address.toString());
+    b.send(first, 2);
+    assertThat(first.next()).isEqualTo(2);
+
+    second.reach(b, 3);
+    b.reach(second, 4);
+    assertThat(first.received).isEmpty();
+  }
+
+  @Test
+  void aPeerIsFollowedToItsNewAddressThoughItsOldProcessLingers() throws Exception {
+    Peer lingering = new Peer("b", freeAddress());
+    Peer a = knowing(lingering);
+    a.reach(lingering, 1);
+
+    Peer moved = new Peer("b", freeAddress());
+    a.tcp.learn(moved.id, moved.address);
+
+    a.reach(moved, 2);
+  }
+
+  private static Address freeAddress() throws IOException {
+    return new Address(Loopback.HOST, Loopback.freePort());
+  }
+
+  private static Map<NodeId, Address> controllers(Address b, Address c, Address d) {
+    return Map.of(new NodeId("b"), b, new NodeId("c"), c, new NodeId("d"), d);
+  }
+
   private Peer knowing(Peer other) throws IOException {
-    Peer peer = new Peer("a", new Address(Loopback.HOST, Loopback.freePort()));
+    Peer peer = new Peer("a", freeAddress());
     peer.tcp.learn(other.id, other.address);
     return peer;
   }
