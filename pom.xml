@@ -22,6 +22,7 @@
     <module>scatter</module>
     <module>postings</module>
     <module>index</module>
+    <module>engine</module>
     <module>transport</module>
     <module>http</module>
     <module>security</module>
@@ -97,6 +98,11 @@
       <dependency>
         <groupId>quillstone</groupId>
         <artifactId>quillstone-index</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>quillstone</groupId>
+        <artifactId>quillstone-engine</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,0 +1,127 @@
+package quillstone.engine.analysis;
+
+import org.apache.lucene.util.BytesRef;
+
+/**
+ * Numbers terms from 0, in order of arrival. One thread adds. Others may read a {@link #snapshot}
+ * meanwhile, which Lucene's {@code BytesRefHash} does not allow. Finding all but the longest terms
+ * costs one cache miss.
+ */
+public final class TermTable {
+  /**
+   * Open addressing, two longs a slot: the head of a term's {@link TermKeys}, then the tail above
+   * the term's number plus one. The second is 0 in a free slot.
+   */
+  private long[] slots;
+
+  private final TermList list;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
+  private long touched;
+
+  public TermTable(int expectedTerms) {
+    this(new long[Integer.highestOneBit(expectedTerms + 1) * 8], new TermList(expectedTerms));
+  }
+
+  private TermTable(long[] slots, TermList list) {
+    this.slots = slots;
+    this.list = list;
+  }
+
+  /** The terms so far, for reading only. It shares the arrays, whose old entries never change. */
+  public TermTable snapshot() {
+    return new TermTable(slots, list.snapshot());
+  }
+
+  public TermList list() {
+    return list;
+  }
+
+  /** The term's number, or a negative one if it is absent. */
+  public int find(BytesRef text) {
+    long head = TermKeys.head(text);
+    int tail = TermKeys.tail(text);
+    return probe(text, TermKeys.hash(head, tail), head, tail);
+  }
+
+  /** The term's number, which is the next one if the term is new. */
+  public int add(BytesRef text) {
+    long head = TermKeys.head(text);
+    int tail = TermKeys.tail(text);
+    int hash = TermKeys.hash(head, tail);
+    int found = probe(text, hash, head, tail);
+    if (found >= 0) {
+      return found;
+    }
+    slots[-1 - found] = head;
+    slots[-found] = (long) tail << Integer.SIZE | (list.size() + 1L);
+    int term = list.append(text, hash);
+    if (list.size() * 4 > slots.length) {
+      slots = doubled(slots);
+    }
+    return term;
+  }
+
+  /**
+   * Adds every term of a list, and returns their numbers here. Their slots are first loaded in a
+   * loop so short that the processor overlaps the cache misses.
+   */
+  public int[] addAll(TermList others) {
+    int[] numbers = new int[others.size()];
+    long loaded = 0;
+    for (int term = 0; term < numbers.length; term++) {
+      loaded += slots[home(others.hashOf(term), slots)];
+    }
+    touched = loaded;
+    var view = new BytesRef();
+    for (int term = 0; term < numbers.length; term++) {
+      numbers[term] = add(others.textOf(term, view));
+    }
+    return numbers;
+  }
+
+  public long heapBytes() {
+    return 8L * slots.length + list.heapBytes();
+  }
+
+  /** The term's number, or minus one minus the index of the free slot where it would go. */
+  private int probe(BytesRef text, int hash, long head, int tail) {
+    for (int at = home(hash, slots); ; at = (at + 2) & (slots.length - 1)) {
+      long second = slots[at + 1];
+      if (second == 0) {
+        return -1 - at;
+      }
+      int term = (int) second - 1;
+      if (slots[at] == head
+          && tailOf(second) == tail
+          && term < list.size()
+          && (TermKeys.isSpelled(text) || list.textOf(term, new BytesRef()).bytesEquals(text))) {
+        return term;
+      }
+    }
+  }
+
+  /** A slot's place rises with its hash, so this reads and writes from front to back. */
+  private static long[] doubled(long[] old) {
+    long[] slots = new long[old.length * 2];
+    for (int from = 0; from < old.length; from += 2) {
+      if (old[from + 1] != 0) {
+        int at = home(TermKeys.hash(old[from], tailOf(old[from + 1])), slots);
+        while (slots[at + 1] != 0) {
+          at = (at + 2) & (slots.length - 1);
+        }
+        slots[at] = old[from];
+        slots[at + 1] = old[from + 1];
+      }
+    }
+    return slots;
+  }
+
+  private static int tailOf(long second) {
+    return (int) (second >>> Integer.SIZE);
+  }
+
+  private static int home(int hash, long[] slots) {
+    return (int) ((Integer.toUnsignedLong(hash) * slots.length) >>> Integer.SIZE) & ~1;
+  }
+}

@@ -1,0 +1,102 @@
+package quillstone.engine.buffer;
+
+import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.LongIntHashMap;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+import quillstone.engine.analysis.AnalyzedDocument;
+import quillstone.engine.analysis.TermTable;
+import quillstone.engine.buffer.GrowingPostings.Occurrences;
+import quillstone.engine.segment.FieldIndex;
+import quillstone.engine.segment.ImpactScale;
+import quillstone.engine.segment.ListPostings;
+import quillstone.model.schema.Mapping;
+
+/** The writer's side of one field of the write buffer. */
+final class FieldBuffer {
+  private final Mapping.Type type;
+  private final ImpactScale scale;
+  private final IntArrayList lengths = new IntArrayList();
+
+  private final TermTable terms = new TermTable(0);
+  private final PrefixChains prefixes = new PrefixChains();
+  private int[][] lists = new int[0][];
+  private Occurrences[] occurrences = new Occurrences[0];
+  private long postingsBytes;
+
+  private final IntArrayList ordinalStarts = IntArrayList.from(0);
+  private final IntArrayList ordinals = new IntArrayList();
+  private final LongArrayList numbers = new LongArrayList();
+  private final LongIntHashMap ordinalsByNumber = new LongIntHashMap();
+
+  FieldBuffer(Mapping.Type type, ImpactScale scale) {
+    this.type = type;
+    this.scale = scale;
+  }
+
+  void add(int doc, AnalyzedDocument.@Nullable Field field) {
+    switch (field) {
+      case AnalyzedDocument.Terms analyzed -> addTerms(doc, analyzed);
+      case AnalyzedDocument.Numbers(long[] values) -> addNumbers(values);
+      case null -> {}
+    }
+    lengths.add(field == null ? FieldIndex.ABSENT : field.length());
+    ordinalStarts.add(ordinals.size());
+  }
+
+  long heapBytes() {
+    return postingsBytes
+        + terms.heapBytes()
+        + 8L * (lists.length + lengths.buffer.length)
+        + 4L * ordinals.buffer.length
+        + 32L * numbers.size();
+  }
+
+  FieldIndex snapshot(int docs) {
+    TermTable table = terms.snapshot();
+    var column =
+        new BufferedColumn(
+            docs,
+            ordinalStarts.buffer,
+            ordinals.buffer,
+            type.isTextual() ? table.list() : null,
+            numbers.buffer,
+            numbers.size());
+    return new BufferedField(
+        type, scale, docs, lengths.buffer, table, prefixes.snapshot(), lists, occurrences, column);
+  }
+
+  private void addTerms(int doc, AnalyzedDocument.Terms field) {
+    int known = terms.list().size();
+    int[] added = terms.addAll(field.terms());
+    var text = new BytesRef();
+    for (int term = known; term < terms.list().size(); term++) {
+      prefixes.add(term, terms.list().textOf(term, text));
+    }
+    lists = ArrayUtil.grow(lists, terms.list().size());
+    int norm = ImpactScale.norm(type, field.length());
+    int[] starts = field.starts();
+    for (int i = 0; i < added.length; i++) {
+      int entry = ListPostings.entryOf(doc, scale.impact(starts[i + 1] - starts[i], norm));
+      postingsBytes += GrowingPostings.append(lists, added[i], entry, i);
+    }
+    if (type == Mapping.Type.KEYWORD) {
+      ordinals.add(added);
+    } else {
+      occurrences = ArrayUtil.grow(occurrences, doc + 1);
+      occurrences[doc] = new Occurrences(starts, field.positions());
+      postingsBytes += 4L * (starts.length + field.length()) + 64;
+    }
+  }
+
+  private void addNumbers(long[] values) {
+    for (long value : values) {
+      if (ordinalsByNumber.putIfAbsent(value, numbers.size())) {
+        numbers.add(value);
+      }
+      ordinals.add(ordinalsByNumber.get(value));
+    }
+  }
+}

@@ -1,0 +1,61 @@
+package quillstone.engine.format;
+
+import com.carrotsearch.hppc.IntArrayList;
+import java.io.IOException;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.lucene.store.ByteBuffersDataOutput;
+import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.util.BytesRef;
+import quillstone.engine.io.BitPacker;
+import quillstone.engine.io.PackedArray;
+import quillstone.engine.io.SectionOutput;
+
+/** Gathers a {@link TermDictionary} on the heap, and then writes it. */
+final class DictionaryWriter {
+  /** It differs in each dictionary, so that terms that collide in one do not in the next. */
+  private final int seed = ThreadLocalRandom.current().nextInt();
+
+  private final ByteBuffersDataOutput entries = new ByteBuffersDataOutput();
+  private final IntArrayList offsets = new IntArrayList();
+  private final IntArrayList hashes = new IntArrayList();
+
+  int size() {
+    return offsets.size();
+  }
+
+  /** Takes the terms in order. */
+  void add(BytesRef term, TermEntry entry) throws IOException {
+    offsets.add(Math.toIntExact(entries.size()));
+    hashes.add(TermDictionary.hash(term, seed));
+    entries.writeVInt(term.length);
+    entries.writeBytes(term.bytes, term.offset, term.length);
+    entry.write(entries);
+  }
+
+  void write(SectionOutput out, DataOutput directory) throws IOException {
+    int offsetBits = BitPacker.widthOf(Math.toIntExact(entries.size()));
+    int[] slots = new int[size() + size() / 2 + 1];
+    for (int term = 0; term < size(); term++) {
+      int slot = TermDictionary.home(hashes.get(term), slots.length);
+      while (slots[slot] != 0) {
+        slot = (slot + 1) % slots.length;
+      }
+      slots[slot] = hashes.get(term) << offsetBits | (offsets.get(term) + 1);
+    }
+    directory.writeVInt(size());
+    directory.writeVInt(seed);
+    directory.writeVInt(offsetBits);
+    directory.writeVInt(slots.length);
+    directory.writeVLong(out.position());
+    for (int slot : slots) {
+      out.writeInt(slot);
+    }
+    directory.writeVLong(out.position());
+    entries.copyTo(out);
+    PackedArray.write(
+        Math.ceilDiv(size(), TermDictionary.GROUP_TERMS),
+        group -> offsets.get(group * TermDictionary.GROUP_TERMS),
+        out,
+        directory);
+  }
+}

@@ -1,0 +1,88 @@
+package quillstone.engine.format;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+import quillstone.engine.io.PackedArray;
+import quillstone.engine.io.Section;
+import quillstone.engine.io.SectionInput;
+import quillstone.engine.segment.Column;
+import quillstone.engine.segment.FieldIndex;
+import quillstone.engine.segment.ImpactScale;
+import quillstone.engine.segment.Postings;
+import quillstone.engine.segment.TermCursor;
+import quillstone.model.schema.Mapping;
+
+/** One field of a {@link MappedSegment}. */
+final class MappedField implements FieldIndex {
+  private final Section section;
+  private final Map<BytesRef, Integer> commonTerms = new HashMap<>();
+  private final ImpactScale scale;
+  private final long norms;
+  private final PackedArray lengths;
+  private final TermDictionary terms;
+  private final TermDictionary pairs;
+  private final Column column;
+
+  MappedField(Section section, int documents, Mapping mapping, int field, SectionInput directory) {
+    this.section = section;
+    for (int left = directory.readVInt(); left > 0; left--) {
+      commonTerms.put(new BytesRef(directory.readBytes()), commonTerms.size());
+    }
+    scale = new ImpactScale(mapping.b(), Float.intBitsToFloat(directory.readVInt()));
+    norms = directory.readVLong();
+    lengths = PackedArray.read(section, directory);
+    terms = new TermDictionary(section, documents, directory);
+    pairs = new TermDictionary(section, documents, directory);
+    boolean textual = mapping.fields().get(field).type().isTextual();
+    column = new MappedColumn(section, documents, textual ? terms : null, directory);
+    section.check(norms, directory.readVLong());
+  }
+
+  @Override
+  public int length(int doc) {
+    return lengths.getInt(doc) + ABSENT;
+  }
+
+  @Override
+  public int norm(int doc) {
+    return section.getByte(norms + doc);
+  }
+
+  @Override
+  public ImpactScale impactScale() {
+    return scale;
+  }
+
+  @Override
+  public @Nullable Postings postings(BytesRef term) {
+    return terms.find(term);
+  }
+
+  @Override
+  public TermCursor terms(BytesRef from, @Nullable BytesRef to) {
+    return terms.terms(from, to);
+  }
+
+  @Override
+  public TermCursor sortedTerms() {
+    return terms.terms(new BytesRef(), null);
+  }
+
+  @Override
+  public boolean hasPairs(BytesRef first, BytesRef second) {
+    return commonTerms.containsKey(first) && commonTerms.containsKey(second);
+  }
+
+  @Override
+  public @Nullable Postings pair(BytesRef first, BytesRef second) {
+    return pairs.find(
+        PairWriter.key(commonTerms.getOrDefault(first, -1), commonTerms.getOrDefault(second, -1)));
+  }
+
+  @Override
+  public Column column() {
+    return column;
+  }
+}

@@ -1,0 +1,51 @@
+package quillstone.engine.format;
+
+import quillstone.engine.io.Section;
+import quillstone.engine.segment.Positions;
+
+/**
+ * A term's positions, any one of which is read without decoding others.
+ *
+ * <p>They come in blocks of 32 postings. A block has two widths in bits, then for each posting how
+ * many repeats the block has up to its end, and then the positions. After the blocks, an int for
+ * each tells how far before the table it starts.
+ */
+final class MappedPositions implements Positions {
+  static final int BLOCK_POSTINGS = 32;
+  static final int HEADER_BYTES = 2;
+
+  private final Section section;
+  private final int size;
+  private final long table;
+  private long firstBit;
+  private int width;
+
+  MappedPositions(Section section, long end, int size) {
+    this.section = section;
+    this.size = size;
+    table = end - (long) Math.ceilDiv(size, BLOCK_POSTINGS) * Integer.BYTES;
+    section.check(table, end);
+    section.check(table - Integer.toUnsignedLong(section.getInt(table)), table);
+  }
+
+  @Override
+  public int seek(int rank) {
+    int index = rank % BLOCK_POSTINGS;
+    int postings = Math.min(BLOCK_POSTINGS, size - (rank - index));
+    long slot = table + (long) (rank / BLOCK_POSTINGS) * Integer.BYTES;
+    long block = table - Integer.toUnsignedLong(section.getInt(slot));
+    int repeatWidth = section.getByte(block);
+    width = section.getByte(block + 1);
+    long repeats = (block + HEADER_BYTES) * Byte.SIZE;
+    long own = repeats + (long) index * repeatWidth;
+    int before = index == 0 ? 0 : (int) section.getBits(own - repeatWidth, repeatWidth);
+    int frequency = (int) section.getBits(own, repeatWidth) - before + 1;
+    firstBit = repeats + (long) postings * repeatWidth + (long) (index + before) * width;
+    return frequency;
+  }
+
+  @Override
+  public int at(int index) {
+    return (int) section.getBits(firstBit + (long) index * width, width);
+  }
+}

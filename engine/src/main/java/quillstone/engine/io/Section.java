@@ -1,0 +1,128 @@
+package quillstone.engine.io;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.zip.CRC32C;
+
+/**
+ * What a {@link SectionOutput} wrote, usually mapped from a file. Whoever reads a range first calls
+ * {@link #check}, which verifies each block the first time that it is asked for. Thread-safe.
+ */
+public final class Section {
+  public static final ValueLayout.OfInt INT =
+      ValueLayout.JAVA_INT_UNALIGNED.withOrder(LITTLE_ENDIAN);
+  public static final ValueLayout.OfLong LONG =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN);
+
+  static final int BLOCK_BYTES = 16 << 10;
+
+  /** A word or a vector that starts in the data may be loaded whole. */
+  static final int PADDING_BYTES = 64;
+
+  static final int TAIL_BYTES = 2 * Long.BYTES + Integer.BYTES;
+
+  private final MemorySegment memory;
+  private final long dataBytes;
+
+  /** A thread that misses another's mark only verifies the block again. */
+  private final boolean[] verified;
+
+  /** Takes exactly the bytes that were written. */
+  public Section(MemorySegment memory) {
+    this.memory = memory;
+    long size = memory.byteSize();
+    dataBytes = size < TAIL_BYTES ? -1 : getLong(size - TAIL_BYTES);
+    long blocks = Math.ceilDiv(dataBytes, BLOCK_BYTES);
+    if (dataBytes < 0
+        || dataBytes + blocks * Integer.BYTES + TAIL_BYTES != size
+        || checksum(dataBytes, size - Integer.BYTES) != getInt(size - Integer.BYTES)) {
+      throw new CorruptSectionException("the end of the section is damaged or missing");
+    }
+    verified = new boolean[(int) blocks];
+  }
+
+  /** What was given to {@link SectionOutput#finish}. */
+  public long root() {
+    return getLong(memory.byteSize() - Integer.BYTES - Long.BYTES);
+  }
+
+  public MemorySegment memory() {
+    return memory;
+  }
+
+  public int blockCount() {
+    return verified.length;
+  }
+
+  /** Throws {@link CorruptSectionException} if the range has a block that fails its first check. */
+  public void check(long from, long to) {
+    for (int block = (int) (from / BLOCK_BYTES); (long) block * BLOCK_BYTES < to; block++) {
+      if (!verified[block]) {
+        verify(block);
+      }
+    }
+  }
+
+  /** Like {@link #check}, up to the end of the data. */
+  public void checkFrom(long from) {
+    check(from, dataBytes);
+  }
+
+  /** Checks a block, even one that has passed before. */
+  public void verify(int block) {
+    long from = (long) block * BLOCK_BYTES;
+    int expected = getInt(dataBytes + (long) block * Integer.BYTES);
+    verified[block] = checksum(from, Math.min(dataBytes, from + BLOCK_BYTES)) == expected;
+    if (!verified[block]) {
+      throw new CorruptSectionException("the block at byte " + from + " fails its checksum");
+    }
+  }
+
+  /** The byte, from 0 to 255. */
+  public int getByte(long offset) {
+    return Byte.toUnsignedInt(memory.get(ValueLayout.JAVA_BYTE, offset));
+  }
+
+  public int getInt(long offset) {
+    return memory.get(INT, offset);
+  }
+
+  public long getLong(long offset) {
+    return memory.get(LONG, offset);
+  }
+
+  /** A number of up to 57 bits that a {@link BitPacker} wrote, at this bit of the section. */
+  public long getBits(long bit, int width) {
+    return getLong(bit >>> 3) >>> (bit & 7) & ((1L << width) - 1);
+  }
+
+  public void getBytes(long offset, byte[] into, int at, int length) {
+    MemorySegment.copy(memory, ValueLayout.JAVA_BYTE, offset, into, at, length);
+  }
+
+  /** Compares so many bytes of the section with a range of an array, as unsigned bytes. */
+  public int compare(long offset, int length, byte[] other, int otherOffset, int otherLength) {
+    int shared = Math.min(length, otherLength);
+    for (int i = 0; i < shared; i++) {
+      int order = getByte(offset + i) - Byte.toUnsignedInt(other[otherOffset + i]);
+      if (order != 0) {
+        return order;
+      }
+    }
+    return length - otherLength;
+  }
+
+  /** It reads a copy: a failed read of a mapped page inside the JVM's CRC routine is fatal. */
+  private int checksum(long from, long to) {
+    var crc = new CRC32C();
+    byte[] copy = new byte[(int) Math.min(BLOCK_BYTES / 4, to - from)];
+    for (long at = from; at < to; at += copy.length) {
+      int length = (int) Math.min(copy.length, to - at);
+      getBytes(at, copy, 0, length);
+      crc.update(copy, 0, length);
+    }
+    return (int) crc.getValue();
+  }
+}

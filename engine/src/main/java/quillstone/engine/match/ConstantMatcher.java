@@ -1,0 +1,138 @@
+package quillstone.engine.match;
+
+import java.util.function.IntPredicate;
+import quillstone.engine.segment.DocWindow;
+import quillstone.engine.segment.NumberRange;
+
+/** Some documents, which all have the same score. */
+abstract class ConstantMatcher extends Matcher {
+  private ConstantMatcher(float score, long estimate, boolean narrowsExactly) {
+    super(score, estimate, narrowsExactly);
+  }
+
+  @Override
+  abstract boolean matches(int doc);
+
+  @Override
+  final float score(int doc) {
+    return matches(doc) ? maxScore : NO_MATCH;
+  }
+
+  @Override
+  void bound(DocBatch batch) {
+    for (int i = 0; i < batch.size; i++) {
+      batch.bounds[i] = score(batch.docs[i]);
+    }
+  }
+
+  /** Every document. */
+  static final class All extends ConstantMatcher {
+    All(int documents, float score) {
+      super(score, documents, true);
+    }
+
+    @Override
+    void narrow(DocWindow window, double need) {}
+
+    @Override
+    boolean matches(int doc) {
+      return true;
+    }
+  }
+
+  /** The matches of another clause. */
+  static final class OfClause extends ConstantMatcher {
+    private final Matcher clause;
+
+    OfClause(Matcher clause, float score) {
+      super(score, clause.estimate, clause.narrowsExactly);
+      this.clause = clause;
+    }
+
+    @Override
+    void narrow(DocWindow window, double need) {
+      clause.narrow(window, 0);
+    }
+
+    @Override
+    void retainMatches(DocWindow window) {
+      clause.retainMatches(window);
+    }
+
+    @Override
+    void bound(DocBatch batch) {
+      clause.bound(batch);
+      for (int i = 0; i < batch.size; i++) {
+        batch.bounds[i] = batch.bounds[i] == NO_MATCH ? NO_MATCH : maxScore;
+      }
+    }
+
+    @Override
+    boolean matches(int doc) {
+      return clause.matches(doc);
+    }
+  }
+
+  /** A set that was found beforehand, over all the documents that are searched. */
+  static final class OfSet extends ConstantMatcher {
+    private final DocWindow set;
+
+    OfSet(DocWindow set, long estimate, float score) {
+      super(score, estimate, true);
+      this.set = set;
+    }
+
+    @Override
+    void narrow(DocWindow window, double need) {
+      window.retainAll(set);
+    }
+
+    @Override
+    boolean matches(int doc) {
+      return set.contains(doc);
+    }
+  }
+
+  /** The documents with a date or number in a range. */
+  static final class OfRange extends ConstantMatcher {
+    private final NumberRange range;
+
+    OfRange(NumberRange range, float score) {
+      super(score, range.estimate(), false);
+      this.range = range;
+    }
+
+    @Override
+    void narrow(DocWindow window, double need) {
+      range.narrow(window);
+    }
+
+    @Override
+    void retainMatches(DocWindow window) {
+      range.retain(window);
+    }
+
+    @Override
+    boolean matches(int doc) {
+      return range.contains(doc);
+    }
+  }
+
+  /** The documents that pass a test. */
+  static final class OfTest extends ConstantMatcher {
+    private final IntPredicate test;
+
+    OfTest(IntPredicate test, int documents, float score) {
+      super(score, documents, false);
+      this.test = test;
+    }
+
+    @Override
+    void narrow(DocWindow window, double need) {}
+
+    @Override
+    boolean matches(int doc) {
+      return test.test(doc);
+    }
+  }
+}

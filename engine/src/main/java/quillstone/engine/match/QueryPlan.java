@@ -1,0 +1,203 @@
+package quillstone.engine.match;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+import quillstone.engine.segment.DocWindow;
+import quillstone.engine.segment.FieldIndex;
+import quillstone.engine.segment.NumberRange;
+import quillstone.engine.segment.Postings;
+import quillstone.model.document.Key;
+import quillstone.model.schema.Archive;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.Query;
+import quillstone.model.search.Statistics;
+
+/** A query with its weights, ready for any segment. Immutable and thread-safe. */
+public final class QueryPlan {
+  /** So many terms of a list are cheaper as a disjunction than joined in a bitmap beforehand. */
+  private static final int MAX_LISTED_TERMS = 8;
+
+  private final Archive archive;
+  private final Statistics statistics;
+  private final BooleanSupplier abandoned;
+  private final Clause root;
+
+  /**
+   * Compiles a query.
+   *
+   * @param statistics may be {@link Statistics#NONE} if no score will be asked for
+   * @param abandoned once it is true, a search that is reading many terms throws {@link
+   *     java.util.concurrent.CancellationException}
+   */
+  public QueryPlan(Archive archive, Query query, Statistics statistics, BooleanSupplier abandoned) {
+    this.archive = archive;
+    this.statistics = statistics;
+    this.abandoned = abandoned;
+    root = compile(query, 1);
+  }
+
+  @Nullable Matcher bind(Clause.Scope scope) {
+    return root.bind(scope);
+  }
+
+  /** As in Lucene, boosts multiply on the way down. */
+  private Clause compile(Query query, float boost) {
+    return switch (query) {
+      case Query.Term term -> term(term, boost);
+      case Query.Phrase phrase -> phrase(phrase, boost);
+      case Query.Bool bool -> bool(bool, boost);
+      case Query.DisMax disMax -> disMax(disMax, boost);
+      case Query.Boost(Query inner, float factor) -> compile(inner, factor * boost);
+      case Query.ConstantScore(Query inner) -> constant(compile(inner, 0), boost);
+      case Query.Terms terms when terms.texts().size() <= MAX_LISTED_TERMS ->
+          constant(anyOf(terms), boost);
+      case Query.Terms terms -> termSet(terms.field(), TermSetClause.expand(terms), boost);
+      case Query.TermRange range -> termSet(range.field(), TermSetClause.expand(range), boost);
+      case Query.Wildcard like -> termSet(like.field(), TermSetClause.expand(like), boost);
+      case Query.Range range -> range(range, boost);
+      case Query.Ids(List<String> ids) -> ids(ids, boost);
+      case Query.Exists(String name) -> exists(name, boost);
+      case Query.MatchAll _ -> scope -> new ConstantMatcher.All(scope.segment().size(), boost);
+      case Query.MatchNone _ -> Clause.NONE;
+    };
+  }
+
+  private List<Clause> compileAll(List<Query> queries, float boost) {
+    var clauses = new ArrayList<Clause>(queries.size());
+    for (Query query : queries) {
+      clauses.add(compile(query, boost));
+    }
+    return clauses;
+  }
+
+  private Clause term(Query.Term term, float boost) {
+    var text = new BytesRef(term.text());
+    Bm25.Weight weight = weight(term.field(), boost == 0 ? 0 : boost * statistics.idf(term));
+    return onField(
+        term.field(),
+        (field, _) -> {
+          Postings postings = field.postings(text);
+          return postings == null
+              ? null
+              : new TermMatcher(field, postings, new Bm25(weight, field));
+        });
+  }
+
+  private Clause phrase(Query.Phrase query, float boost) {
+    Mapping.Field mapped = archive.mapping().field(query.field());
+    if (mapped == null || mapped.type() != Mapping.Type.TEXT) {
+      return Clause.NONE;
+    }
+    double idf = 0;
+    for (String text : query.terms()) {
+      idf += statistics.idf(new Query.Term(query.field(), text));
+    }
+    Bm25.Weight weight = weight(query.field(), boost * (float) idf);
+    var phrase = PhraseTerms.of(query);
+    return onField(
+        query.field(),
+        (field, _) -> {
+          Postings[] words = phrase.postings(field);
+          if (words == null) {
+            return null;
+          }
+          return phrase.slop() == 0
+              ? PhraseMatcher.of(field, phrase, words, new Bm25(weight, field))
+              : new ProximityMatcher(field, phrase, words, new Bm25(weight, field));
+        });
+  }
+
+  private Clause bool(Query.Bool bool, float boost) {
+    List<Clause> required = compileAll(bool.must(), boost);
+    required.addAll(compileAll(bool.filter(), 0));
+    return new BooleanClause(
+        required,
+        compileAll(bool.should(), boost),
+        Math.max(bool.minimumShouldMatch(), required.isEmpty() ? 1 : 0),
+        compileAll(bool.mustNot(), 0));
+  }
+
+  private Clause disMax(Query.DisMax disMax, float boost) {
+    List<Clause> clauses = compileAll(disMax.clauses(), boost);
+    return scope -> {
+      List<Matcher> matchers = scope.bindAll(clauses);
+      return switch (matchers.size()) {
+        case 0 -> null;
+        case 1 -> matchers.getFirst();
+        default -> new DisMaxMatcher(matchers, disMax.tieBreaker());
+      };
+    };
+  }
+
+  private Clause anyOf(Query.Terms terms) {
+    List<Clause> each =
+        terms.texts().stream().map(text -> term(new Query.Term(terms.field(), text), 0)).toList();
+    return new BooleanClause(List.of(), each, 1, List.of());
+  }
+
+  private static Clause constant(Clause unscored, float score) {
+    return scope -> {
+      Matcher matcher = unscored.bind(scope);
+      return matcher == null || score == 0 ? matcher : new ConstantMatcher.OfClause(matcher, score);
+    };
+  }
+
+  private Clause termSet(String name, TermSetClause.Expansion expansion, float score) {
+    return onField(name, new TermSetClause(expansion, score, abandoned));
+  }
+
+  private Clause range(Query.Range query, float score) {
+    return onField(
+        query.field(),
+        (field, _) -> {
+          NumberRange range = field.column().range(query.min(), query.max());
+          return range.estimate() == 0 ? null : new ConstantMatcher.OfRange(range, score);
+        });
+  }
+
+  private Clause exists(String name, float score) {
+    return onField(
+        name,
+        (field, scope) ->
+            new ConstantMatcher.OfTest(
+                doc -> field.length(doc) != FieldIndex.ABSENT, scope.segment().size(), score));
+  }
+
+  private Clause ids(List<String> ids, float score) {
+    List<Key> keys = ids.stream().map(id -> Key.of(id, archive.shardCount())).toList();
+    return scope -> {
+      var set = new DocWindow(scope.from(), scope.to());
+      for (Key key : keys) {
+        int doc = scope.segment().find(key.shard(), key.id().getBytes(UTF_8));
+        if (scope.from() <= doc && doc < scope.to()) {
+          set.add(doc);
+        }
+      }
+      return set.isEmpty() ? null : new ConstantMatcher.OfSet(set, keys.size(), score);
+    };
+  }
+
+  private Bm25.Weight weight(String field, float weight) {
+    Mapping mapping = archive.mapping();
+    return new Bm25.Weight(weight, mapping.k1(), mapping.b(), statistics.averageLength(field));
+  }
+
+  private Clause onField(String name, Clause.OnField clause) {
+    List<Mapping.Field> fields = archive.mapping().fields();
+    for (int i = 0; i < fields.size(); i++) {
+      if (fields.get(i).name().equals(name)) {
+        int number = i;
+        return scope -> {
+          FieldIndex field = scope.segment().field(number);
+          return field == null ? null : clause.bind(field, scope);
+        };
+      }
+    }
+    return Clause.NONE;
+  }
+}

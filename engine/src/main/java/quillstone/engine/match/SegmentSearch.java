@@ -1,0 +1,140 @@
+package quillstone.engine.match;
+
+import org.jspecify.annotations.Nullable;
+import quillstone.engine.segment.DocWindow;
+import quillstone.engine.segment.Segment;
+import quillstone.engine.segment.SegmentView;
+import quillstone.model.cluster.ShardSet;
+
+/**
+ * One query over the live documents of some shards in one segment, a window at a time.
+ *
+ * <p>A window belongs to the thread that called {@link #nextWindow}, until that thread next calls
+ * it on any search. Between windows the search may wait, or move to another thread.
+ */
+public final class SegmentSearch {
+  /**
+   * By this share of the highest score, a need is lower than the bar. It outweighs all rounding.
+   */
+  private static final double ROUNDING = 1e-4;
+
+  /** A gap between ranges that costs more to carry along than a new window does. */
+  private static final int MAX_GAP_DOCS = 2048;
+
+  private static final int FIRST_WINDOW_MATCHES = 128;
+  private static final int WINDOW_GROWTH = 3;
+
+  private static final ThreadLocal<DocWindow> WINDOWS =
+      ThreadLocal.withInitial(() -> new DocWindow(0, DocWindow.MAX_DOCS));
+
+  private final SegmentView view;
+  private final Segment segment;
+  private final ShardSet shards;
+  private final int[] ranges;
+  private final @Nullable Matcher matcher;
+
+  private DocWindow window = WINDOWS.get();
+  private int range;
+  private int nextDoc;
+
+  public SegmentSearch(QueryPlan plan, SegmentView view, ShardSet shards) {
+    this.view = view;
+    this.shards = shards;
+    segment = view.segment();
+    ranges = segment.ranges(shards);
+    matcher =
+        ranges.length == 0
+            ? null
+            : plan.bind(new Clause.Scope(segment, ranges[0], ranges[ranges.length - 1]));
+  }
+
+  /** Moves to the next window, which then has its live documents. False if none can match. */
+  public boolean nextWindow() {
+    return nextWindow(DocWindow.MAX_DOCS);
+  }
+
+  /** The window. The caller may remove documents from it, and so narrow the other calls. */
+  public DocWindow window() {
+    return window;
+  }
+
+  /** Leaves exactly the matches in the window, and returns it. */
+  public DocWindow retainMatches() {
+    if (matcher != null) {
+      matcher.retainMatches(window);
+      segment.retainShards(window, shards);
+    }
+    return window;
+  }
+
+  /** The score of a document that matches. */
+  public float score(int doc) {
+    return matcher == null ? Matcher.NO_MATCH : matcher.score(doc);
+  }
+
+  /** How many documents match in the windows that are left. */
+  public long count() {
+    long count = 0;
+    while (nextWindow()) {
+      count += retainMatches().count();
+    }
+    return count;
+  }
+
+  /** Ranks one more window. False if nothing was left that could be a hit. */
+  public boolean rankNextWindow(TopScores top) {
+    if (matcher == null || matcher.maxScore < top.barScore()) {
+      return false;
+    }
+    // Nothing is pruned until the bar has risen, so the first windows are short.
+    long docs = FIRST_WINDOW_MATCHES * (segment.size() / Math.max(1, matcher.estimate) + 1);
+    docs = top.hasFloor() ? DocWindow.MAX_DOCS : Math.max(docs, WINDOW_GROWTH * top.searched);
+    if (!nextWindow((int) Math.min(DocWindow.MAX_DOCS, docs))) {
+      return false;
+    }
+    top.searched += window.to() - window.from();
+    rankWindow(top);
+    return true;
+  }
+
+  /** Offers the window's documents that may be hits, and leaves the window undefined. */
+  public void rankWindow(TopScores top) {
+    if (matcher == null || matcher.maxScore < top.barScore()) {
+      return;
+    }
+    matcher.narrow(window, top.barScore() - ROUNDING * matcher.maxScore);
+    segment.retainShards(window, shards);
+    for (int doc = window.next(window.from()); doc >= 0; ) {
+      if (matcher.maxScore == top.barScore() && !top.winsTie(segment, doc)) {
+        // Nothing here can do better than tie, and the ids that follow lose too.
+        doc = window.next(segment.endOfAscendingIds(doc));
+      } else {
+        top.offer(segment, doc, matcher.score(doc));
+        doc = window.next(doc + 1);
+      }
+    }
+  }
+
+  private boolean nextWindow(int maxDocs) {
+    if (matcher == null || range == ranges.length) {
+      return false;
+    }
+    int from = Math.max(nextDoc, ranges[range]);
+    int limit = (from & -Long.SIZE) + maxDocs;
+    int last = range;
+    while (last + 2 < ranges.length
+        && ranges[last + 2] < Math.min(limit, ranges[last + 1] + MAX_GAP_DOCS)) {
+      last += 2;
+    }
+    nextDoc = Math.min(limit, ranges[last + 1]);
+    window = WINDOWS.get();
+    window.cover(from, nextDoc);
+    window.clear();
+    for (int i = range; i <= last; i += 2) {
+      window.addRange(Math.max(from, ranges[i]), Math.min(nextDoc, ranges[i + 1]));
+    }
+    range = nextDoc == ranges[last + 1] ? last + 2 : last;
+    view.deletions().removeFrom(window);
+    return true;
+  }
+}

@@ -1,0 +1,134 @@
+package quillstone.engine.match;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.WildcardQuery;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.automaton.ByteRunAutomaton;
+import org.apache.lucene.util.automaton.Operations;
+import org.jspecify.annotations.Nullable;
+import quillstone.engine.segment.DocWindow;
+import quillstone.engine.segment.FieldIndex;
+import quillstone.engine.segment.Postings;
+import quillstone.engine.segment.TermCursor;
+import quillstone.model.search.Query;
+
+/**
+ * Any of a set of terms: those of a list, a pattern or a range. Their postings are joined in one
+ * bitmap. There is no limit on their number, so dead text cannot change an answer.
+ */
+record TermSetClause(Expansion expansion, float score, BooleanSupplier abandoned)
+    implements Clause.OnField {
+  /** Finds the postings of the terms, and calls {@code poll} now and then. */
+  interface Expansion {
+    void forEach(FieldIndex field, Runnable poll, Consumer<Postings> action);
+  }
+
+  private static final int TERMS_PER_POLL = 256;
+
+  /** No UTF-8 text has this byte, so it sorts after every term with the prefix before it. */
+  private static final byte AFTER_ALL = (byte) 0xFF;
+
+  static Expansion expand(Query.Terms query) {
+    List<BytesRef> terms = query.texts().stream().map(BytesRef::new).toList();
+    return (field, _, action) -> {
+      for (BytesRef term : terms) {
+        Postings postings = field.postings(term);
+        if (postings != null) {
+          action.accept(postings);
+        }
+      }
+    };
+  }
+
+  static Expansion expand(Query.TermRange query) {
+    BytesRef from =
+        query.from() == null ? new BytesRef() : bound(query.from(), !query.fromIncluded());
+    BytesRef to = query.to() == null ? null : bound(query.to(), query.toIncluded());
+    return between(from, to, _ -> true);
+  }
+
+  static Expansion expand(Query.Wildcard query) {
+    String pattern = query.pattern();
+    var literal = new StringBuilder();
+    int at = 0;
+    for (; at < pattern.length() && "*?".indexOf(pattern.charAt(at)) < 0; at++) {
+      at += pattern.charAt(at) == '\\' && at + 1 < pattern.length() ? 1 : 0;
+      literal.append(pattern.charAt(at));
+    }
+    var prefix = new BytesRef(literal);
+    if (pattern.substring(at).equals("*")) {
+      return between(prefix, append(prefix, AFTER_ALL), _ -> true);
+    }
+    var automaton =
+        new ByteRunAutomaton(
+            WildcardQuery.toAutomaton(
+                new Term(query.field(), pattern), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT));
+    return between(
+        prefix,
+        append(prefix, AFTER_ALL),
+        term -> automaton.run(term.bytes, term.offset, term.length));
+  }
+
+  @Override
+  public @Nullable Matcher bind(FieldIndex field, Clause.Scope scope) {
+    var union = new Union(scope);
+    expansion.forEach(field, this::poll, union);
+    return union.set == null ? null : new ConstantMatcher.OfSet(union.set, union.postings, score);
+  }
+
+  private void poll() {
+    if (abandoned.getAsBoolean()) {
+      throw new CancellationException();
+    }
+  }
+
+  private static Expansion between(BytesRef from, @Nullable BytesRef to, Predicate<BytesRef> fits) {
+    return (field, poll, action) -> {
+      TermCursor terms = field.terms(from, to);
+      for (int seen = 1; terms.next(); seen++) {
+        if (fits.test(terms.term())) {
+          action.accept(terms.postings());
+        }
+        if (seen % TERMS_PER_POLL == 0) {
+          poll.run();
+        }
+      }
+    };
+  }
+
+  /** The text, or the least bytes that sort after it. */
+  private static BytesRef bound(String text, boolean after) {
+    return after ? append(new BytesRef(text), (byte) 0) : new BytesRef(text);
+  }
+
+  private static BytesRef append(BytesRef text, byte last) {
+    byte[] bytes = Arrays.copyOf(text.bytes, text.length + 1);
+    bytes[text.length] = last;
+    return new BytesRef(bytes);
+  }
+
+  private static final class Union implements Consumer<Postings> {
+    private final Clause.Scope scope;
+    private @Nullable DocWindow set;
+    private long postings;
+
+    Union(Clause.Scope scope) {
+      this.scope = scope;
+    }
+
+    @Override
+    public void accept(Postings term) {
+      if (set == null) {
+        set = new DocWindow(scope.from(), scope.to());
+      }
+      term.addAllTo(set);
+      postings += term.size();
+    }
+  }
+}

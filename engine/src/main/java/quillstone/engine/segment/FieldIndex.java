@@ -1,0 +1,35 @@
+package quillstone.engine.segment;
+
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/** One field of one segment. A date or number has no terms, and a text has no column. */
+public interface FieldIndex {
+  /** The {@link #length} of a field in which the document has no value. */
+  int ABSENT = -1;
+
+  /** How many terms a text has, or how many different values any other field has. */
+  int length(int doc);
+
+  /** The length as BM25 sees it: see {@link ImpactScale#length}. */
+  int norm(int doc);
+
+  ImpactScale impactScale();
+
+  /** Null if no document has the term. */
+  @Nullable Postings postings(BytesRef term);
+
+  /** The terms from one, included, up to another or to the end, in any order. */
+  TermCursor terms(BytesRef from, @Nullable BytesRef to);
+
+  /** All terms, in the order of their bytes. */
+  TermCursor sortedTerms();
+
+  /** Whether both terms are so common that {@link #pair} knows where one follows the other. */
+  boolean hasPairs(BytesRef first, BytesRef second);
+
+  /** The postings, without positions, of one term right after another. Null if there are none. */
+  @Nullable Postings pair(BytesRef first, BytesRef second);
+
+  Column column();
+}

@@ -1,0 +1,19 @@
+package quillstone.engine.segment;
+
+/** The documents of a segment that have a number in some range. */
+public interface NumberRange {
+  /** About how many they are, and 0 only if there are none. */
+  int estimate();
+
+  boolean contains(int doc);
+
+  /**
+   * Removes most other documents from the window, at a cost that does not depend on their number.
+   */
+  default void narrow(DocWindow window) {}
+
+  /** Removes all other documents from the window. */
+  default void retain(DocWindow window) {
+    window.retainIf(this::contains);
+  }
+}

@@ -1,0 +1,82 @@
+package quillstone.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.ArrayList;
+import java.util.List;
+import quillstone.engine.analysis.DocumentAnalyzer;
+import quillstone.engine.buffer.WriteBuffer;
+import quillstone.engine.format.DocOrder;
+import quillstone.engine.format.MappedSegment;
+import quillstone.engine.format.SegmentWriter;
+import quillstone.engine.segment.Deletions;
+import quillstone.engine.segment.SegmentView;
+import quillstone.model.document.Action;
+import quillstone.model.document.Change;
+import quillstone.model.schema.Mapping;
+
+/** Segments in memory that take changes in order, and are flushed and merged when a test says. */
+public final class TestSegments {
+  private final Mapping mapping;
+  private final DocumentAnalyzer analyzer;
+  private final List<String> takenDown = new ArrayList<>();
+
+  /** The last is the write buffer's. */
+  private final List<SegmentView> views = new ArrayList<>();
+
+  private WriteBuffer buffer;
+
+  public TestSegments(Mapping mapping) {
+    this.mapping = mapping;
+    analyzer = new DocumentAnalyzer(mapping);
+    buffer = new WriteBuffer(mapping, null);
+    views.add(new SegmentView(buffer.snapshot(), Deletions.NONE));
+  }
+
+  public static MemorySegment write(Mapping mapping, List<SegmentView> sources) {
+    var bytes = new ByteArrayOutputStream();
+    try {
+      SegmentWriter.write(mapping, new DocOrder(sources, _ -> true), bytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return Arena.ofAuto().allocateFrom(ValueLayout.JAVA_BYTE, bytes.toByteArray());
+  }
+
+  public List<SegmentView> views() {
+    return List.copyOf(views);
+  }
+
+  public void apply(List<Change> changes) {
+    for (Change change : changes) {
+      byte[] id = change.key().id().getBytes(UTF_8);
+      views.replaceAll(
+          view -> {
+            int doc = view.segment().find(change.key().shard(), id);
+            return doc < 0 ? view : view.without(doc);
+          });
+      if (change.action() == Action.TAKEDOWN) {
+        takenDown.add(change.key().id());
+      } else if (change.action() == Action.PUT && !takenDown.contains(change.key().id())) {
+        buffer.add(change.key(), analyzer.analyze(change.body()));
+        views.add(new SegmentView(buffer.snapshot(), views.removeLast().deletions()));
+      }
+    }
+  }
+
+  /** Writes the write buffer and up to so many of the newest segments as one. */
+  public void flush(int merged) {
+    List<SegmentView> sources = views.subList(Math.max(0, views.size() - 1 - merged), views.size());
+    var segment = new MappedSegment(mapping, write(mapping, sources));
+    sources.clear();
+    buffer = new WriteBuffer(mapping, segment);
+    views.add(new SegmentView(segment, Deletions.NONE));
+    views.add(new SegmentView(buffer.snapshot(), Deletions.NONE));
+  }
+}
