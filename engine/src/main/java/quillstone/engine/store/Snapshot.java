@@ -1,0 +1,31 @@
+package quillstone.engine.store;
+
+import java.util.List;
+import quillstone.engine.segment.Segment;
+import quillstone.engine.segment.SegmentView;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.search.Statistics;
+
+/**
+ * All of a node's shards at one moment, with exactly one live version of each document. It never
+ * changes, and any thread may read it. Its files stay mapped until it is closed.
+ */
+public interface Snapshot extends AutoCloseable {
+  ShardSet held();
+
+  /** Written segments, largest first, and then write buffers. Only held shards have live ones. */
+  List<SegmentView> views();
+
+  /** What is stored of a document in one of the {@link #views}. */
+  StoredDocument document(Segment segment, int doc);
+
+  /** The live totals of a text or keyword field, which is given by its place in the mapping. */
+  Statistics.Field totals(int field, ShardSet shards);
+
+  /** For a caller that has it open: it must then be closed once more. */
+  Snapshot pinAgain();
+
+  /** Never blocks. */
+  @Override
+  void close();
+}

@@ -1,0 +1,18 @@
+package quillstone.engine.store;
+
+import quillstone.model.cluster.ShardSet;
+
+/** The store as searches see it. Thread-safe. */
+public interface SnapshotSource {
+  /**
+   * The latest snapshot, which the caller must close. It also has flushes and merges yield to
+   * searches for a while. It never blocks and reads no file.
+   */
+  Snapshot pin();
+
+  /** Has these shards' files verified soon, after a failure that damage could have caused. */
+  void suspect(ShardSet shards);
+
+  /** Called by a search thread before each turn. It blocks while an injected disk stall lasts. */
+  void awaitDisk();
+}

@@ -1,0 +1,14 @@
+package quillstone.engine.store;
+
+import quillstone.model.document.Version;
+
+/** What is kept of a document beside its terms. It is readable while its snapshot is open. */
+public interface StoredDocument {
+  Version version();
+
+  /** Its short members: see {@link Summary}. */
+  byte[] summary();
+
+  /** Reads and unpacks the whole source. */
+  byte[] body();
+}
