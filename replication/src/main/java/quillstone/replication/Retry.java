@@ -9,7 +9,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.model.runtime.Loop;
 
-/** Repeats a step on the disk that nothing can go on without, such as while the disk is full. */
+/**
+ * Repeats a step on the disk that nothing can go on without, such as while the disk is full. An
+ * {@link Error} stops the node instead.
+ */
 public final class Retry {
   private static final Logger LOG = LoggerFactory.getLogger(Retry.class);
   private static final long FIRST_PAUSE_NANOS = MILLISECONDS.toNanos(20);
@@ -32,6 +35,9 @@ public final class Retry {
         step.get(),
         _ -> then.run(),
         failure -> {
+          if (failure instanceof Error fatal) {
+            throw fatal;
+          }
           LOG.warn("{} failed, and will be tried again: {}", what, failure.toString());
           long nextPauseNanos = Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);
           loop.schedule(pauseNanos, () -> attempt(loop, what, step, then, nextPauseNanos));

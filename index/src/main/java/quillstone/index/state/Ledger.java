@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.apache.lucene.store.AlreadyClosedException;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.disk.Mask;
@@ -21,7 +24,8 @@ import quillstone.model.schema.Archive;
  * disk. Readers take no lock.
  *
  * <p>Invariant: a new version appears, and the one that it replaces is masked, in the same
- * snapshot. So no reader sees both, or neither.
+ * snapshot. So no reader sees both, or neither. A change that fails half way would break that, so
+ * it stops the node, and nothing is published after it.
  */
 public final class Ledger {
   private static final Row ABSENT = Row.deletion(Version.NONE);
@@ -42,6 +46,7 @@ public final class Ledger {
   private long sequence;
   private Epoch epoch = new Epoch();
   private boolean closed;
+  private @Nullable AssertionError broken;
   private volatile Snapshot published;
 
   /** The recent changes take up to {@code maxRecentBytes}, and the frozen ones as much again. */
@@ -77,15 +82,19 @@ public final class Ledger {
 
   /**
    * Keeps each of a few changes that is above the held version. It waits while the recent changes
-   * are full and the frozen ones not yet folded. A shard that is not held fails the call, but not
-   * the rest.
+   * are full and the frozen ones not yet folded, unless they are all deletion records. A shard that
+   * is not held fails the call, but not the rest.
    */
   public void apply(List<Prepared> changes) throws IOException, InterruptedException {
+    if (changes.stream().allMatch(change -> change.document() == null)) {
+      applyDeletions(changes);
+      return;
+    }
     derived.awaitRoom();
     Recent target;
     int[] documents;
     do {
-      target = awaitRoom();
+      target = awaitRoom(full -> true);
       documents = target.index(changes);
     } while (documents == null || !keepAll(changes, target, documents));
   }
@@ -95,9 +104,12 @@ public final class Ledger {
     if (frozen != null || recent.isEmpty()) {
       return;
     }
-    frozen = recent;
-    recent = new Recent(archive.mapping(), maxRecentBytes);
-    held.forEach(number -> shards[number] = shard(number).afterFreeze());
+    wholeOrFatal(
+        () -> {
+          frozen = recent;
+          recent = new Recent(archive.mapping(), maxRecentBytes);
+          held.forEach(number -> shards[number] = shard(number).afterFreeze());
+        });
     publish();
     onFrozen.run();
   }
@@ -113,7 +125,7 @@ public final class Ledger {
             .add(segment.rows().find(entry.id()));
       }
     }
-    folded.forEach(
+    BiConsumer<Integer, Segment> install =
         (number, segment) -> {
           // A shard that was dropped meanwhile has no frozen changes, even if it is held again.
           if (held.contains(number) && !shard(number).frozen().isEmpty()) {
@@ -123,7 +135,8 @@ public final class Ledger {
           } else {
             segment.release();
           }
-        });
+        };
+    wholeOrFatal(() -> folded.forEach(install));
     overtaken.clear();
     frozen = null;
     publish();
@@ -143,7 +156,8 @@ public final class Ledger {
 
   /** Starts to hold each shard that is not held yet. */
   public synchronized void add(List<Opened> added) {
-    hold(added.stream().filter(opened -> !held.contains(opened.shard().number())).toList());
+    List<Opened> unheld = added.stream().filter(o -> !held.contains(o.shard().number())).toList();
+    wholeOrFatal(() -> hold(unheld));
     publish();
   }
 
@@ -158,14 +172,17 @@ public final class Ledger {
   }
 
   public synchronized void remove(ShardSet numbers) {
-    publishWithout(forget(numbers));
+    wholeOrFatal(() -> publishWithout(forget(numbers)));
   }
 
   /** Holds the shard in place of whatever was held of it. */
   public synchronized void replace(Opened opened) {
-    List<Segment> departed = forget(ShardSet.of(opened.shard().number()));
-    hold(List.of(opened));
-    publishWithout(departed);
+    wholeOrFatal(
+        () -> {
+          List<Segment> departed = forget(ShardSet.of(opened.shard().number()));
+          hold(List.of(opened));
+          publishWithout(departed);
+        });
   }
 
   /** How near writes are to waiting for a fold: from 0 to 1. */
@@ -181,6 +198,14 @@ public final class Ledger {
   public synchronized void close() {
     closed = true;
     notifyAll();
+  }
+
+  /** Deletion records have room of their own, so that they wait for no fold of documents. */
+  private synchronized void applyDeletions(List<Prepared> changes)
+      throws IOException, InterruptedException {
+    int[] documents = new int[changes.size()];
+    Arrays.fill(documents, Entry.NO_DOCUMENT);
+    var _ = keepAll(changes, awaitRoom(Recent::isFullOfDeletions), documents);
   }
 
   /** Fails if the changes that the documents were indexed with have been frozen since. */
@@ -212,9 +237,13 @@ public final class Ledger {
     Shard shard = shard(change.key().shard());
     Place place = shard.locate(change.key().id(), sequence);
     Row old = place == null ? ABSENT : place.held().row();
-    if (!change.row().version().isAbove(old.version())) {
-      return;
+    if (change.row().version().isAbove(old.version())) {
+      wholeOrFatal(() -> keep(change, document, place, old));
     }
+  }
+
+  private void keep(Prepared change, int document, @Nullable Place place, Row old) {
+    Shard shard = shard(change.key().shard());
     Map<String, Entry> entries = shard.recent();
     String id = change.key().id();
     var kept = new Entry(change, document, ++sequence, entries.get(id));
@@ -234,12 +263,15 @@ public final class Ledger {
     derived.keep(change, old.live());
   }
 
-  private synchronized Recent awaitRoom() throws InterruptedException {
+  private synchronized Recent awaitRoom(Predicate<Recent> mustWaitIfFull)
+      throws InterruptedException {
     while (!closed && recent.fill() >= 1) {
       if (frozen == null) {
         freeze();
-      } else {
+      } else if (mustWaitIfFull.test(recent)) {
         wait();
+      } else {
+        break;
       }
     }
     if (closed) {
@@ -284,7 +316,27 @@ public final class Ledger {
     ended.leave();
   }
 
+  /** The thread's handler stops the node, whether or not anyone waits for this call. */
+  private void wholeOrFatal(Runnable change) {
+    requireUnbroken();
+    try {
+      change.run();
+    } catch (RuntimeException | Error e) {
+      broken = new AssertionError("a change to the index was left half made", e);
+      Thread thread = Thread.currentThread();
+      thread.getUncaughtExceptionHandler().uncaughtException(thread, broken);
+      throw broken;
+    }
+  }
+
+  private void requireUnbroken() {
+    if (broken != null) {
+      throw broken;
+    }
+  }
+
   private synchronized void publish() {
+    requireUnbroken();
     published = snapshot();
   }
 

@@ -65,6 +65,7 @@ public final class Recent {
   private Mask mask = Mask.NONE;
   private int kept;
   private long entryBytes;
+  private long deletionBytes;
 
   Recent(Mapping mapping, long maxBytes) {
     this.index = new RecentIndex(mapping);
@@ -89,12 +90,15 @@ public final class Recent {
   }
 
   void keep(Entry entry) {
-    entryBytes +=
+    long bytes =
         ENTRY_OVERHEAD_BYTES
             + 2L * entry.key().id().length()
             + entry.packedBody().length
             + entry.row().summary().length;
-    if (entry.document() != Entry.NO_DOCUMENT) {
+    entryBytes += bytes;
+    if (entry.document() == Entry.NO_DOCUMENT) {
+      deletionBytes += bytes;
+    } else {
       entries[entry.document()] = entry;
       tags[entry.document()] = ++kept << SHARD_BITS | entry.key().shard();
     }
@@ -104,6 +108,10 @@ public final class Recent {
     if (entry.document() != Entry.NO_DOCUMENT) {
       mask = mask.with(entry.document());
     }
+  }
+
+  boolean isFullOfDeletions() {
+    return deletionBytes >= maxBytes / 2;
   }
 
   boolean isEmpty() {
