@@ -1,8 +1,7 @@
 package quillstone.postings;
 
-import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import quillstone.model.runtime.MemoryPlan;
 import quillstone.postings.recent.RecentIndex;
 import quillstone.postings.segment.Segment;
 
@@ -39,16 +38,9 @@ public record PostingsSettings(
     }
   }
 
-  /**
-   * Takes up to three quarters of the memory that the heap leaves. Where nodes share a machine, the
-   * system property {@code quillstone.nodesOnMachine} says how many do. Their heaps may then add up
-   * to more than there is, but are seldom full, so each node is allowed a quarter of its share.
-   */
+  /** Takes the memory that this process has for an index. */
   public static PostingsSettings standard() {
-    long share =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
-            / Math.max(1, Integer.getInteger("quillstone.nodesOnMachine", 1));
-    return standard(Math.max(share / 4, (share - Runtime.getRuntime().maxMemory()) / 4 * 3));
+    return standard(MemoryPlan.ofThisProcess().indexBytes());
   }
 
   public static PostingsSettings standard(long maxBytes) {

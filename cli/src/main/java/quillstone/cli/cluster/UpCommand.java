@@ -15,6 +15,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import quillstone.model.runtime.MemoryPlan;
 
 /** Creates or restarts a cluster on this machine. */
 @Command(
@@ -42,8 +43,11 @@ final class UpCommand implements Callable<Integer> {
   @Option(names = "--port", paramLabel = "P", description = "The first of 2N ports.")
   int port = 9400;
 
-  @Option(names = "--heap", paramLabel = "SIZE", description = "Each node's Java heap.")
-  String heap = "2g";
+  @Option(
+      names = "--heap",
+      paramLabel = "SIZE",
+      description = "Each node's Java heap. By default 2g, or less where memory is short.")
+  @Nullable String heap;
 
   @Option(names = "--secure", description = "Use TLS and API keys, made in D/credentials.")
   boolean secure;
@@ -71,7 +75,7 @@ final class UpCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (!heap.matches("[1-9][0-9]*[mMgG]")) {
+    if (heap != null && !heap.matches("[1-9][0-9]*[mMgG]")) {
       throw new IllegalArgumentException("--heap takes a size such as 512m or 4g, not " + heap);
     }
     if (eraseWithinSeconds != null && eraseWithinSeconds < 1) {
@@ -130,7 +134,8 @@ final class UpCommand implements Callable<Integer> {
     if (secure) {
       ClusterFile.keyring(dir.path).createIfAbsent();
     }
-    new ClusterFile(ClusterFile.FORMAT, archive.collection, archive.shards, heap, List.of())
+    new ClusterFile(
+            ClusterFile.FORMAT, archive.collection, archive.shards, heapOrDefault(), List.of())
         .write(dir.path);
     try (var cluster = LocalCluster.open(dir.path)) {
       for (var place : places) {
@@ -141,6 +146,15 @@ final class UpCommand implements Callable<Integer> {
         cluster.set("mapping", "mapping.json");
       }
     }
+  }
+
+  /** Half of a node's share of the memory, between 512 MB and 2 GB. */
+  private String heapOrDefault() {
+    if (heap != null) {
+      return heap;
+    }
+    long megabytes = MemoryPlan.totalBytes() / nodes / 2 >> 20;
+    return megabytes >= 2048 ? "2g" : Math.max(512, megabytes) + "m";
   }
 
   /** Applies the options that may change at a restart, and refuses a change of the others. */
@@ -163,7 +177,7 @@ final class UpCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "the cluster in " + dir.path + " was created with another mapping");
     }
-    if (given("--heap")) {
+    if (heap != null) {
       cluster.setHeap(heap);
     }
     if (faults) {

@@ -49,7 +49,6 @@ public final class DemoCommand implements Callable<Integer> {
         at,
         "--shards=48",
         "--port=" + port,
-        "--heap=1g",
         "--erase-within-seconds=20",
         "--faults");
     show("Load the sample documents, which are all made up.", "load", at, samples.toString());
