@@ -7,7 +7,9 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -134,20 +136,34 @@ class ServerTest {
   }
 
   @Test
-  void shedsLargeBodiesPastTheBudgetAndGetsItBackFromADeadClient() throws IOException {
+  void largeBodiesPastTheBudgetWaitUntilADeadClientGivesItBack() throws IOException {
     try (var served =
         Served.ready(
             s -> new Settings(s.address(), null, s.authenticator(), 9, BUDGET, s.stall()))) {
       byte[] large = document(1, 600_000);
-      try (var stalled = served.connect()) {
-        stalled.sendHead("PUT /archive/_doc/1", large.length + 1L);
-        stalled.write(large);
-        awaitHeld(served, "requests", large.length);
-        assertThat(served.client.call("PUT /archive/_doc/2", large).status()).isEqualTo(429);
+      var answers = new ArrayList<CompletableFuture<Integer>>();
+      try (var stalled = served.connect();
+          var overdrawn = served.connect()) {
+        for (var client : List.of(stalled, overdrawn)) {
+          client.sendHead("PUT /archive/_doc/1", large.length + 1L);
+          client.write(large);
+          awaitHeld(served, "requests", large.length * (client == stalled ? 1L : 2L));
+        }
+        for (int i = 0; i < 4; i++) {
+          answers.add(
+              CompletableFuture.supplyAsync(() -> put(served, large), Thread::startVirtualThread));
+        }
+        await().until(() -> gauge(served, "quillstone.http.uploads.waiting") == 4);
+
+        assertThat(gauge(served, "quillstone.http.bytes.in.flight"))
+            .isLessThan(2.0 * large.length + 4 * (128 << 10));
         assertThat(served.client.call("POST /archive/_takedown/3").status()).isEqualTo(200);
+        String takedowns = "{'takedown':{'_id':'3'}}\n".repeat(1_000);
+        assertThat(served.client.call("POST /archive/_bulk", takedowns).status()).isEqualTo(200);
+        assertThat(answers).noneMatch(CompletableFuture::isDone);
       }
+      assertThat(answers).map(CompletableFuture::join).isSubsetOf(200, 201);
       awaitHeld(served, "requests", 0);
-      assertThat(served.client.call("PUT /archive/_doc/2", large).status()).isEqualTo(201);
 
       assertThat(served.client.call("POST /archive/_mget", "{'ids':[2,2]}").reason())
           .contains("ask for fewer");
@@ -155,6 +171,34 @@ class ServerTest {
       awaitHeld(served, "requests", 0);
       awaitHeld(served, "responses", 0);
     }
+  }
+
+  @Test
+  void manyBodiesThatEachNearlyFillTheBudgetAreAllTaken() throws IOException {
+    try (var served =
+        Served.ready(
+            s -> new Settings(s.address(), null, s.authenticator(), 9, BUDGET, s.stall()))) {
+      byte[] large = document(1, BUDGET - 1_000);
+      var answers = new ArrayList<CompletableFuture<Integer>>();
+      for (int i = 0; i < 8; i++) {
+        answers.add(
+            CompletableFuture.supplyAsync(() -> put(served, large), Thread::startVirtualThread));
+      }
+      assertThat(answers).map(CompletableFuture::join).isSubsetOf(200, 201);
+      awaitHeld(served, "requests", 0);
+    }
+  }
+
+  private static int put(Served served, byte[] source) {
+    try (var client = served.connect()) {
+      return client.call("PUT /archive/_doc/2", source).status();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static double gauge(Served served, String name) {
+    return served.meters.get(name).tag("of", "requests").gauge().value();
   }
 
   @Test

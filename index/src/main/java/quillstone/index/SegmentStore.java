@@ -21,6 +21,7 @@ import quillstone.index.state.Snapshot;
 import quillstone.index.upkeep.Upkeep;
 import quillstone.index.upkeep.Workers;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Head;
 import quillstone.model.document.Key;
@@ -53,6 +54,7 @@ final class SegmentStore implements ShardStore, AutoCloseable {
   private final Upkeep upkeep;
   private final Workers writers;
   private final Workers largeWriter = new Workers("index-apply-large", 1);
+  private final Workers remover = new Workers("index-mask", 1);
   private final Workers readers = new Workers("index-read", READ_THREADS);
 
   private final Workers copier = new Workers("index-copy", 1);
@@ -100,13 +102,14 @@ final class SegmentStore implements ShardStore, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> apply(List<Change> changes) {
+    boolean onlyRemoves = changes.stream().allMatch(change -> change.action() != Action.PUT);
     var pieces = new ArrayList<CompletableFuture<Void>>();
     for (int from = 0, to = 0; from < changes.size(); from = to) {
       long bytes = 0;
       while (to < Math.min(changes.size(), from + PIECE_CHANGES) && bytes < PIECE_BYTES) {
         bytes += changes.get(to++).body().length;
       }
-      Workers threads = bytes > LARGE_PIECE_BYTES ? largeWriter : writers;
+      Workers threads = onlyRemoves ? remover : bytes > LARGE_PIECE_BYTES ? largeWriter : writers;
       List<Change> piece = List.copyOf(changes.subList(from, to));
       pieces.add(
           watched(
@@ -199,6 +202,7 @@ final class SegmentStore implements ShardStore, AutoCloseable {
     copier.close();
     writers.close();
     largeWriter.close();
+    remover.close();
     readers.close();
   }
 

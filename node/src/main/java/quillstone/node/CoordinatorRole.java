@@ -35,7 +35,7 @@ final class CoordinatorRole {
       Machine machine, ControlClient controllers, Archive archive, Duration eraseWithin) {
     var network = machine.network();
     var metrics = machine.metrics();
-    var settings = ReplicationSettings.DEFAULT;
+    var settings = ReplicationSettings.forHeap(Runtime.getRuntime().maxMemory());
     Loop writes = machine.newLoop("writes");
     var documents = Coordinator.start(writes, network, controllers, settings, metrics);
     var searches =

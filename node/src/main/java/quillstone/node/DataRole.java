@@ -35,7 +35,13 @@ final class DataRole {
     var log = machine.disk(machine.folder().log());
     var replica =
         Replica.start(
-            loop, network, log, index.store(), controllers, ReplicationSettings.DEFAULT, metrics);
+            loop,
+            network,
+            log,
+            index.store(),
+            controllers,
+            ReplicationSettings.forHeap(Runtime.getRuntime().maxMemory()),
+            metrics);
     controllers.explainWaitsWith(
         () ->
             Stream.concat(replica.status().waits().stream(), replica.status().alarms().stream())

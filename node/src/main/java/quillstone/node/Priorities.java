@@ -35,7 +35,7 @@ final class Priorities {
   private static final int BY_ID = 0;
 
   /** Work that a request waits for gets a third of a loop's share. */
-  private static final Pattern WORK = Pattern.compile("index-(search|apply)|C2 Compiler");
+  private static final Pattern WORK = Pattern.compile("index-(search|apply)|http-bulk|C2 Compiler");
 
   private static final int WORK_NICENESS = 5;
 

@@ -10,10 +10,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param pageSize the ids in one message
  * @param lingerNanos how long a busy coordinator gathers writes into a batch
  * @param graceNanos how long the third replica gets, beyond the time that the first two took
- * @param coordinatorBytes the requests that a coordinator holds before it refuses more
+ * @param coordinatorBytes the calls with puts that a coordinator holds before it refuses more.
+ *     Reads have as much again, and so do calls with only deletes and takedowns.
+ * @param windowBytes how much of the large calls a coordinator has under way to the same three
+ *     nodes
  * @param evidenceNanos how long a batch of queries waits for the controllers
  * @param clockSlots the logical clocks of a node, among which ids are spread
- * @param intakeBytes the changes waiting for a node's log and index before it refuses more
+ * @param intakeBytes the puts waiting for a node's log and index before it refuses more. Deletes
+ *     and takedowns have as much again.
  * @param recentChanges how many of the latest changes a node knows without asking its index
  * @param historyBytes the memory for the log's ids and versions, which peers follow
  * @param checkpointBytes the size of a log segment, at which the index is checkpointed
@@ -28,6 +32,7 @@ public record ReplicationSettings(
     long lingerNanos,
     long graceNanos,
     long coordinatorBytes,
+    long windowBytes,
     long evidenceNanos,
     int clockSlots,
     long intakeBytes,
@@ -47,6 +52,7 @@ public record ReplicationSettings(
           /* lingerNanos= */ MILLISECONDS.toNanos(4),
           /* graceNanos= */ MILLISECONDS.toNanos(6),
           /* coordinatorBytes= */ 256L * MIB,
+          /* windowBytes= */ MIB,
           /* evidenceNanos= */ MILLISECONDS.toNanos(25),
           /* clockSlots= */ 65_536,
           /* intakeBytes= */ 48L * MIB,
@@ -60,13 +66,36 @@ public record ReplicationSettings(
 
   /** With no time to wait for the controllers, every proof is by a peer. */
   public ReplicationSettings withEvidenceNanos(long nanos) {
+    return with(coordinatorBytes, nanos, intakeBytes, historyBytes);
+  }
+
+  /**
+   * The default, with its memory in proportion to the heap. A coordinator may hold more than the
+   * HTTP server lets in, so that a sender is made to wait before it would be refused.
+   */
+  public static ReplicationSettings forHeap(long heapBytes) {
+    return DEFAULT.with(
+        heapBytes / 4,
+        DEFAULT.evidenceNanos,
+        Math.min(heapBytes / 64, DEFAULT.intakeBytes),
+        Math.min(heapBytes / 32, DEFAULT.historyBytes));
+  }
+
+  /** A call that holds more than this is large, and goes through a window. */
+  public long largeCallBytes() {
+    return windowBytes / 32;
+  }
+
+  private ReplicationSettings with(
+      long coordinatorBytes, long evidenceNanos, long intakeBytes, long historyBytes) {
     return new ReplicationSettings(
         batchBytes,
         pageSize,
         lingerNanos,
         graceNanos,
         coordinatorBytes,
-        nanos,
+        windowBytes,
+        evidenceNanos,
         clockSlots,
         intakeBytes,
         recentChanges,

@@ -50,6 +50,7 @@ final class Trio {
           /* lingerNanos= */ 4 * MILLIS,
           /* graceNanos= */ 12 * MILLIS,
           /* coordinatorBytes= */ 1_000_000,
+          /* windowBytes= */ 1 << 20,
           /* evidenceNanos= */ 25 * MILLIS,
           /* clockSlots= */ 64,
           /* intakeBytes= */ 100_000,

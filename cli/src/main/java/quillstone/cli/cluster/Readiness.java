@@ -26,12 +26,19 @@ final class Readiness {
     this.started = started;
   }
 
-  /** Returns once every node is warm and every replica serves. Fails if a node exits first. */
+  /**
+   * Returns once every replica serves and every coordinator has kept the deadline. Fails if a node
+   * exits first.
+   */
   void await(ClusterFile cluster) throws IOException, InterruptedException {
     for (ClusterFile.Entry node : cluster.nodes()) {
       await(URI.create(node.http()), "/");
     }
     await(cluster.coordinators().getFirst(), "/_cluster/health?wait_for_status=green&timeout=1s");
+    // A coordinator may have ended its own rehearsal before the last data node had started.
+    for (URI coordinator : cluster.coordinators()) {
+      await(coordinator, "/_search?size=1&_source=false&allow_partial_search_results=false");
+    }
   }
 
   private void await(URI node, String target) throws IOException, InterruptedException {

@@ -55,16 +55,22 @@ public final class BulkApi {
         writes.add(valid.write());
       }
     }
-    long timeoutNanos = Timeouts.remainingNanos(request, items.size());
-    CompletableFuture<List<Outcome>> outcomes =
-        writes.isEmpty()
-            ? CompletableFuture.completedFuture(List.of())
-            : documents.write(writes, timeoutNanos);
+    CompletableFuture<List<Outcome>> outcomes = submit(request, writes);
     long arrivalNanos = request.arrivalNanos();
     return outcomes.thenApply(
         done ->
             Response.json(200, json -> write(json, rows(items, done.iterator()), arrivalNanos))
                 .expecting(ITEM_RESPONSE_BYTES * items.size()));
+  }
+
+  /** A bulk that names no timeout waits for as long as the cluster is getting on with the load. */
+  private CompletableFuture<List<Outcome>> submit(Request request, List<Write> writes) {
+    if (writes.isEmpty()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    return request.parameters().text("timeout") == null
+        ? documents.load(writes, Timeouts.patienceNanos(request, writes.size()))
+        : documents.write(writes, Timeouts.remainingNanos(request, writes.size()));
   }
 
   private List<Row> rows(List<Item> items, Iterator<Outcome> outcomes) {

@@ -15,14 +15,23 @@ public final class Timeouts {
 
   /** What is left of the request's timeout. If nothing is, the request is refused untried. */
   public static long remainingNanos(Request request, int items) {
-    // A second more for each whole MiB and each 2,000 items, or large loads would end in 500s.
-    Duration ifAbsent = BASE.plusSeconds((request.body().length >> 20) + items / 2000L);
-    long timeoutNanos = request.parameters().timeout(ifAbsent).toNanos();
+    long timeoutNanos = request.parameters().timeout(byDefault(request, items)).toNanos();
     long spentNanos = System.nanoTime() - request.arrivalNanos();
     long remainingNanos = timeoutNanos - timeoutNanos / MARGIN_DIVISOR - spentNanos;
     if (remainingNanos <= 0) {
       throw ApiException.overloaded("the timeout passed before the request could begin");
     }
     return remainingNanos;
+  }
+
+  /** How long a request that names no timeout may go without progress. */
+  static long patienceNanos(Request request, int items) {
+    long timeoutNanos = byDefault(request, items).toNanos();
+    return timeoutNanos - timeoutNanos / MARGIN_DIVISOR;
+  }
+
+  /** A second more for each whole MiB and each 2,000 items. */
+  private static Duration byDefault(Request request, int items) {
+    return BASE.plusSeconds((request.body().length >> 20) + items / 2000L);
   }
 }

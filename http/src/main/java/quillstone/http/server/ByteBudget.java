@@ -4,7 +4,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Bounds the memory that large bodies hold at once. Thread-safe. */
+/** Bounds the memory that large responses hold at once. Thread-safe. */
 final class ByteBudget {
   private final String what;
   private final long capacity;

@@ -38,7 +38,7 @@ final class Call {
     this.arrivalNanos = arrivalNanos;
     this.channel = channel;
     this.resources = resources;
-    this.workers = resources.workers(pass.route());
+    this.workers = resources.workers(pass.route(), upload);
     this.onReply = onReply;
   }
 

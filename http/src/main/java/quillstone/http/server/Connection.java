@@ -20,6 +20,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,7 +83,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     // Not at once: this event can fire from inside a write.
-    channel.eventLoop().execute(this::advance);
+    advanceLater();
   }
 
   @Override
@@ -96,7 +97,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof IdleStateEvent idle) {
       stalls = idle.isFirst() ? 1 : stalls + 1;
-      boolean working = unanswered.stream().anyMatch(next -> next.stage instanceof Running);
+      boolean working =
+          awaitsRoom() || unanswered.stream().anyMatch(next -> next.stage instanceof Running);
       // The socket's buffer can hold more than a slow client reads in one stall.
       boolean reading = !channel.isWritable() && arrivalClock.sentWithin(stall);
       boolean stuck = incoming != null || !channel.isWritable() || stalls >= IDLE_STALLS;
@@ -136,7 +138,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     try {
       HeadCheck.Pass pass = headCheck.admit(head);
       int limitBytes = pass.route().maxBodyBytes();
-      return new Receiving(pass, new Upload(head, limitBytes, resources.requestBytes));
+      return new Receiving(pass, new Upload(head, limitBytes, resources, this::advanceLater));
     } catch (ApiException refusal) {
       return refused(refusal);
     }
@@ -152,7 +154,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     exchange.awaitsContinue = false;
     if (exchange.stage instanceof Receiving(HeadCheck.Pass pass, Upload upload)) {
       try {
-        upload.add(content.content());
+        upload.add(content.content(), last);
         if (last) {
           exchange.stage = new Waiting(pass, upload, arrivalClock.nanos());
         }
@@ -191,6 +193,21 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     return new Answered(new Call.Reply(renderer.render(Renderer.responseTo(refusal)), 0));
   }
 
+  private void advanceLater() {
+    try {
+      channel.eventLoop().execute(this::advance);
+    } catch (RejectedExecutionException _) {
+      // The node is stopping, and the connection is closed with it.
+    }
+  }
+
+  /** Whether the body that is arriving is left in the socket, which makes its sender wait. */
+  private boolean awaitsRoom() {
+    return incoming != null
+        && incoming.stage instanceof Receiving receiving
+        && receiving.upload().mustWait();
+  }
+
   /** A call may answer while it is being started. That asks for another pass, not a nested one. */
   private void advance() {
     advanceAgain = true;
@@ -219,7 +236,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (!closing && channel.isWritable()) {
       startWhatMayRun();
     }
-    channel.config().setAutoRead(unanswered.size() <= Limits.PIPELINE_DEPTH);
+    channel.config().setAutoRead(unanswered.size() <= Limits.PIPELINE_DEPTH && !awaitsRoom());
   }
 
   /** Writes what the oldest exchange has to say, and tells whether there was anything. */

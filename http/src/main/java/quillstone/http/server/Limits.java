@@ -17,6 +17,12 @@ public final class Limits {
    */
   static final int SMALL_REQUEST_BYTES = 16 << 10;
 
+  /**
+   * A body that costs no more than this has a budget and workers apart from larger ones, so that a
+   * long search or a list of takedowns waits for no large bulk.
+   */
+  static final int MODEST_REQUEST_BYTES = 512 << 10;
+
   /** The largest response that is written on an event loop. */
   static final int SMALL_RESPONSE_BYTES = 256 << 10;
 

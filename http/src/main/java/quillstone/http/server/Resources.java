@@ -10,7 +10,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** What a server's connections share. Thread-safe. */
 final class Resources implements AutoCloseable {
-  final ByteBudget requestBytes;
+  final UploadBudget modestUploads;
+  final UploadBudget largeUploads;
   final ByteBudget responseBytes;
 
   /** Requests whose handlers have begun, and whose answers are not yet ready to send. */
@@ -20,23 +21,29 @@ final class Resources implements AutoCloseable {
   final Counter turnedAway;
 
   private final ThreadPoolExecutor readers = pool("http-read-", 4);
-  private final ThreadPoolExecutor writers = pool("http-write-", 6);
+  private final ThreadPoolExecutor writers = pool("http-write-", 4);
+  private final ThreadPoolExecutor bulkWriters = pool("http-bulk-", 4);
 
   Resources(long bytesInFlight, MeterRegistry meters) {
-    requestBytes = new ByteBudget("requests", bytesInFlight, meters);
+    modestUploads = new UploadBudget("modest requests", bytesInFlight / 4, meters);
+    largeUploads = new UploadBudget("requests", bytesInFlight, meters);
     responseBytes = new ByteBudget("responses", bytesInFlight, meters);
     turnedAway = meters.counter("quillstone.http.turned.away");
     meters.gauge("quillstone.http.running", running);
   }
 
-  Executor workers(Route route) {
-    return route.isSafe() ? readers : writers;
+  Executor workers(Route route, Upload upload) {
+    if (route.isSafe()) {
+      return readers;
+    }
+    return upload.isModest() ? writers : bulkWriters;
   }
 
   @Override
   public void close() {
     readers.shutdown();
     writers.shutdown();
+    bulkWriters.shutdown();
   }
 
   /** Its queue is bounded by the connections and their pipeline depth. Idle threads end. */

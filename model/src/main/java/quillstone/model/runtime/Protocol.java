@@ -7,8 +7,10 @@ import quillstone.model.wire.Codec;
  *
  * @param id unique among protocols: 1 to 19 control, 20 to 39 replication, 40 to 59 search, 60 to
  *     79 administration
+ * @param urgent whether its messages are small and must wait behind no large one, whatever they
+ *     carry
  */
-public record Protocol<M>(int id, Traffic traffic, Codec<M> codec) {
+public record Protocol<M>(int id, Traffic traffic, Codec<M> codec, boolean urgent) {
   /**
    * What a protocol carries. Large messages get their own connection, so that they delay no query.
    */
@@ -21,6 +23,10 @@ public record Protocol<M>(int id, Traffic traffic, Codec<M> codec) {
     CHANGES,
     /** Anything else that may be large, such as documents read for a GET. */
     BULK
+  }
+
+  public Protocol(int id, Traffic traffic, Codec<M> codec) {
+    this(id, traffic, codec, traffic == Traffic.CONTROL);
   }
 
   public Protocol {

@@ -31,7 +31,16 @@ public interface ShardStore {
   /** Durably forgets these shards and removes their files. */
   CompletableFuture<Void> drop(ShardSet shards);
 
-  /** Keeps each change that is above the held version. Completes once all are searchable. */
+  /**
+   * Keeps each change that is above the held version. Completes once all are searchable.
+   *
+   * <p>A call with only deletes and takedowns waits for no put of another call: not for its
+   * analysis, nor for room that it needs. A call with puts may wait for as long as the store needs
+   * to stay within its memory, and that is what slows a load down.
+   *
+   * <p>A call that fails with an exception has applied each change whole or not at all, and is made
+   * again. One that fails with an {@link Error} stops the node.
+   */
   CompletableFuture<Void> apply(List<Change> changes);
 
   /** The head of each key, in order: {@link Head#absent} for an id never written. */

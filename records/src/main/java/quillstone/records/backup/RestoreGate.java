@@ -40,6 +40,13 @@ public record RestoreGate(Documents documents, Controllers controllers) implemen
   }
 
   @Override
+  public CompletableFuture<List<Outcome>> load(List<Write> writes, long patienceNanos) {
+    return controllers.state().restoring()
+        ? write(writes, patienceNanos)
+        : documents.load(writes, patienceNanos);
+  }
+
+  @Override
   public CompletableFuture<List<Outcome>> get(List<String> ids, long timeoutNanos) {
     return documents.get(ids, timeoutNanos);
   }

@@ -20,9 +20,16 @@ final class Batcher<T> {
   /** Items of one group, few enough for one message. */
   record Batch<T>(Group group, Scope scope, List<T> items) {}
 
-  /** A step of the protocol, and what it needs to know of its items. */
+  /**
+   * A step of the protocol, and what it needs to know of its items.
+   *
+   * @param batchBytes a batch ends with the item that brings it to this size
+   */
   record Step<T>(
-      Function<T, Operation> operation, ToIntFunction<T> bytes, Consumer<Batch<T>> start) {}
+      Function<T, Operation> operation,
+      ToIntFunction<T> bytes,
+      long batchBytes,
+      Consumer<Batch<T>> start) {}
 
   private final Loop loop;
   private final Placement placement;
@@ -73,9 +80,7 @@ final class Batcher<T> {
     for (int from = 0, to = 0; from < items.size(); from = to) {
       var shards = new BitSet();
       long bytes = 0;
-      while (to < items.size()
-          && to - from < settings.pageSize()
-          && bytes < settings.batchBytes()) {
+      while (to < items.size() && to - from < settings.pageSize() && bytes < step.batchBytes) {
         T item = items.get(to++);
         bytes += step.bytes.applyAsInt(item);
         shards.set(step.operation.apply(item).key().shard());

@@ -1,10 +1,15 @@
 package quillstone.replication.coordinator;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import quillstone.control.Controllers;
+import quillstone.model.document.Action;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
@@ -12,19 +17,27 @@ import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 import quillstone.replication.ReplicationSettings;
+import quillstone.replication.message.Request.Intent;
 
 /** Admits clients' writes and reads, up to a limit, and hands them to the loop. */
 public final class Coordinator implements Documents {
   private final Loop loop;
   private final int shardCount;
-  private final Allowance allowance;
+  private final long largeCallBytes;
+
+  /** One for each kind of call, so that no load leaves a takedown or a read without room. */
+  private final Map<Intent, Allowance> allowances = new EnumMap<>(Intent.class);
+
   private final CompletableFuture<Quorums> quorums;
 
   private Coordinator(
       Loop loop, int shardCount, ReplicationSettings settings, Supplier<Quorums> onLoop) {
     this.loop = loop;
     this.shardCount = shardCount;
-    this.allowance = new Allowance(settings.coordinatorBytes());
+    this.largeCallBytes = settings.largeCallBytes();
+    for (Intent intent : Intent.values()) {
+      allowances.put(intent, new Allowance(settings.coordinatorBytes()));
+    }
     this.quorums = new CompletableFuture<>();
     loop.execute(() -> quorums.complete(onLoop.get()));
   }
@@ -42,23 +55,47 @@ public final class Coordinator implements Documents {
             controllers.state().archive().shardCount(),
             settings,
             () -> new Quorums(loop, network, controllers, settings, meters));
-    meters.gauge("quillstone.coordinator.held.bytes", coordinator.allowance, Allowance::heldBytes);
+    meters.gauge("quillstone.coordinator.held.bytes", coordinator, Coordinator::heldBytes);
     return coordinator;
   }
 
   @Override
   public CompletableFuture<List<Outcome>> write(List<Write> writes, long timeoutNanos) {
-    return admit(Errand.toWrite(writes, shardCount, allowance, new Deadline(loop, timeoutNanos)));
+    return write(writes, new Deadline(loop, timeoutNanos, /* patient= */ false));
+  }
+
+  @Override
+  public CompletableFuture<List<Outcome>> load(List<Write> writes, long patienceNanos) {
+    return write(writes, new Deadline(loop, patienceNanos, /* patient= */ true));
   }
 
   @Override
   public CompletableFuture<List<Outcome>> get(List<String> ids, long timeoutNanos) {
-    return admit(Errand.toRead(ids, shardCount, allowance, new Deadline(loop, timeoutNanos)));
+    var deadline = new Deadline(loop, timeoutNanos, /* patient= */ false);
+    return admit(Errand.toRead(ids, shardCount, allowance(Intent.READ), deadline), Quorums::survey);
   }
 
-  private CompletableFuture<List<Outcome>> admit(Errand errand) {
+  private CompletableFuture<List<Outcome>> write(List<Write> writes, Deadline deadline) {
+    boolean anyPut = writes.stream().anyMatch(write -> write.action() == Action.PUT);
+    var errand =
+        Errand.toWrite(
+            writes, shardCount, allowance(anyPut ? Intent.PUT : Intent.REMOVE), deadline);
+    return admit(
+        errand, errand.requestBytes() > largeCallBytes ? Quorums::enqueue : Quorums::survey);
+  }
+
+  private Allowance allowance(Intent intent) {
+    return Objects.requireNonNull(allowances.get(intent));
+  }
+
+  private long heldBytes() {
+    return allowances.values().stream().mapToLong(Allowance::heldBytes).sum();
+  }
+
+  private CompletableFuture<List<Outcome>> admit(
+      Errand errand, BiConsumer<Quorums, Operation> begin) {
     if (errand.admit()) {
-      loop.execute(() -> errand.start(loop, quorums.resultNow()::survey));
+      loop.execute(() -> errand.start(loop, next -> begin.accept(quorums.resultNow(), next)));
     } else {
       errand.giveUp();
     }

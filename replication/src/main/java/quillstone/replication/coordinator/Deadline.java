@@ -1,17 +1,32 @@
 package quillstone.replication.coordinator;
 
+import java.util.concurrent.TimeUnit;
 import quillstone.model.runtime.Loop;
 
-/** The time that a client has allowed. */
+/** The time that a client has allowed. A patient client counts only the time without progress. */
 final class Deadline {
-  private final Loop loop;
-  private final long startNanos;
-  private final long timeoutNanos;
+  /** Progress extends no call that is older than this. */
+  private static final long LONGEST_NANOS = TimeUnit.MINUTES.toNanos(5);
 
-  Deadline(Loop loop, long timeoutNanos) {
+  private final Loop loop;
+  private final long calledNanos;
+  private final long timeoutNanos;
+  private final boolean patient;
+  private long startNanos;
+
+  Deadline(Loop loop, long timeoutNanos, boolean patient) {
     this.loop = loop;
-    this.startNanos = loop.nanos();
+    this.calledNanos = loop.nanos();
+    this.startNanos = calledNanos;
     this.timeoutNanos = timeoutNanos;
+    this.patient = patient;
+  }
+
+  /** Notes progress. */
+  void extend() {
+    if (patient && loop.nanos() - calledNanos < LONGEST_NANOS) {
+      startNanos = loop.nanos();
+    }
   }
 
   /** The time until this share of the timeout is spent, which is negative once it has been. */

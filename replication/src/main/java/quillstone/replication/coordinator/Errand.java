@@ -92,6 +92,10 @@ final class Errand {
     return room;
   }
 
+  long requestBytes() {
+    return requestBytes;
+  }
+
   Deadline deadline() {
     return deadline;
   }
@@ -102,14 +106,29 @@ final class Errand {
 
   void start(Loop loop, Consumer<Operation> begin) {
     this.begin = begin;
-    timer = loop.schedule(Math.max(0, deadline.nanosUntil(ANSWER_BY)), this::giveUp);
+    awaitDeadline(loop);
     firstOfEachId.forEach(begin);
     answerIfComplete();
+  }
+
+  private void awaitDeadline(Loop loop) {
+    timer =
+        loop.schedule(
+            Math.max(0, deadline.nanosUntil(ANSWER_BY)),
+            () -> {
+              if (deadline.hasSpent(ANSWER_BY)) {
+                giveUp();
+              } else {
+                awaitDeadline(loop);
+              }
+            });
   }
 
   /** Ends every operation that has not ended. */
   void giveUp() {
     begin = _ -> {};
+    // First, since the operations that tell why a window is stuck may be about to end.
+    operations.forEach(Operation::noteWhyItWaits);
     operations.forEach(Operation::giveUp);
     answerIfComplete();
   }

@@ -25,10 +25,14 @@ final class Grace {
 
   /** Runs the task once waiting for the seat's reply is no longer worth while. */
   Loop.Timer after(Seat third, long askedNanos, Runnable task) {
+    return after(third, askedNanos, 0, task);
+  }
+
+  /** The same, where a mark would cost so much that a live replica gets {@code leastNanos}. */
+  Loop.Timer after(Seat third, long askedNanos, long leastNanos, Runnable task) {
     boolean silent = missesInARow.getOrDefault(third.node(), 0) >= MISSES_OF_THE_SILENT;
-    long tookNanos = loop.nanos() - askedNanos;
-    long waitNanos =
-        silent || !third.serving() ? 0 : Math.min(graceNanos + tookNanos, MAX_GRACES * graceNanos);
+    long usualNanos = Math.min(graceNanos + loop.nanos() - askedNanos, MAX_GRACES * graceNanos);
+    long waitNanos = silent || !third.serving() ? 0 : Math.max(leastNanos, usualNanos);
     return loop.schedule(
         waitNanos,
         () -> {
@@ -37,7 +41,7 @@ final class Grace {
         });
   }
 
-  /** The node has stored something, if perhaps too late. */
+  /** The node has stored something, if perhaps too late, or says that it is about to. */
   void keptUp(NodeId node) {
     missesInARow.remove(node);
   }

@@ -27,6 +27,7 @@ final class Operation {
   private final Key key;
   private Item last;
   private @Nullable Operation next;
+  private BulkWindows.@Nullable Window window;
   private Reason obstacle = Reason.OVERLOADED;
   private int surveys;
   private boolean exposed;
@@ -58,6 +59,10 @@ final class Operation {
     return key;
   }
 
+  Errand errand() {
+    return errand;
+  }
+
   Deadline deadline() {
     return errand.deadline();
   }
@@ -75,6 +80,38 @@ final class Operation {
 
   int bodyBytes() {
     return last.write == null ? 0 : last.write.body().length;
+  }
+
+  int heldBytes() {
+    return OVERHEAD_BYTES + bodyBytes();
+  }
+
+  void enter(BulkWindows.Window window) {
+    this.window = window;
+  }
+
+  /** Whether it is part of a large call. */
+  boolean isBulk() {
+    return window != null;
+  }
+
+  /** A majority has finished it, or says that it is working on it. */
+  void progressed() {
+    deadline().extend();
+    if (window != null) {
+      window.progressed();
+    }
+  }
+
+  /** If its turn has not come, it takes the reason from the operations ahead of it. */
+  void noteWhyItWaits() {
+    if (!done && window != null && surveys == 0) {
+      obstacle = window.obstacle();
+    }
+  }
+
+  Reason obstacle() {
+    return obstacle;
   }
 
   /** Accounts for a body that was read, and refuses the operation if there is no room for it. */
@@ -182,6 +219,7 @@ final class Operation {
             item.index,
             new Outcome.Written(new Head(key, version, isPut(item)), liveBefore, receipt));
       }
+      progressed();
       end();
     }
   }
@@ -215,6 +253,9 @@ final class Operation {
 
   private void end() {
     done = true;
+    if (window != null) {
+      window.ended(this);
+    }
     errand.finished(next);
   }
 

@@ -17,6 +17,9 @@ import quillstone.replication.message.Request.Intent;
 
 /** What the steps of all operations share, and the way from one step to the next. */
 final class Quorums {
+  /** So that some of a window is being indexed while the rest travels. */
+  private static final int BATCHES_PER_WINDOW = 4;
+
   final Loop loop;
   final Exchanges exchanges;
   final Grace grace;
@@ -24,7 +27,8 @@ final class Quorums {
 
   private final long lingerNanos;
   private final Map<Intent, Batcher<Operation>> surveys = new EnumMap<>(Intent.class);
-  private final Batcher<Storing.Item> stores;
+  private final Map<Storing.Kind, Batcher<Storing.Item>> stores = new EnumMap<>(Storing.Kind.class);
+  private final BulkWindows windows;
   private long clock;
 
   Quorums(
@@ -39,23 +43,32 @@ final class Quorums {
     this.grace = new Grace(loop, settings.graceNanos());
     this.marker = new Marker(loop, controllers, meters);
     this.lingerNanos = settings.lingerNanos();
-    this.stores =
-        new Batcher<>(
-            loop,
-            placement,
-            settings,
-            () -> 0,
-            new Step<>(
-                Storing.Item::operation,
-                item -> item.change().body().length,
-                batch -> new Storing(this, batch).start()));
+    this.windows = new BulkWindows(loop, placement, settings.windowBytes(), this::survey);
+    long storeBytes = Math.min(settings.batchBytes(), settings.windowBytes() / BATCHES_PER_WINDOW);
+    for (Storing.Kind kind : Storing.Kind.values()) {
+      var store =
+          new Step<Storing.Item>(
+              Storing.Item::operation,
+              item -> Operation.OVERHEAD_BYTES + item.change().body().length,
+              Math.max(1, storeBytes),
+              batch -> new Storing(this, kind, batch).start());
+      stores.put(kind, new Batcher<>(loop, placement, settings, () -> 0, store));
+    }
     var survey =
         new Step<Operation>(
-            operation -> operation, Operation::bodyBytes, b -> new Surveying(this, b).start());
+            operation -> operation,
+            Operation::bodyBytes,
+            settings.batchBytes(),
+            batch -> new Surveying(this, batch).start());
     for (Intent intent : List.of(Intent.values())) {
       surveys.put(intent, new Batcher<>(loop, placement, settings, this::linger, survey));
     }
     placement.watch(exchanges::endOldViews);
+  }
+
+  /** Starts an operation of a large call, once its turn has come. */
+  void enqueue(Operation operation) {
+    windows.enqueue(operation);
   }
 
   /** Starts the operation, or starts it again if it has written nothing. */
@@ -66,7 +79,7 @@ final class Quorums {
   }
 
   void store(Storing.Item item) {
-    stores.add(item);
+    Objects.requireNonNull(stores.get(item.kind())).add(item);
   }
 
   /** A clock above every one that this coordinator has heard of. */

@@ -1,12 +1,12 @@
 package quillstone.replication.coordinator;
 
-import static java.util.stream.Collectors.partitioningBy;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static quillstone.control.shards.Group.MAJORITY;
 import static quillstone.control.shards.Group.REPLICAS;
 
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.shards.Seat;
@@ -33,22 +33,57 @@ final class Storing implements Exchanges.Listener {
   private static final double SEND_BY = 0.75;
 
   /**
+   * How long a live third replica gets for a removal that has overtaken puts. To clear a mark it
+   * would have to index all those puts, and could answer no query until then.
+   */
+  private static final long OVERTAKING_GRACE_NANOS = MILLISECONDS.toNanos(100);
+
+  /**
+   * How long it gets for the puts of a large call, from its last word that it has them queued. So a
+   * load goes at the pace of the slowest live replica, and leaves none unable to answer queries.
+   */
+  private static final long BULK_GRACE_NANOS = 3 * Reply.Queued.EVERY_NANOS;
+
+  /** Neither runs past this share of a write's time, since the mark may yet be needed. */
+  private static final double LONG_GRACE_UNTIL = 0.5;
+
+  /** Changes of different kinds never share a message. */
+  enum Kind {
+    REMOVALS,
+    PUTS,
+    BULK_PUTS
+  }
+
+  /**
    * A change to settle.
    *
    * @param own whether it is the operation's own write, and not a version that it read
    */
-  record Item(Operation operation, Change change, boolean own, Runnable onSettled) {}
+  record Item(Operation operation, Change change, boolean own, Runnable onSettled) {
+    Kind kind() {
+      if (change.action() != Action.PUT) {
+        return Kind.REMOVALS;
+      }
+      return operation.isBulk() ? Kind.BULK_PUTS : Kind.PUTS;
+    }
+  }
 
   private final Quorums quorums;
+  private final Kind kind;
   private final Batch<Item> batch;
   private final long startNanos;
   private final TreeMap<NodeId, LogPosition> stored = new TreeMap<>();
 
+  private final Set<NodeId> working = new HashSet<>();
+  private long longGraceNanos;
   private Loop.@Nullable Timer graceTimer;
+  private boolean marking;
   private boolean ended;
 
-  Storing(Quorums quorums, Batch<Item> batch) {
+  Storing(Quorums quorums, Kind kind, Batch<Item> batch) {
+    this.longGraceNanos = kind == Kind.BULK_PUTS ? BULK_GRACE_NANOS : 0;
     this.quorums = quorums;
+    this.kind = kind;
     this.batch = batch;
     this.startNanos = quorums.loop.nanos();
   }
@@ -80,36 +115,57 @@ final class Storing implements Exchanges.Listener {
 
   @Override
   public void onReply(NodeId from, Reply reply) {
-    quorums.grace.keptUp(from);
-    stored.put(from, ((Reply.Stored) reply).position());
+    var confirmation = (Reply.Stored) reply;
+    stored.put(from, confirmation.position());
+    if (confirmation.overtook()) {
+      longGraceNanos = OVERTAKING_GRACE_NANOS;
+    }
+    heardFrom(from);
     if (stored.size() == REPLICAS) {
       settled();
     } else if (stored.size() == MAJORITY) {
-      Seat third =
-          batch.group().seats().stream()
-              .filter(seat -> !stored.containsKey(seat.node()))
-              .findFirst()
-              .orElseThrow();
-      graceTimer = quorums.grace.after(third, startNanos, () -> mark(third.node()));
+      awaitThird();
     }
   }
 
-  /**
-   * Deletes and takedowns may use room that puts may not, so they go on in a batch of their own.
-   */
+  @Override
+  public void onQueued(NodeId from) {
+    heardFrom(from);
+    if (kind == Kind.BULK_PUTS && graceTimer != null && !marking && !ended) {
+      graceTimer.cancel();
+      awaitThird();
+    }
+  }
+
   @Override
   public void onDeclined(NodeId from, Reply.Obstacle obstacle) {
-    if (obstacle != Reply.Obstacle.DISK_FULL) {
-      return;
+    if (obstacle == Reply.Obstacle.INDEX_BEHIND) {
+      onQueued(from);
     }
-    Collection<List<Item>> parts =
-        batch.items().stream()
-            .collect(partitioningBy(item -> item.change.action() == Action.PUT))
-            .values();
-    if (parts.stream().noneMatch(List::isEmpty) && end()) {
-      parts.forEach(
-          part -> new Storing(quorums, new Batch<>(batch.group(), batch.scope(), part)).start());
+  }
+
+  /** It takes fresh word from a majority to show progress: one replica can settle nothing. */
+  private void heardFrom(NodeId node) {
+    quorums.grace.keptUp(node);
+    working.add(node);
+    working.addAll(stored.keySet());
+    if (working.size() >= MAJORITY) {
+      working.clear();
+      batch.items().forEach(item -> item.operation.progressed());
     }
+  }
+
+  private void awaitThird() {
+    Seat third =
+        batch.group().seats().stream()
+            .filter(seat -> !stored.containsKey(seat.node()))
+            .findFirst()
+            .orElseThrow();
+    long leastNanos = longGraceNanos;
+    for (Item item : batch.items()) {
+      leastNanos = Math.min(leastNanos, item.operation.deadline().nanosUntil(LONG_GRACE_UNTIL));
+    }
+    graceTimer = quorums.grace.after(third, startNanos, leastNanos, () -> mark(third.node()));
   }
 
   /** Replies of the old view count for nothing: one may be from a disk that was since wiped. */
@@ -121,6 +177,7 @@ final class Storing implements Exchanges.Listener {
   }
 
   private void mark(NodeId missing) {
+    marking = true;
     var first = stored.firstEntry();
     var second = stored.lastEntry();
     var mark =

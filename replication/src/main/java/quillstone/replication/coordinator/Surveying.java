@@ -125,13 +125,16 @@ final class Surveying {
 
   private void declined(NodeId from, Obstacle obstacle) {
     obstacles.put(from, obstacle);
-    long full = obstacles.values().stream().filter(o -> o == Obstacle.DISK_FULL).count();
-    long busy = obstacles.values().stream().filter(o -> o == Obstacle.BUSY).count();
-    if (replies.size() >= MAJORITY || replies.size() + full + busy < MAJORITY) {
+    long full = count(Obstacle.DISK_FULL);
+    long working = replies.size() + count(Obstacle.INDEX_BEHIND);
+    if (replies.size() >= MAJORITY || working + full + count(Obstacle.BUSY) < MAJORITY) {
       return;
     }
     for (int i : List.copyOf(waiting)) {
       Operation operation = batch.items().get(i);
+      if (working >= MAJORITY) {
+        operation.progressed();
+      }
       operation.blockedBy(full > 0 ? Reason.DISK_FULL : Reason.OVERLOADED);
       if (operation.intent() != intent) {
         waiting.remove(Integer.valueOf(i));
@@ -140,6 +143,10 @@ final class Surveying {
         operation.giveUp();
       }
     }
+  }
+
+  private long count(Obstacle obstacle) {
+    return obstacles.values().stream().filter(obstacle::equals).count();
   }
 
   /** Stores the writes that need nothing more. The rest hope that the third replica agrees. */
@@ -190,6 +197,7 @@ final class Surveying {
   private void write(Operation operation, Head read) {
     Outcome.Refused refusal = operation.refusal(read.version());
     if (refusal != null) {
+      operation.progressed();
       operation.finish(refusal);
       return;
     }

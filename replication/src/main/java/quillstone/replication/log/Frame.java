@@ -23,12 +23,10 @@ public record Frame(
     ShardSet rebuilt,
     List<Batch> batches) {
   /** Changes that arrived together, and a set that holds their shards. */
-  public record Batch(ShardSet shards, List<Change> changes) {}
-
-  /** The changes of the given shards. */
-  public Stream<Change> changesOf(ShardSet wanted) {
-    return batches.stream()
-        .flatMap(batch -> batch.changes.stream())
-        .filter(change -> wanted.contains(change.key().shard()));
+  public record Batch(ShardSet shards, List<Change> changes) {
+    /** The changes of the given shards. */
+    public Stream<Change> changesOf(ShardSet wanted) {
+      return changes.stream().filter(change -> wanted.contains(change.key().shard()));
+    }
   }
 }

@@ -31,6 +31,9 @@ public final class Exchanges {
 
     default void onDeclined(NodeId from, Reply.Obstacle obstacle) {}
 
+    /** The node has the request, and is not asked again for as long as it keeps saying so. */
+    default void onQueued(NodeId from) {}
+
     /** The scope's view has ended, and the exchange with it. */
     default void onViewEnded() {}
   }
@@ -95,6 +98,11 @@ public final class Exchanges {
       exchange.listener.onDeclined(from, obstacle);
       return;
     }
+    if (message.reply() instanceof Reply.Queued) {
+      exchange.queuedAt.add(from);
+      exchange.listener.onQueued(from);
+      return;
+    }
     exchange.awaited.remove(from);
     if (exchange.awaited.isEmpty()) {
       exchange.close();
@@ -110,6 +118,7 @@ public final class Exchanges {
     private final Listener listener;
     private final List<NodeId> awaited;
     private final List<NodeId> declining = new ArrayList<>();
+    private final List<NodeId> queuedAt = new ArrayList<>();
     private Loop.@Nullable Timer timer;
     private long patienceNanos;
     private long declinedPatienceNanos = DECLINED_PATIENCE_NANOS;
@@ -139,7 +148,8 @@ public final class Exchanges {
     }
 
     private void sendToAll() {
-      Request sent = send(awaited);
+      Request sent = send(awaited.stream().filter(node -> !queuedAt.contains(node)).toList());
+      queuedAt.clear();
       if (sent != null) {
         long first = Protocols.isHeavy(sent) ? HEAVY_PATIENCE_NANOS : LIGHT_PATIENCE_NANOS;
         patienceNanos = Math.clamp(2 * patienceNanos, first, LONGEST_PATIENCE_NANOS);
@@ -172,7 +182,8 @@ public final class Exchanges {
         close();
       } else {
         var call = new Call(id, scope, current);
-        nodes.forEach(node -> ports.send(Protocols.carrying(current), node, call));
+        Protocol<Call> protocol = Protocols.carrying(current);
+        nodes.forEach(node -> ports.send(protocol, node, call));
       }
       return current;
     }

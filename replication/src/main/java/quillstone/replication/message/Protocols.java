@@ -18,20 +18,25 @@ public final class Protocols {
 
   private static final Protocol<Call> ASK = new Protocol<>(20, Traffic.CONTROL, CALL);
   private static final Protocol<Call> STORE = new Protocol<>(21, Traffic.CHANGES, CALL);
+  private static final Protocol<Call> REMOVE =
+      new Protocol<>(27, Traffic.CHANGES, CALL, /* urgent= */ true);
   private static final Protocol<Return> ACK = new Protocol<>(22, Traffic.CONTROL, RETURN);
   private static final Protocol<Return> DOCUMENTS = new Protocol<>(23, Traffic.BULK, RETURN);
   private static final Protocol<Return> HEADS = new Protocol<>(24, Traffic.CONTROL, RETURN);
   private static final Protocol<Return> SCANS = new Protocol<>(25, Traffic.BULK, RETURN);
   private static final Protocol<Return> COPIES = new Protocol<>(26, Traffic.CHANGES, RETURN);
 
-  public static final List<Protocol<Call>> TO_REPLICA = List.of(ASK, STORE);
+  public static final List<Protocol<Call>> TO_REPLICA = List.of(ASK, STORE, REMOVE);
   public static final List<Protocol<Return>> TO_COORDINATOR = List.of(ACK, DOCUMENTS);
   public static final List<Protocol<Return>> TO_PEER = List.of(HEADS, SCANS, COPIES);
 
   private Protocols() {}
 
   public static Protocol<Call> carrying(Request request) {
-    return request instanceof Request.Store ? STORE : ASK;
+    if (request instanceof Request.Store store) {
+      return store.onlyRemoves() ? REMOVE : STORE;
+    }
+    return ASK;
   }
 
   public static Protocol<Return> answering(Request request) {
@@ -46,7 +51,6 @@ public final class Protocols {
 
   /** Whether the request or its reply may be large, so that repeating it early would cost. */
   static boolean isHeavy(Request request) {
-    return carrying(request).traffic() != Traffic.CONTROL
-        || answering(request).traffic() != Traffic.CONTROL;
+    return !carrying(request).urgent() || !answering(request).urgent();
   }
 }

@@ -1,6 +1,7 @@
 package quillstone.replication.message;
 
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Head;
@@ -24,9 +25,20 @@ public sealed interface Reply {
   @Tag(2)
   record Done() implements Reply {}
 
-  /** The changes are durable and searchable, and in the log by this position. */
+  /**
+   * The changes are durable and searchable, and in the log by this position.
+   *
+   * @param overtook whether puts before that position are not searchable yet
+   */
   @Tag(3)
-  record Stored(LogPosition position) implements Reply {}
+  record Stored(LogPosition position, boolean overtook) implements Reply {}
+
+  /** Not yet an answer: the changes have been taken, and the log and the index are moving. */
+  @Tag(11)
+  record Queued() implements Reply {
+    /** How often a replica says so. */
+    public static final long EVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  }
 
   /** The changes of the first keys asked for: at least one, and as many as fit a message. */
   @Tag(4)
@@ -76,6 +88,9 @@ public sealed interface Reply {
     @Tag(2)
     BUSY,
     @Tag(3)
-    DISK_FULL
+    DISK_FULL,
+    /** Busy, but the log and the index are moving, so that waiting will help. */
+    @Tag(4)
+    INDEX_BEHIND
   }
 }

@@ -1,6 +1,7 @@
 package quillstone.replication.message;
 
 import java.util.List;
+import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Key;
 import quillstone.model.freshness.LogPosition;
@@ -34,7 +35,12 @@ public sealed interface Request {
 
   /** Makes the changes durable and searchable. */
   @Tag(3)
-  record Store(List<Change> changes) implements FromCoordinator {}
+  record Store(List<Change> changes) implements FromCoordinator {
+    /** Whether they are all deletes and takedowns, which go ahead of any put. */
+    public boolean onlyRemoves() {
+      return changes.stream().allMatch(change -> change.action() != Action.PUT);
+    }
+  }
 
   /** Asks for the keys' current changes, bodies included. */
   @Tag(4)

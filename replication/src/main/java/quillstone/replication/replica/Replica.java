@@ -124,7 +124,7 @@ public final class Replica implements Prover {
       }
       revived = revived.union(frame.rebuilt().intersect(replayed));
     }
-    holdings.apply(frames, next);
+    holdings.apply(frames.stream().flatMap(frame -> frame.batches().stream()).toList(), next);
   }
 
   private void boot(Opened log) {

@@ -1,6 +1,7 @@
 package quillstone.replication.replica;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -11,6 +12,7 @@ import quillstone.model.document.Change;
 import quillstone.model.document.Head;
 import quillstone.model.document.Key;
 import quillstone.model.freshness.LogPosition;
+import quillstone.model.runtime.Loop;
 import quillstone.replication.message.Ports;
 import quillstone.replication.message.Protocols;
 import quillstone.replication.message.Protocols.Call;
@@ -49,6 +51,7 @@ final class Responder {
     private final NodeId from;
     private final Call call;
     private final ShardSet shards;
+    private Loop.@Nullable Timer queuedTimer;
 
     Answer(NodeId from, Call call) {
       this.from = from;
@@ -69,6 +72,7 @@ final class Responder {
           var _ = clocks.raise(keys, clock);
           reply(new Reply.Done());
         }
+        case Request.Store store when store.onlyRemoves() -> remove(store.changes());
         case Request.Store(List<Change> changes) ->
             local.screen.screen(changes, this::store, () -> decline(Obstacle.NOT_READY));
         case Request.Read(List<Key> keys) -> readBodies(keys);
@@ -79,8 +83,10 @@ final class Responder {
         case Request.Follow(LogPosition after, boolean toRecover) ->
             // A version that all three replicas showed counts as settled, so a recovery must not
             // miss one that the index shows a moment before the log's end has moved past it.
+            // Nor may a proof by this peer miss a removal that was confirmed ahead of the end.
             local.intake.after(
-                toRecover ? local.intake.ticketOfAllShown() : 0, () -> follow(after));
+                toRecover ? local.intake.ticketOfAllShown() : local.intake.ticketOfAllConfirmed(),
+                () -> follow(after));
         case Request.Scan(String afterId) ->
             scan(afterId, new Reply.Scanned(List.of(), ShardSet.EMPTY, now()));
       }
@@ -102,8 +108,8 @@ final class Responder {
       if (survey.intent() == Intent.PUT && local.watermark.isReached()) {
         local.watermark.measure();
         decline(Obstacle.DISK_FULL);
-      } else if (survey.intent() != Intent.READ && isBusy(survey.intent())) {
-        decline(Obstacle.BUSY);
+      } else if (isBusy(survey.intent())) {
+        declineAsBusy();
       } else {
         long before = clocks.raise(survey.keys(), survey.clock());
         await(
@@ -114,8 +120,27 @@ final class Responder {
 
     /** Writes are turned away at their survey if at all, while a refusal is still certain. */
     private boolean isBusy(Intent intent) {
-      return local.intake.heldBytes() > local.settings.intakeBytes()
-          || (intent == Intent.PUT && local.trimmer.isFarBehind());
+      long limitBytes = local.settings.intakeBytes();
+      return switch (intent) {
+        case READ -> false;
+        case REMOVE -> local.intake.removalBytes() > limitBytes;
+        case PUT -> local.intake.heldBytes() > limitBytes || local.trimmer.isFarBehind();
+      };
+    }
+
+    private void declineAsBusy() {
+      decline(local.intake.isMoving() ? Obstacle.INDEX_BEHIND : Obstacle.BUSY);
+    }
+
+    private void remove(List<Change> changes) {
+      if (local.intake.removalBytes() > 2 * local.settings.intakeBytes()) {
+        declineAsBusy();
+      } else {
+        local.intake.takeRemovals(
+            shards,
+            changes,
+            position -> reply(new Reply.Stored(position, local.intake.end().isBefore(position))));
+      }
     }
 
     private void store(List<Change> changes) {
@@ -123,13 +148,31 @@ final class Responder {
       if (obstacle != null) {
         decline(obstacle);
       } else if (local.intake.heldBytes() > 2 * local.settings.intakeBytes()) {
-        decline(Obstacle.BUSY);
+        declineAsBusy();
       } else if (!local.watermark.admits(changes)) {
         decline(Obstacle.DISK_FULL);
       } else {
         long ticket = Math.max(local.intake.take(shards, changes), local.intake.ticketOfAllShown());
-        local.intake.after(ticket, () -> reply(new Reply.Stored(local.intake.end())));
+        sayQueuedFromTimeToTime();
+        local.intake.after(ticket, this::confirmPuts);
       }
+    }
+
+    private void sayQueuedFromTimeToTime() {
+      queuedTimer =
+          local.loop.schedule(
+              Reply.Queued.EVERY_NANOS,
+              () -> {
+                if (local.intake.isMoving()) {
+                  send(new Reply.Queued());
+                }
+                sayQueuedFromTimeToTime();
+              });
+    }
+
+    private void confirmPuts() {
+      Objects.requireNonNull(queuedTimer).cancel();
+      reply(new Reply.Stored(local.intake.end(), /* overtook= */ false));
     }
 
     private void readBodies(List<Key> keys) {

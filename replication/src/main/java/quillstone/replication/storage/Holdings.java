@@ -91,14 +91,14 @@ public final class Holdings {
     places = places.without(shards, peer::equals);
   }
 
-  /** Makes the frames' changes searchable, in those of their shards that are still held. */
-  public void apply(List<Frame> frames, Runnable then) {
+  /** Makes the batches' changes searchable, in those of their shards that are still held. */
+  public void apply(List<Frame.Batch> batches, Runnable then) {
     Retry.untilDone(
         loop,
         "indexing",
         () -> {
           noticeLosses();
-          List<Change> changes = frames.stream().flatMap(f -> f.changesOf(held)).toList();
+          List<Change> changes = batches.stream().flatMap(b -> b.changesOf(held)).toList();
           return changes.isEmpty() ? CompletableFuture.completedFuture(null) : store.apply(changes);
         },
         then);

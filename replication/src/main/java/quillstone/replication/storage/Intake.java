@@ -3,6 +3,9 @@ package quillstone.replication.storage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
@@ -18,22 +21,35 @@ import quillstone.replication.log.LogWriter;
 /**
  * Takes changes into the log and then into the index. All that arrives during one fsync shares the
  * next. Each frame has a <em>ticket</em>, and frames finish in the order of their tickets.
+ *
+ * <p>A coordinator's deletes and takedowns join the first frame that is still to be written, go to
+ * the index by themselves, and are confirmed without waiting for any put to be indexed. So a
+ * confirmation may name a position that is durable but still beyond {@link #end}.
  */
 public final class Intake {
-  /** Encoding a frame holds up the loop, so a frame holds only a few batches. */
-  private static final int BATCHES_PER_FRAME = 4;
+  /** A log that has taken longer than this over one frame has stalled. */
+  private static final long LOG_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /**
+   * So has an index that has finished no frame for this long. It may wait out a fold or a merge.
+   */
+  private static final long INDEX_STALL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   /** About what a change takes in memory, apart from its body. */
-  private static final int CHANGE_OVERHEAD_BYTES = 200;
+  private static final long CHANGE_OVERHEAD_BYTES = 200;
 
   /** A frame from its first change until it is searchable. */
   private static final class Draft {
     final long ticket;
     final List<Frame.Batch> batches = new ArrayList<>();
+    final List<Frame.Batch> removals = new ArrayList<>();
     final List<Runnable> waiters = new ArrayList<>();
+    final List<Consumer<LogPosition>> removers = new ArrayList<>();
     ShardSet rebuilt = ShardSet.EMPTY;
     boolean startsSegment;
     long bytes;
+    long removalBytes;
+    int partsToApply;
     @Nullable Frame applied;
 
     Draft(long ticket) {
@@ -57,7 +73,11 @@ public final class Intake {
   private boolean writing;
   private long lastTicket;
   private long durableTicket;
+  private long confirmedTicket;
   private long heldBytes;
+  private long removalBytes;
+  private long writeBeganNanos;
+  private long movedNanos;
 
   public Intake(
       Loop loop,
@@ -74,7 +94,7 @@ public final class Intake {
     this.holdings = holdings;
     this.history = history;
     this.recent = new RecentChanges(settings.recentChanges());
-    this.frameBytes = (long) BATCHES_PER_FRAME * settings.batchBytes();
+    this.frameBytes = settings.batchBytes();
   }
 
   /** Names the one listener, which runs whenever changes have become searchable. */
@@ -90,6 +110,18 @@ public final class Intake {
   /** The memory that unfinished changes take. */
   public long heldBytes() {
     return heldBytes;
+  }
+
+  /** The part of that which {@link #takeRemovals} has brought. */
+  public long removalBytes() {
+    return removalBytes;
+  }
+
+  /** Whether neither the log nor the index has stalled, so that what waits will have its turn. */
+  public boolean isMoving() {
+    long now = loop.nanos();
+    return (!writing || now - writeBeganNanos < LOG_STALL_NANOS)
+        && (unfinished.isEmpty() || now - movedNanos < INDEX_STALL_NANOS);
   }
 
   /** Whether more is waiting than one frame holds. */
@@ -109,8 +141,8 @@ public final class Intake {
         taken = draft.ticket;
         recent.add(change.key(), change.version(), taken);
         added.add(change);
-        draft.bytes += CHANGE_OVERHEAD_BYTES + change.body().length;
-        heldBytes += CHANGE_OVERHEAD_BYTES + change.body().length;
+        draft.bytes += bytesOf(change);
+        heldBytes += bytesOf(change);
       }
       ticket = Math.max(ticket, taken);
     }
@@ -118,6 +150,29 @@ public final class Intake {
       draft.batches.add(new Frame.Batch(shards, added));
     }
     return ticket;
+  }
+
+  /**
+   * Takes deletes and takedowns ahead of the puts that wait, and gives the position by which they
+   * are in the log once they are durable and searchable. One that is known already is taken again,
+   * since what covers it may be waiting among puts.
+   */
+  public void takeRemovals(ShardSet shards, List<Change> changes, Consumer<LogPosition> then) {
+    // What the log says of a shard before its rebuild is not what the shard holds afterwards.
+    boolean mayOvertake =
+        !unwritten.isEmpty() && unwritten.stream().allMatch(draft -> draft.rebuilt.isEmpty());
+    Draft draft = mayOvertake ? unwritten.getFirst() : openDraft();
+    for (Change change : changes) {
+      if (recent.ticketOf(change.key(), change.version()) == RecentChanges.UNKNOWN) {
+        recent.add(change.key(), change.version(), draft.ticket);
+      }
+      draft.bytes += bytesOf(change);
+      draft.removalBytes += bytesOf(change);
+      heldBytes += bytesOf(change);
+      removalBytes += bytesOf(change);
+    }
+    draft.removals.add(new Frame.Batch(shards, changes));
+    draft.removers.add(then);
   }
 
   /** The ticket that covers this version, if it was taken lately, and otherwise a negative. */
@@ -132,6 +187,11 @@ public final class Intake {
   /** The ticket that covers everything that the index may already be showing. */
   public long ticketOfAllShown() {
     return durableTicket;
+  }
+
+  /** The ticket that covers every removal that has been confirmed. */
+  public long ticketOfAllConfirmed() {
+    return confirmedTicket;
   }
 
   /** Runs the task once all under the ticket is durable, searchable and before {@link #end}. */
@@ -174,12 +234,16 @@ public final class Intake {
 
   private Draft openDraft() {
     if (unwritten.isEmpty() || unwritten.getLast().bytes >= frameBytes) {
+      if (unfinished.isEmpty()) {
+        movedNanos = loop.nanos();
+      }
       var draft = new Draft(++lastTicket);
       unwritten.add(draft);
       unfinished.add(draft);
     }
     if (!writing) {
       writing = true;
+      writeBeganNanos = loop.nanos();
       loop.execute(this::writeNext);
     }
     return unwritten.getLast();
@@ -195,37 +259,63 @@ public final class Intake {
       log.roll();
     }
     Frame frame = seal(draft);
+    writeBeganNanos = loop.nanos();
     log.write(
         frame,
         () -> {
           durableTicket = draft.ticket;
-          holdings.apply(List.of(frame), () -> applied(draft, frame));
+          apply(draft, frame);
           writeNext();
         });
   }
 
   private Frame seal(Draft draft) {
     // Knowledge alone does not move the position, or peers would follow each other for ever.
-    boolean moves = !draft.batches.isEmpty() || !draft.rebuilt.isEmpty() || written.boot() != boot;
+    List<Frame.Batch> batches =
+        Stream.concat(draft.removals.stream(), draft.batches.stream()).toList();
+    boolean moves = !batches.isEmpty() || !draft.rebuilt.isEmpty() || written.boot() != boot;
     LogPosition previous = written;
     written = moves ? new LogPosition(boot, previous.offset() + 1) : previous;
     Knowledge knowledge = holdings.knowledge();
     boolean repeats = !log.atSegmentStart() && knowledge.equals(loggedKnowledge);
     loggedKnowledge = knowledge;
-    return new Frame(previous, written, repeats ? null : knowledge, draft.rebuilt, draft.batches);
+    return new Frame(previous, written, repeats ? null : knowledge, draft.rebuilt, batches);
+  }
+
+  private void apply(Draft draft, Frame frame) {
+    draft.partsToApply = 2;
+    holdings.apply(
+        draft.removals,
+        () -> {
+          applied(draft, frame);
+          if (!draft.removers.isEmpty()) {
+            confirmedTicket = Math.max(confirmedTicket, draft.ticket);
+            draft.removers.forEach(remover -> remover.accept(frame.position()));
+          }
+        });
+    holdings.apply(draft.batches, () -> applied(draft, frame));
+  }
+
+  private static long bytesOf(Change change) {
+    return CHANGE_OVERHEAD_BYTES + change.body().length;
   }
 
   private void applied(Draft draft, Frame frame) {
+    if (--draft.partsToApply > 0) {
+      return;
+    }
     draft.applied = frame;
     for (Draft first = unfinished.peek();
         first != null && first.applied != null;
         first = unfinished.peek()) {
       unfinished.removeFirst();
       heldBytes -= first.bytes;
+      removalBytes -= first.removalBytes;
+      movedNanos = loop.nanos();
       end = first.applied.position();
       history.add(first.applied);
       first.waiters.forEach(Runnable::run);
-      if (!first.batches.isEmpty()) {
+      if (!first.applied.batches().isEmpty()) {
         onChanges.run();
       }
     }

@@ -58,6 +58,7 @@ public record Shape(
             /* lingerNanos= */ dice.oneOf(0L, 4 * MILLIS),
             /* graceNanos= */ dice.oneOf(0L, 2 * MILLIS, 12 * MILLIS),
             /* coordinatorBytes= */ dice.oneIn(20) ? 2_000 : 1L << 28,
+            /* windowBytes= */ dataNodes == 4 ? 1_000 : 1 << 20,
             /* evidenceNanos= */ dice.oneOf(2 * MILLIS, 25 * MILLIS),
             /* clockSlots= */ dice.oneOf(1, 16),
             /* intakeBytes= */ dice.oneIn(20) ? 500 : 1L << 25,

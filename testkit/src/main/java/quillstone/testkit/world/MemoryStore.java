@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Head;
 import quillstone.model.document.Key;
@@ -24,6 +25,7 @@ public final class MemoryStore implements ShardStore {
   private Delay latency = Delay.between(10 * Delay.MICROS, 200 * Delay.MICROS);
   private Delay checkpointLatency = Delay.between(Delay.MILLIS, 20 * Delay.MILLIS);
   private long erasureBytes;
+  private CompletableFuture<Void> roomForPuts = CompletableFuture.completedFuture(null);
   private Consumer<Change> watcher = _ -> {};
 
   MemoryStore(Drive drive, SimLoop background) {
@@ -44,6 +46,15 @@ public final class MemoryStore implements ShardStore {
   /** It is 0 at first. */
   public void setErasureBytes(long bytes) {
     erasureBytes = bytes;
+  }
+
+  /** While this is on, a call with a put waits, as in a store that has no room. */
+  public void holdPuts(boolean held) {
+    if (!held) {
+      roomForPuts.complete(null);
+    } else if (roomForPuts.isDone()) {
+      roomForPuts = new CompletableFuture<>();
+    }
   }
 
   /** Shows the watcher each change as it is applied, whether or not it is the greatest. */
@@ -98,6 +109,9 @@ public final class MemoryStore implements ShardStore {
 
   @Override
   public CompletableFuture<Void> apply(List<Change> changes) {
+    if (!roomForPuts.isDone() && changes.stream().anyMatch(c -> c.action() == Action.PUT)) {
+      return roomForPuts.thenCompose(_ -> apply(changes));
+    }
     return later(
             () -> {
               changes.forEach(change -> held(change.key().shard()).apply(change));

@@ -19,11 +19,11 @@ enum Lane {
     this.maxQueuedBytes = maxQueuedBytes;
   }
 
-  static Lane of(Protocol.Traffic traffic) {
-    return switch (traffic) {
+  static Lane of(Protocol<?> protocol) {
+    return switch (protocol.traffic()) {
       case CONTROL -> CONTROL;
       case SEARCH -> SEARCH;
-      case CHANGES, BULK -> BULK;
+      case CHANGES, BULK -> protocol.urgent() ? CONTROL : BULK;
     };
   }
 }

@@ -23,7 +23,7 @@ final class Link {
   private static final int WRITE_BYTES = 256 << 10;
 
   private final EventLoop loop;
-  private final Lane lane;
+  private final SendBudget budget;
   private final Function<EventLoop, CompletableFuture<Channel>> dialer;
   private final Runnable onDrop;
   private final Queue<ByteBuffer> queue = new ConcurrentLinkedQueue<>();
@@ -36,21 +36,21 @@ final class Link {
 
   Link(
       EventLoop loop,
-      Lane lane,
+      SendBudget budget,
       Function<EventLoop, CompletableFuture<Channel>> dialer,
       Runnable onDrop) {
     this.loop = loop;
-    this.lane = lane;
+    this.budget = budget;
     this.dialer = dialer;
     this.onDrop = onDrop;
   }
 
   void send(ByteBuffer frame) {
-    if (unsentBytes.get() > lane.maxQueuedBytes || frame.remaining() > Frames.MAX_BYTES) {
+    if (!budget.admits(unsentBytes.get()) || frame.remaining() > Frames.MAX_BYTES) {
       onDrop.run();
       return;
     }
-    unsentBytes.addAndGet(Integer.BYTES + frame.remaining());
+    count(Integer.BYTES + frame.remaining());
     queue.add(frame);
     if (!drainDue.getAndSet(true)) {
       onLoop(this::drain);
@@ -107,16 +107,21 @@ final class Link {
         out.writeInt(frame.remaining()).writeBytes(frame);
       }
       int bytes = out.readableBytes();
-      var _ = open.writeAndFlush(out).addListener(_ -> unsentBytes.addAndGet(-bytes));
+      var _ = open.writeAndFlush(out).addListener(_ -> count(-bytes));
     }
   }
 
   private void discardQueue() {
     ByteBuffer frame;
     while ((frame = queue.poll()) != null) {
-      unsentBytes.addAndGet(-Integer.BYTES - frame.remaining());
+      count(-Integer.BYTES - frame.remaining());
       onDrop.run();
     }
+  }
+
+  private void count(long bytes) {
+    unsentBytes.addAndGet(bytes);
+    budget.add(bytes);
   }
 
   private void onLoop(Runnable task) {

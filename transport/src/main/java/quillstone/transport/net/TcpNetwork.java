@@ -1,12 +1,17 @@
 package quillstone.transport.net;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,6 +26,9 @@ import quillstone.transport.thread.SocketThreads;
  * Sends messages to nodes by name, and hands arriving ones to their protocol's loop. Thread-safe.
  */
 public final class TcpNetwork implements Network, AutoCloseable {
+  /** What waits to be sent on a lane, to all peers together, may take this part of the heap. */
+  private static final int HEAP_PER_SEND_BUDGET = 8;
+
   private record Route(NodeId peer, Lane lane) {}
 
   private record Listener<M>(Protocol<M> protocol, Loop loop, Receiver<M> receiver) {
@@ -44,6 +52,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
   private final Sockets sockets;
   private final Map<Route, Link> links = new ConcurrentHashMap<>();
   private final Map<Integer, Listener<?>> listeners = new ConcurrentHashMap<>();
+  private final Map<Lane, SendBudget> budgets = new EnumMap<>(Lane.class);
   private final MeterRegistry metrics;
   private final Counter dropped;
 
@@ -58,6 +67,12 @@ public final class TcpNetwork implements Network, AutoCloseable {
     this.sockets = new Sockets(threads, security, handshakes, this::deliver);
     this.metrics = metrics;
     this.dropped = metrics.counter("quillstone.network.dropped");
+    for (Lane lane : Lane.values()) {
+      var budget = new SendBudget(lane, Runtime.getRuntime().maxMemory() / HEAP_PER_SEND_BUDGET);
+      budgets.put(lane, budget);
+      var tags = Tags.of("lane", lane.name().toLowerCase(Locale.ROOT));
+      metrics.gauge("quillstone.network.queued.bytes", tags, budget, SendBudget::queuedBytes);
+    }
   }
 
   /** Starts to accept connections. */
@@ -100,7 +115,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
 
   @Override
   public <M> Port<M> port(Protocol<M> protocol) {
-    Lane lane = Lane.of(protocol.traffic());
+    Lane lane = Lane.of(protocol);
     String id = Integer.toString(protocol.id());
     Counter messages = metrics.counter("quillstone.network.sent.messages", "protocol", id);
     Counter bytes = metrics.counter("quillstone.network.sent.bytes", "protocol", id);
@@ -141,7 +156,10 @@ public final class TcpNetwork implements Network, AutoCloseable {
         route,
         _ ->
             new Link(
-                threads.group().next(), route.lane, loop -> dial(route, loop), dropped::increment));
+                threads.group().next(),
+                requireNonNull(budgets.get(route.lane)),
+                loop -> dial(route, loop),
+                dropped::increment));
   }
 
   private CompletableFuture<Channel> dial(Route route, EventLoop loop) {

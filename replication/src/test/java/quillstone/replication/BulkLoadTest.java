@@ -1,0 +1,233 @@
+package quillstone.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.replication.Trio.A;
+import static quillstone.replication.Trio.ALL;
+import static quillstone.replication.Trio.B;
+import static quillstone.replication.Trio.C;
+import static quillstone.replication.Trio.TIMEOUT_NANOS;
+import static quillstone.replication.Trio.delete;
+import static quillstone.replication.Trio.put;
+import static quillstone.replication.Trio.takedown;
+import static quillstone.testkit.world.Delay.MILLIS;
+import static quillstone.testkit.world.Delay.SECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import quillstone.control.shards.ShardCommand;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Action;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Outcome.Reason;
+import quillstone.model.document.Write;
+import quillstone.model.runtime.Protocol.Traffic;
+import quillstone.replication.message.Protocols;
+import quillstone.replication.message.Request;
+
+/** A load waits at its coordinator, and nothing else waits for it. All times are simulated. */
+class BulkLoadTest {
+  private static final int DOCUMENT_BYTES = 10_000;
+  private static final long WINDOW_BYTES = ReplicationSettings.DEFAULT.windowBytes();
+
+  private final Trio trio = new Trio();
+
+  @Test
+  void removalsAreAcknowledgedWhileNoIndexTakesAnyPut() {
+    trio.mustWrite(put("sealed", "text"), put("withdrawn", "text"));
+    holdPuts(true, A, B, C);
+    var load = load("d", 2_000);
+    trio.world.runFor(SECONDS);
+
+    long began = trio.world.nanos();
+    trio.mustWrite(takedown("sealed"));
+    trio.mustWrite(delete("withdrawn"));
+
+    assertThat(trio.world.nanos() - began).isLessThan(50 * MILLIS);
+    assertThat(load).isNotDone();
+    for (NodeId node : List.of(A, B, C)) {
+      assertThat(trio.heldBy(node, "sealed").action()).isEqualTo(Action.TAKEDOWN);
+      assertThat(trio.fresh(node)).isEqualTo(ALL);
+    }
+  }
+
+  @Test
+  void theRemovalsOfABulkDoNotWaitForItsOtherIdsPuts() {
+    holdPuts(true, A, B, C);
+    var writes = new ArrayList<>(documents("d", 500));
+    writes.add(takedown("sealed"));
+    var _ = trio.documents.load(writes, TIMEOUT_NANOS);
+    trio.world.runFor(50 * MILLIS);
+    assertThat(trio.heldBy(A, "sealed").action()).isEqualTo(Action.TAKEDOWN);
+  }
+
+  @Test
+  void removalsGetPastACoordinatorAndReplicasThatAreFullOfPuts() {
+    var small = new Trio(Trio.SMALL);
+    List.of(A, B, C).forEach(node -> small.machine(node).boot().store().holdPuts(true));
+    var _ = small.documents.load(documents("d", 200), TIMEOUT_NANOS);
+    small.world.runFor(SECONDS);
+
+    assertThat(reason(small.write(put("late", "text")))).isEqualTo(Reason.OVERLOADED);
+    small.mustWrite(takedown("sealed"));
+    assertThat(small.get("sealed").action()).isEqualTo(Action.TAKEDOWN);
+  }
+
+  @Test
+  void aRemovalIsLoggedAheadOfThePutsThatWaitForTheDisk() {
+    List.of(A, B, C).forEach(node -> trio.drive(node).setStalled(true));
+    for (int i = 0; i < 8; i++) {
+      var _ = trio.coordinator("y" + i).load(documents(i + "-", 100), TIMEOUT_NANOS);
+      trio.world.runFor(20 * MILLIS);
+    }
+    var _ = trio.documents.write(List.of(takedown("sealed")), TIMEOUT_NANOS);
+    trio.world.runFor(20 * MILLIS);
+    var applied = new ArrayList<Action>();
+    trio.machine(A).boot().store().watch(change -> applied.add(change.action()));
+
+    List.of(A, B, C).forEach(node -> trio.drive(node).setStalled(false));
+    trio.world.runFor(SECONDS);
+
+    assertThat(applied).hasSizeGreaterThan(800);
+    assertThat(applied.indexOf(Action.TAKEDOWN)).as("within two frames").isBetween(0, 250);
+  }
+
+  @Test
+  void removalsNeverShareAMessageOrAConnectionWithPuts() {
+    var urgent = new ArrayList<Action>();
+    var other = new ArrayList<Action>();
+    trio.world
+        .fabric()
+        .watch(
+            sent -> {
+              if (sent.message() instanceof Protocols.Call(_, _, Request.Store store)) {
+                store
+                    .changes()
+                    .forEach(c -> (sent.protocol().urgent() ? urgent : other).add(c.action()));
+              }
+            });
+    trio.mustWrite(put("a", "text"), delete("b"), takedown("c"));
+    assertThat(urgent).containsOnly(Action.DELETE, Action.TAKEDOWN);
+    assertThat(other).containsOnly(Action.PUT);
+  }
+
+  @Test
+  void aPeerGivesNoProofThatLacksARemovalWhichOvertookItsPuts() {
+    trio.mustWrite(put("sealed", "text"));
+    holdPuts(true, A, B);
+    trio.world.fabric().starve(C, Traffic.CHANGES);
+    var _ = load("d", 10);
+    trio.world.runFor(100 * MILLIS);
+    trio.mustWrite(takedown("sealed"));
+
+    assertThat(trio.heldBy(C, "sealed").action()).isEqualTo(Action.PUT);
+    assertThat(trio.fresh(C)).as("by marks").isNotEqualTo(ALL);
+    trio.controllers.setDown(true);
+    assertThat(trio.fresh(C)).as("by a peer").isEqualTo(ShardSet.EMPTY);
+  }
+
+  @Test
+  void onlyAWindowOfALoadLeavesItsCoordinatorAndNothingIsSentTwice() {
+    holdPuts(true, A, B, C);
+    var _ = load("d", 2_000);
+    var _ = load("e", 2_000);
+    trio.world.runFor(10 * SECONDS);
+
+    double eachReplicaBytes = trio.measured("quillstone.replica.intake.bytes") / 3;
+    assertThat(eachReplicaBytes).isBetween(WINDOW_BYTES / 2.0, 1.0 * WINDOW_BYTES + DOCUMENT_BYTES);
+    var sentLater = new ArrayList<Object>();
+    trio.world
+        .fabric()
+        .watch(
+            sent -> {
+              if (sent.protocol().traffic() == Traffic.CHANGES) {
+                sentLater.add(sent);
+              }
+            });
+    trio.world.runFor(10 * SECONDS);
+    assertThat(sentLater).isEmpty();
+  }
+
+  @Test
+  void loadsOutlastAnIndexThatIsBusyForManyTimesTheirTimeout() {
+    holdPuts(true, A, B, C);
+    var loads = List.of(load("d", 1_000), load("e", 1_000), load("f", 2));
+    trio.world.runFor(10 * TIMEOUT_NANOS);
+    holdPuts(false, A, B, C);
+
+    for (var load : loads) {
+      assertThat(trio.world.await(load)).hasOnlyElementsOfType(Outcome.Written.class);
+    }
+  }
+
+  @Test
+  void aLoadGoesAtThePaceOfTheSlowestLiveReplicaAndMarksNone() {
+    holdPuts(true, C);
+    var load = load("d", 1_000);
+    trio.world.runFor(10 * SECONDS);
+    holdPuts(false, C);
+
+    assertThat(trio.world.await(load)).hasOnlyElementsOfType(Outcome.Written.class);
+    assertThat(trio.controllers.count(ShardCommand.AddMarks.class)).isZero();
+  }
+
+  @Test
+  void aLoadGoesOnWithoutAReplicaWhoseDiskHasStalled() {
+    trio.drive(C).setStalled(true);
+    long began = trio.world.nanos();
+    assertThat(trio.world.await(load("d", 1_000))).hasOnlyElementsOfType(Outcome.Written.class);
+    assertThat(trio.world.nanos() - began).isLessThan(TIMEOUT_NANOS);
+  }
+
+  @Test
+  void aLoadWithoutAMajorityIsRefusedInTime() {
+    trio.machine(B).pause();
+    trio.machine(C).pause();
+    long began = trio.world.nanos();
+    assertThat(trio.world.await(load("d", 1_000)))
+        .map(BulkLoadTest::reason)
+        .containsOnly(Reason.NO_MAJORITY);
+    assertThat(trio.world.nanos() - began).isLessThan(TIMEOUT_NANOS);
+  }
+
+  @Test
+  void whenDisksStallAllOfALoadButItsWindowIsRefusedAndNeverWritten() {
+    List.of(A, B, C).forEach(node -> trio.drive(node).setStalled(true));
+    long began = trio.world.nanos();
+    List<Outcome> outcomes = trio.world.await(load("d", 1_000));
+
+    assertThat(trio.world.nanos() - began).isLessThan(TIMEOUT_NANOS + 500 * MILLIS);
+    long unknown = outcomes.stream().filter(Outcome.Unknown.class::isInstance).count();
+    assertThat(unknown).isBetween(1L, WINDOW_BYTES / DOCUMENT_BYTES + 1);
+    List.of(A, B, C).forEach(node -> trio.drive(node).setStalled(false));
+    trio.world.runFor(5 * SECONDS);
+    assertThat(trio.documentsOn(A)).isLessThanOrEqualTo(unknown);
+  }
+
+  @Test
+  void aShortLoadDoesNotWaitForTheEndOfALongOne() {
+    var longer = load("d", 5_000);
+    var _ = trio.world.await(load("e", 50));
+    assertThat(longer).isNotDone();
+  }
+
+  private CompletableFuture<List<Outcome>> load(String prefix, int count) {
+    return trio.documents.load(documents(prefix, count), TIMEOUT_NANOS);
+  }
+
+  private static List<Write> documents(String prefix, int count) {
+    String text = "x".repeat(DOCUMENT_BYTES);
+    return IntStream.range(0, count).mapToObj(i -> put(prefix + i, text)).toList();
+  }
+
+  private void holdPuts(boolean held, NodeId... nodes) {
+    List.of(nodes).forEach(node -> trio.machine(node).boot().store().holdPuts(held));
+  }
+
+  private static Reason reason(Outcome outcome) {
+    return ((Outcome.Refused) outcome).reason();
+  }
+}
