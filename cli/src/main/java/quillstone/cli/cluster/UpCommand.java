@@ -153,7 +153,7 @@ final class UpCommand implements Callable<Integer> {
     if (heap != null) {
       return heap;
     }
-    long megabytes = MemoryPlan.totalBytes() / nodes / 2 >> 20;
+    long megabytes = (MemoryPlan.totalBytes() >> 20) / nodes / 2;
     return megabytes >= 2048 ? "2g" : Math.max(512, megabytes) + "m";
   }
 
