@@ -76,10 +76,10 @@ record SearchRunner(Searches searches, Door door, int shardCount) {
     return answer.thenApplyAsync(
         done -> {
           backstop.cancel(false);
-          // The last of the margin is for sending. A result that a pause has made late already
+          // Half of the margin is for sending. A result that a pause has made late already
           // still gets the usual time to be written, as a refusal would be late too.
           long leftNanos = request.arrivalNanos() + timeoutNanos - System.nanoTime();
-          long dueNanos = System.nanoTime() + Math.max(leftNanos - graceNanos / 2, graceNanos);
+          long dueNanos = System.nanoTime() + Math.max(leftNanos - graceNanos, graceNanos);
           return resultOf(done, policy, present).dueBy(dueNanos);
         },
         search.facets().isEmpty() ? request.loop() : FOR_FACETS);
