@@ -132,14 +132,23 @@ class CommandLineTest {
   void takedownNeverTakesAStrayLineForAnAbsentId() throws IOException {
     List<String> stray =
         List.of(
-            "\"d1\"", "d1\tsealed", "d1\u00A0", "\u200Bd1", "d1,", "d1;why", "‘d1’", "# d1", "ID");
+            "\"d1\"",
+            "d1\tsealed",
+            "d1\u00A0",
+            "\u200Bd1",
+            "d1,",
+            "d1;why",
+            "‘d1’",
+            "# d1",
+            "de\u0301",
+            "ID");
     Path file = Files.write(scratch.resolve("ids"), stray);
     Files.writeString(file, "later\n{\"_id\": \"later, too\"}\n", StandardOpenOption.APPEND);
 
     var result = takedown("--include-absent", "--file", file);
 
     assertThat(result.exitCode()).isEqualTo(1);
-    assertThat(result.output()).contains("2 taken down, of which 2 had no document, 9 failed");
+    assertThat(result.output()).contains("2 taken down, of which 2 had no document, 10 failed");
     for (String id : stray) {
       assertThat(api.put(Request.escape(id), "free").status()).as(id).isEqualTo(201);
     }

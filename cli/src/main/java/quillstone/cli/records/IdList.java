@@ -36,8 +36,9 @@ final class IdList {
           new Doubt("^\\p{Z}|\\p{Z}$", "starts or ends with a space"),
           new Doubt("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]", "has a tab or an invisible character"),
           new Doubt("^[\"'`„‚\\[\\p{Pi}\\p{Pf}]", "starts with a quote or a bracket"),
+          new Doubt("[\\u0300-\\u036F]", "has an accent as a character of its own"),
           new Doubt("[,;]", "has a comma or a semicolon"),
-          new Doubt("^#|\\s#\\s", "looks like a comment"),
+          new Doubt("^(#|//)|\\s#\\s", "looks like a comment"),
           new Doubt("(?i)^(doc(ument)?[ _-]?|_)?ids?$", "looks like a heading"));
 
   /**

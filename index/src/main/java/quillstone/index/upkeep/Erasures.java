@@ -17,6 +17,7 @@ import quillstone.index.state.Ledger;
 import quillstone.index.state.Page;
 import quillstone.index.state.Snapshot;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.runtime.RedactedFailure;
 
 /** Takes the versions of taken-down ids off the disk. One erasure runs at a time, on one thread. */
 public final class Erasures implements AutoCloseable {
@@ -86,7 +87,7 @@ public final class Erasures implements AutoCloseable {
         try {
           merges.rewrite(shard, impure);
         } catch (IOException e) {
-          LOG.warn("Could not erase shard {}: {}", shard, e.getMessage());
+          LOG.warn("Could not erase shard {}: {}", shard, RedactedFailure.describe(e));
           left = left.union(ShardSet.of(shard));
         }
         long workNanos = System.nanoTime() - startNanos;
