@@ -33,7 +33,7 @@ function send() {
   return fetchJson(`/${name}/_search`, {
     query: {
       bool: {
-        must: words ? { query_string: { query: words, default_operator: "AND" } } : { match_all: {} },
+        must: words ? { query_string: { query: words, default_operator: "AND", words_in_any_field: true } } : { match_all: {} },
         filter: [...chosen].map(([field, key]) => filter(field, key)),
       },
     },

@@ -32,7 +32,7 @@ class FuzzTest {
           """
           {'from':0,'size':2,'timeout':'1m','track_total_hits':5,'_source':{'includes':['t*'],'excludes':'body'},
            'sort':[{'published':{'order':'desc'}},'court.fee','_score'],'search_after':['2021',1.5,1],
-           'highlight':{'pre_tags':['<b>'],'fields':[{'body':{'fragment_size':9}}]},
+           'highlight':{'pre_tags':['<b>'],'post_tags':['</b>'],'fields':[{'body':{'fragment_size':9}}]},
            'aggs':{'k':{'terms':{'field':'published','size':1,'order':{'_key':'asc'},'format':'yyyy'}},
             'd':{'date_histogram':{'field':'published','fixed_interval':'30d','min_doc_count':0}}}}""");
 

@@ -162,7 +162,7 @@ class SearchApiTest {
   void aggregationsRankTermsAndFillGapsBetweenDates() throws IOException {
     Reply reply =
         client.call(
-            "POST /_search?typed_keys=true&timeout=1m",
+            "POST /_search?typed_keys=true&ignore_unmapped=true&timeout=1m",
             """
             {'aggs':{'none':{'terms':{'field':'unmapped'}},'k':{'terms':{'field':'kind','size':2}},
              'm':{'date_histogram':{'field':'published','calendar_interval':'month','format':'yyyy-MM'}}}}
@@ -221,6 +221,42 @@ class SearchApiTest {
     Reply reply = client.call("POST /_msearch", one + gap + one + gap + one);
     assertThat(reply.status()).isEqualTo(400);
     assertThat(reply.reason()).contains("is blank");
+  }
+
+  @Test
+  void aRequestMaySayToIgnoreAnUnmappedField() throws IOException {
+    String unsealed = "'query':{'bool':{'must_not':{'term':{'sealed':true}}}}";
+    assertThat(ids(search("{'ignore_unmapped':true," + unsealed + "}"))).hasSize(3);
+    assertThat(
+            client
+                .call("GET /_count?q=sealed:true&ignore_unmapped&timeout=1m")
+                .at("/count")
+                .asText())
+        .isEqualTo("0");
+
+    String sort = "'size':1,'sort':[{'sealed':{'unmapped_type':'long'}},{'_id':'desc'}]";
+    JsonNode after = search("{" + sort + "}").at("/hits/hits/0/sort");
+    assertThat(after.toString()).isEqualTo("[9223372036854775807,\"c\"]");
+    assertThat(ids(search("{" + sort + ",'search_after':" + after + "}"))).containsExactly("b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "default_operator=AND",
+        "df=title",
+        "lenient=true",
+        "analyze_wildcard=true",
+        "q=court",
+        "expand_wildcards=none"
+      })
+  void refusesAParameterThatWouldHaveNoEffectOnTheBodysQuery(String parameter) throws IOException {
+    for (String api : List.of("_search", "_count")) {
+      Reply reply = client.call("POST /" + api + "?" + parameter, "{'query':{'match_all':{}}}");
+      assertThat(reply.status()).isEqualTo(400);
+      assertThat(reply.reason())
+          .contains("[" + parameter.substring(0, parameter.indexOf('=')) + "]");
+    }
   }
 
   private Reply search(String body) throws IOException {

@@ -21,6 +21,7 @@ final class Served implements AutoCloseable {
         "title": {"type": "text"},
         "body": {"type": "text", "analyzer": "english", "fields": {"exact": {"type": "text"}}},
         "kind": {"type": "keyword"}, "published": {"type": "date"}, "pages": {"type": "integer"},
+        "notes": {"enabled": false},
         "court": {"properties": {"fee": {"type": "double"}}}}}
       """;
   static final Archive ARCHIVE =

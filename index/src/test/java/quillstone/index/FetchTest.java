@@ -168,6 +168,14 @@ class FetchTest {
   }
 
   @Test
+  void aRangeOfTermsMarksThoseWithinIt() {
+    index.apply(List.of(changes.put("d", "Seal the record")));
+
+    assertThat(snippets(new Query.TermRange("body", "record", false, "t", true), 100, 0, false))
+        .containsExactly("<em>Seal</em> the record");
+  }
+
+  @Test
   void aKeywordIsMarkedWhole() {
     index.apply(List.of(changes.putJson("d", "{\"source\": \"US Code\"}")));
 

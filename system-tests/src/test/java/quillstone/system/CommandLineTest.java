@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -361,6 +362,27 @@ class CommandLineTest {
         quillstone("search", "--dir", cluster.folder(), "--timeout=10s", "ocelot").expectSuccess();
 
     assertThat(output).contains("c1  ocelot  [2J title", "1 hits from 12 of 12 shards");
+  }
+
+  @Test
+  void searchWantsEveryWordInSomeFieldAndNoneWithAMinus() {
+    api.post("/archive/_doc/m1?timeout=30s", "{\"title\":\"Lynx\",\"body\":\"a puma § 7\"}");
+    api.put("m2", "lynx puma jaguar");
+    api.put("m3", "lynx");
+
+    assertThat(found("lynx", "puma", "§", "-jaguar")).containsExactly("m1");
+    assertThat(found("--", "lynx NOT puma")).containsExactly("m3");
+    assertThat(found("jaguar", "OR", "“a puma”")).containsExactlyInAnyOrder("m1", "m2");
+    assertThat(quillstone("search", "--dir", cluster.folder(), "--sise", "lynx").exitCode())
+        .isNotZero();
+  }
+
+  private static List<String> found(String... words) {
+    var command =
+        new ArrayList<Object>(
+            List.of("search", "--dir", cluster.folder(), "--timeout=10s", "--json"));
+    command.addAll(List.of(words));
+    return new Http.Reply(200, quillstone(command.toArray()).expectSuccess()).ids();
   }
 
   @Test

@@ -76,6 +76,14 @@ class ConsoleTest {
   }
 
   @Test
+  void wantsEveryWordInSomeFieldAndNoneWithAMinus() {
+    api.post("/archive/_doc/m1?timeout=30s", "{\"title\":\"Lynx\",\"body\":\"a puma\"}");
+    api.put("m2", "lynx puma jaguar");
+    search("lynx & puma -jaguar");
+    await(() -> texts("#hits h3").equals(List.of("Lynx")));
+  }
+
+  @Test
   void showsStoredMarkupAsTextAndTakesItDown() throws IOException {
     String markup = "<img src=x onerror=alert(1)> <b>walrus</b>";
     api.put("a%2Fb%3F%3Ci%3E", markup);

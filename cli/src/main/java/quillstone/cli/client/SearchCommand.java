@@ -6,8 +6,12 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IModelTransformer;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quillstone.cli.text.Terminal;
@@ -15,32 +19,56 @@ import quillstone.cli.text.Terminal;
 /** Prints the best hits of a query. */
 @Command(
     name = "search",
+    modelTransformer = SearchCommand.MinusWords.class,
     description = "Searches the collection. Exits with 3 if the answer is partial.")
 public final class SearchCommand implements Callable<Integer> {
   private static final int PARTIAL = 3;
+
+  /** A phrase, or an operator that is spelled as a word. */
+  private static final Pattern OPERATOR =
+      Pattern.compile("[\"“„][^\"“”]*+[\"“”]|(?<!\\S)(AND|OR|NOT) +");
+
+  /** Lets {@code -word} stand among the words. */
+  static final class MinusWords implements IModelTransformer {
+    @Override
+    public CommandSpec transform(CommandSpec spec) {
+      spec.parser().unmatchedOptionsArePositionalParams(true);
+      return spec;
+    }
+  }
 
   @Mixin final Connection connection = new Connection();
 
   @Parameters(
       arity = "1..*",
       paramLabel = "WORDS",
-      description = "A simple_query_string, such as: \"due process\" +appeal")
+      description =
+          "What every hit must have, in any field. Takes \"a phrase\", -word, prefix*, a OR b and parentheses.")
   List<String> words = List.of();
 
   @Option(names = "--size", paramLabel = "N", description = "How many hits.")
   int size = 20;
 
-  @Option(names = "--timeout", paramLabel = "TIME", description = "The deadline of the answer.")
-  String timeout = "250ms";
+  @Option(
+      names = "--timeout",
+      paramLabel = "TIME",
+      description = "The deadline of the answer, if not the cluster's own.")
+  @Nullable String timeout;
 
   @Option(names = "--json", description = "Print the server's answer as it is.")
   boolean json;
 
   @Override
   public Integer call() throws IOException {
-    ObjectNode body =
-        JsonNodeFactory.instance.objectNode().put("size", size).put("timeout", timeout);
-    body.putObject("query").putObject("simple_query_string").put("query", String.join(" ", words));
+    ObjectNode body = JsonNodeFactory.instance.objectNode().put("size", size);
+    if (timeout != null) {
+      body.put("timeout", timeout);
+    }
+    body.putObject("query")
+        .putObject("simple_query_string")
+        .put("query", query())
+        .put("default_operator", "and")
+        .put("words_in_any_field", true);
     if (!json) {
       body.putArray("_source").add("title");
     }
@@ -60,6 +88,24 @@ public final class SearchCommand implements Callable<Integer> {
       return PARTIAL;
     }
     return 0;
+  }
+
+  private String query() {
+    for (String word : words) {
+      if (word.matches("--\\p{Alpha}\\S*")) {
+        throw new IllegalArgumentException("there is no option " + Terminal.safe(word));
+      }
+    }
+    return OPERATOR
+        .matcher(String.join(" ", words))
+        .replaceAll(
+            found ->
+                switch (found.group(1)) {
+                  case null -> "$0";
+                  case "AND" -> "+ ";
+                  case "OR" -> "| ";
+                  default -> "-";
+                });
   }
 
   private static void print(JsonNode answer) {

@@ -16,12 +16,14 @@ import quillstone.model.schema.Mapping.Field;
 /** Reads and writes OpenSearch's mapping JSON. */
 public final class MappingJson {
   private static final int MAX_FIELDS = 1000;
+  private static final String SIMILARITY = "similarity.default.";
 
   private MappingJson() {}
 
   /**
    * Reads {@code {"properties": ...}}, or the body of a request that creates an index, with {@code
-   * mappings} and, in {@code settings}, the default similarity's k1 and b.
+   * mappings} and, in {@code settings}, the default similarity's k1 and b, and whether searches may
+   * name unmapped fields.
    *
    * @throws IllegalArgumentException naming whatever is wrong or not supported
    */
@@ -29,16 +31,19 @@ public final class MappingJson {
     try {
       Options root = Options.parse("mapping", json);
       Options mappings = root.node("mappings") == null ? root : root.object("mappings");
-      Options bm25 = similarity(root.object("settings"));
-      float k1 = bm25.real("k1", Mapping.DEFAULT.k1(), 100);
-      float b = bm25.real("b", Mapping.DEFAULT.b(), 1);
+      Options settings = settings(root.object("settings"));
+      var _ = settings.choice(SIMILARITY + "type", "bm25");
+      boolean allowsUnmapped = settings.flag("query.parse.allow_unmapped_fields", false);
+      float k1 = settings.real(SIMILARITY + "k1", Mapping.DEFAULT.k1(), 100);
+      float b = settings.real(SIMILARITY + "b", Mapping.DEFAULT.b(), 1);
       var fields = new ArrayList<Field>();
-      addProperties(mappings, "", fields);
+      var disabled = new ArrayList<String>();
+      addProperties(mappings, "", fields, disabled);
       var _ = mappings.choice("dynamic", "false");
       var _ = mappings.node("_meta");
-      List.of(bm25, mappings, root).forEach(Options::finish);
+      List.of(settings, mappings, root).forEach(Options::finish);
       check(fields);
-      return new Mapping(fields, k1, b);
+      return new Mapping(fields, k1, b, disabled, allowsUnmapped);
     } catch (ApiException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
@@ -48,10 +53,7 @@ public final class MappingJson {
   static byte[] format(Mapping mapping) {
     ObjectNode root = JsonNodeFactory.instance.objectNode().put("dynamic", "false");
     for (Field field : mapping.fields()) {
-      ObjectNode node = root;
-      for (String part : field.path().split("\\.", -1)) {
-        node = node.withObjectProperty("properties").withObjectProperty(part);
-      }
+      ObjectNode node = property(root, field.path());
       if (!field.name().equals(field.path())) {
         String subField = field.name().substring(field.path().length() + 1);
         node = node.withObjectProperty("fields").withObjectProperty(subField);
@@ -64,30 +66,50 @@ public final class MappingJson {
         node.put("ignore_above", field.ignoreAbove());
       }
     }
+    for (String path : mapping.disabled()) {
+      property(root, path).put("type", "object").put("enabled", false);
+    }
     return root.toString().getBytes(UTF_8);
   }
 
-  private static Options similarity(Options settings) {
-    Options index = settings.node("index") == null ? settings : settings.object("index");
+  private static ObjectNode property(ObjectNode root, String path) {
+    ObjectNode node = root;
+    for (String part : path.split("\\.", -1)) {
+      node = node.withObjectProperty("properties").withObjectProperty(part);
+    }
+    return node;
+  }
+
+  /** The settings by their dotted names, which may or may not start with {@code index}. */
+  private static Options settings(Options given) {
+    Options flat = given.flattened();
+    ObjectNode named = JsonNodeFactory.instance.objectNode();
+    for (String key : flat.otherKeys()) {
+      if (named.replace(key.replaceFirst("^index\\.", ""), flat.node(key)) != null) {
+        throw ApiException.badRequest(flat.describe(key) + " is given twice");
+      }
+    }
+    Options index = Options.of("settings", named);
     if (index.node("number_of_shards") != null || index.node("number_of_replicas") != null) {
       throw ApiException.badRequest(
           "remove [number_of_shards] and [number_of_replicas]: --shards sets the shard count,"
               + " and every shard has three replicas");
     }
-    Options similarities = index.object("similarity");
-    Options bm25 = similarities.object("default");
-    var _ = bm25.choice("type", "bm25");
-    List.of(similarities, index, settings).forEach(Options::finish);
-    return bm25;
+    return index;
   }
 
-  private static void addProperties(Options parent, String prefix, List<Field> fields) {
+  private static void addProperties(
+      Options parent, String prefix, List<Field> fields, List<String> disabled) {
     Options properties = parent.object("properties");
     for (String key : properties.otherKeys()) {
       String path = prefix + key;
       Options property = Options.of(path, properties.requiredNode(key));
       if (property.text("type", "object").equals("object")) {
-        addProperties(property, path + ".", fields);
+        if (property.flag("enabled", true)) {
+          addProperties(property, path + ".", fields, disabled);
+        } else {
+          disabled.add(path);
+        }
       } else {
         fields.add(field(property, path));
         Options subFields = property.object("fields");

@@ -1,29 +1,19 @@
 package quillstone.http.query;
 
-import java.time.DateTimeException;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.LocalTime;
-import java.time.Year;
-import java.time.YearMonth;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
-import java.time.temporal.ChronoField;
-import java.time.temporal.TemporalAccessor;
-import java.time.temporal.TemporalQueries;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Locale;
-import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.server.ApiException;
 import quillstone.model.schema.Dates;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Numbers;
 
-/** A {@code format} for dates: some of OpenSearch's names, and Java's patterns. */
-public sealed interface DateFormat {
+/** A {@code format} for dates: one of OpenSearch's names, or a pattern of Java's. */
+public interface DateFormat {
   DateFormat DEFAULT = new Standard();
   int MAX_CHARS = 200;
 
@@ -44,32 +34,45 @@ public sealed interface DateFormat {
       return new FirstOf(Arrays.stream(format.split("\\|\\|", -1)).map(DateFormat::of).toList());
     }
     return switch (format) {
-      case "strict_date_optional_time", "date_optional_time", "strict_date_time", "date_time" ->
-          DEFAULT;
-      case "epoch_millis" -> new Epoch(1);
-      case "epoch_second" -> new Epoch(1000);
-      case "strict_date", "date", "strict_year_month_day", "year_month_day" -> of("uuuu-MM-dd");
-      case "strict_year_month", "year_month" -> of("uuuu-MM");
-      case "strict_year", "year" -> of("uuuu");
-      case "basic_date" -> of("uuuuMMdd");
-      default -> {
-        try {
-          yield new Custom(format, DateTimeFormatter.ofPattern(format, Locale.ROOT));
-        } catch (IllegalArgumentException | ClassCastException e) {
-          // The JDK throws the second for some padded patterns, such as "pch".
-          throw ApiException.badRequest("the date format [" + format + "] is not supported");
-        }
-      }
+      case "strict_date_optional_time",
+          "strict_date_optional_time_nanos",
+          "iso8601",
+          "rfc3339_lenient" ->
+          new Iso(true);
+      case "date_optional_time" -> new Iso(false);
+      case "epoch_second" -> new Epoch(3);
+      case "epoch_millis" -> new Epoch(0);
+      case "epoch_micros" -> new Epoch(-3);
+      default -> NamedDateFormats.find(format).orElseGet(() -> DatePattern.of(format));
     };
   }
 
   /** The format of documents. */
   record Standard() implements DateFormat {
-    private static final DateFormat PRINTER = DateFormat.of("uuuu-MM-dd'T'HH:mm:ss.SSSX");
-
     @Override
     public long parse(String text, ZoneId zone, boolean roundUp) {
       return Dates.parse(text, zone, roundUp);
+    }
+
+    @Override
+    public String print(long millis) {
+      return Iso.PRINTER.print(millis);
+    }
+  }
+
+  /**
+   * A year, and as much more of a date and time as is given.
+   *
+   * @param strict whether each later part needs both its digits
+   */
+  record Iso(boolean strict) implements DateFormat {
+    private static final DateFormat PRINTER = DatePattern.of("uuuu-MM-dd'T'HH:mm:ss.SSSX");
+    private static final Pattern LONE_DIGIT = Pattern.compile("(?<=\\d[-T:])\\d(?!\\d)");
+
+    @Override
+    public long parse(String text, ZoneId zone, boolean roundUp) {
+      return Dates.parseIso(
+          strict ? text : LONE_DIGIT.matcher(text).replaceAll("0$0"), zone, roundUp);
     }
 
     @Override
@@ -78,57 +81,19 @@ public sealed interface DateFormat {
     }
   }
 
-  /** A count of units since 1970. */
-  record Epoch(int unitMillis) implements DateFormat {
+  /** A count since 1970, of units that are this power of ten of a millisecond. */
+  record Epoch(int power) implements DateFormat {
     @Override
     public long parse(String text, ZoneId zone, boolean roundUp) {
-      if (text.contains(".")) {
-        return Numbers.whole(text + (unitMillis == 1 ? "" : "e3"));
-      }
-      return Math.multiplyExact(Numbers.whole(text), unitMillis) + (roundUp ? unitMillis - 1 : 0);
+      BigDecimal units = Numbers.decimal(text);
+      long millis = units.movePointRight(power).setScale(0, RoundingMode.FLOOR).longValueExact();
+      boolean wholeSecond = power > 0 && units.scale() <= 0;
+      return roundUp && wholeSecond ? Math.addExact(millis, 999) : millis;
     }
 
     @Override
     public String print(long millis) {
-      return Long.toString(Math.floorDiv(millis, unitMillis));
-    }
-  }
-
-  /** A pattern. A missing month or day is the first. */
-  record Custom(String pattern, DateTimeFormatter formatter) implements DateFormat {
-    @Override
-    public long parse(String text, ZoneId zone, boolean roundUp) {
-      try {
-        TemporalAccessor parsed = formatter.parse(text);
-        LocalDate date = parsed.query(TemporalQueries.localDate());
-        if (date == null) {
-          date =
-              parsed.isSupported(ChronoField.MONTH_OF_YEAR)
-                  ? YearMonth.from(parsed).atDay(1)
-                  : Year.from(parsed).atDay(1);
-        }
-        LocalTime time = parsed.query(TemporalQueries.localTime());
-        if (time == null) {
-          time = roundUp ? LocalTime.MAX : LocalTime.MIN;
-        } else if (roundUp) {
-          time = pattern.contains("m") ? time : time.withMinute(59);
-          time = pattern.contains("s") ? time : time.withSecond(59);
-          time = pattern.contains("S") ? time : time.withNano(999_999_999);
-        }
-        ZoneId own = Objects.requireNonNullElse(parsed.query(TemporalQueries.zone()), zone);
-        return date.atTime(time).atZone(own).toInstant().toEpochMilli();
-      } catch (DateTimeException e) {
-        throw new InvalidValueException("[" + text + "] does not have the form [" + pattern + "]");
-      }
-    }
-
-    @Override
-    public String print(long millis) {
-      try {
-        return formatter.format(Instant.ofEpochMilli(millis).atZone(ZoneOffset.UTC));
-      } catch (DateTimeException e) {
-        throw ApiException.badRequest("format [" + pattern + "] cannot show " + millis);
-      }
+      return BigDecimal.valueOf(millis, power).stripTrailingZeros().toPlainString();
     }
   }
 

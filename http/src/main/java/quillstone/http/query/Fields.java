@@ -1,12 +1,15 @@
 package quillstone.http.query;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import quillstone.http.mapping.UnmappedFields;
 import quillstone.http.server.ApiException;
+import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.Glob;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
@@ -14,8 +17,8 @@ import quillstone.model.schema.Mapping.Field;
 import quillstone.model.search.Query;
 
 /**
- * The fields that one clause searches, with their boosts. Fields that the mapping lacks are left
- * out, and so match nothing.
+ * The fields that one clause searches, with their boosts. One that the mapping lacks is refused or,
+ * if it is to be ignored, left out.
  *
  * @param lenient whether a value that does not fit a field matches nothing there, rather than fail
  */
@@ -29,17 +32,20 @@ record Fields(Map<Field, Float> boosts, boolean lenient) {
     return new Fields(field == null ? Map.of() : Map.of(field, 1f), lenient);
   }
 
-  /** Reads names such as {@code title^2} and {@code body*}. */
+  /**
+   * Reads names such as {@code title^2} and {@code body*}. As in OpenSearch, a name that is
+   * repeated has its last boost, and the boosts of different names that fit one field multiply.
+   */
   static Fields matching(Mapping mapping, List<String> specs, boolean lenient) {
-    var boosts = new LinkedHashMap<Field, Float>();
+    var byPattern = new LinkedHashMap<String, Float>();
     for (String spec : specs) {
-      int caret = spec.indexOf('^');
-      String pattern = caret < 0 ? spec : spec.substring(0, caret);
-      float boost = caret < 0 ? 1 : boostOf(spec.substring(caret + 1));
-      for (Field field : expand(mapping, pattern)) {
-        boosts.merge(field, boost, (a, b) -> a * b);
-      }
+      String[] sides = spec.split("\\^", 2);
+      byPattern.put(sides[0], sides.length == 1 ? 1 : boostOf(sides[1]));
     }
+    var boosts = new LinkedHashMap<Field, Float>();
+    byPattern.forEach(
+        (pattern, boost) ->
+            expand(mapping, pattern).forEach(field -> boosts.merge(field, boost, (a, b) -> a * b)));
     return new Fields(boosts, lenient);
   }
 
@@ -49,9 +55,24 @@ record Fields(Map<Field, Float> boosts, boolean lenient) {
     boosts.forEach(
         (field, boost) -> {
           Field exact = mapping.field(field.name() + suffix);
-          suffixed.putIfAbsent(exact == null ? field : exact, boost);
+          suffixed.merge(exact == null ? field : exact, boost, (a, b) -> a * b);
         });
     return new Fields(suffixed, lenient);
+  }
+
+  /**
+   * Whether some of the searched text is indexed without this word, as with a sign or a stop word.
+   * A document could then hold the word and not be found by it.
+   */
+  boolean mayOmit(String word) {
+    var keptAt = new HashMap<String, Boolean>();
+    for (Field field : boosts.keySet()) {
+      if (field.type() == Mapping.Type.TEXT) {
+        boolean kept = !Analyzers.tokens(field.analysis(), word, 1).isEmpty();
+        keptAt.merge(field.path(), kept, Boolean::logicalOr);
+      }
+    }
+    return keptAt.containsValue(false);
   }
 
   /**
@@ -96,7 +117,11 @@ record Fields(Map<Field, Float> boosts, boolean lenient) {
 
   private static List<Field> expand(Mapping mapping, String pattern) {
     if (pattern.contains("*")) {
-      return mapping.fields().stream().filter(f -> Glob.matches(pattern, f.name())).toList();
+      var fitting = mapping.fields().stream().filter(f -> Glob.matches(pattern, f.name())).toList();
+      if (fitting.isEmpty()) {
+        UnmappedFields.requireIgnored(mapping, pattern);
+      }
+      return fitting;
     }
     Field field = lookUp(mapping, pattern);
     return field == null ? List.of() : List.of(field);
@@ -109,7 +134,11 @@ record Fields(Map<Field, Float> boosts, boolean lenient) {
     if (name.isEmpty() || name.startsWith("_")) {
       throw ApiException.badRequest("queries on field [" + name + "] are not supported");
     }
-    return mapping.field(name);
+    Field field = mapping.field(name);
+    if (field == null) {
+      UnmappedFields.requireIgnored(mapping, name);
+    }
+    return field;
   }
 
   private static float boostOf(String text) {

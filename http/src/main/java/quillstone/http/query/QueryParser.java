@@ -90,11 +90,9 @@ public final class QueryParser {
     String minimum = body.text("minimum_should_match");
     var _ = body.choice("adjust_pure_negative", "true");
     if (must.isEmpty() && should.isEmpty() && filter.isEmpty()) {
-      if (mustNot.isEmpty()) {
-        return ALL;
-      }
-      // To Lucene, excluded clauses alone match nothing. To OpenSearch, they match all the rest.
-      filter = List.of(ALL);
+      // To Lucene, excluded clauses alone match nothing. To OpenSearch, they match all the rest,
+      // whatever the minimum.
+      return mustNot.isEmpty() ? ALL : new Query.Bool(must, should, List.of(ALL), mustNot, 0);
     }
     return Queries.withMinimum(new Query.Bool(must, should, filter, mustNot, 0), minimum);
   }

@@ -17,6 +17,7 @@ import quillstone.http.server.ApiException;
 import quillstone.http.server.Parameters;
 import quillstone.http.server.Values;
 import quillstone.model.schema.Mapping.Field;
+import quillstone.model.search.Query.Boost;
 
 /**
  * {@code query_string} and {@code ?q=}: Lucene's classic grammar, with leaves built as OpenSearch
@@ -26,6 +27,7 @@ import quillstone.model.schema.Mapping.Field;
 final class QueryString extends org.apache.lucene.queryparser.classic.QueryParser {
   private final Context context;
   private final Fields defaultFields;
+  private final WordMode mode;
   private final boolean all;
   private final boolean analyzeWildcard;
   private final float tieBreaker;
@@ -36,11 +38,16 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   private @Nullable Query run;
 
   private QueryString(
-      Context context, @Nullable String defaultField, List<String> specs, Values options) {
+      Context context,
+      @Nullable String defaultField,
+      List<String> specs,
+      Values options,
+      WordMode mode) {
     super(defaultField, null);
     this.context = context;
+    this.mode = mode;
     this.defaultFields =
-        context.fields(defaultField == null ? specs : List.of(defaultField), options);
+        context.queryStringFields(defaultField == null ? specs : List.of(defaultField), options);
     this.all = Context.isAnd(options, "default_operator");
     this.analyzeWildcard = options.flag("analyze_wildcard", false);
     boolean most = options.choice("type", "best_fields", "most_fields").equals("most_fields");
@@ -49,6 +56,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     this.dates =
         DateMath.of(DateFormat.DEFAULT, options.text("time_zone"), context.dates().nowMillis());
     setDefaultOperator(all ? Operator.AND : Operator.OR);
+    setSplitOnWhitespace(mode != WordMode.STANDARD);
     setPhraseSlop(options.count("phrase_slop", 0, Context.MAX_SLOP));
   }
 
@@ -63,17 +71,26 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     var _ = options.flag("allow_leading_wildcard", false);
     var _ = options.node("max_determinized_states");
     var _ = options.choice("enable_position_increments", "true");
-    String text = options.required("query");
-    var parser =
-        new QueryString(
-            context, defaultField == null && specs.isEmpty() ? "*" : defaultField, specs, options);
-    return Queries.withMinimum(
-        parser.read(options.flag("escape", false) ? escape(text) : text),
+    String given = options.required("query");
+    String text = options.flag("escape", false) ? escape(given) : CurlyQuotes.straighten(given);
+    String field = defaultField == null && specs.isEmpty() ? "*" : defaultField;
+    return withMinimum(
+        WordMode.parse(
+            options, mode -> new QueryString(context, field, specs, options, mode).read(text)),
         options.text("minimum_should_match"));
   }
 
   static quillstone.model.search.Query fromUrl(Context context, Parameters url) {
-    return new QueryString(context, url.text("df", "*"), List.of(), url).read(url.required("q"));
+    return new QueryString(context, url.text("df", "*"), List.of(), url, WordMode.STANDARD)
+        .read(CurlyQuotes.straighten(url.required("q")));
+  }
+
+  /** Here alone, OpenSearch looks inside boosts for the clauses that the minimum counts. */
+  private static quillstone.model.search.Query withMinimum(
+      quillstone.model.search.Query query, @Nullable String spec) {
+    return query instanceof Boost(var inner, float boost)
+        ? new Boost(withMinimum(inner, spec), boost)
+        : Queries.withMinimum(query, spec);
   }
 
   private quillstone.model.search.Query read(String text) {
@@ -105,7 +122,11 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
           ? getRangeQuery(name, value, null, included, true)
           : getRangeQuery(name, null, value, true, included);
     }
-    Query words = best(fieldsOf(name), each -> context.text().words(each, text, all, dates));
+    Fields fields = fieldsOf(name);
+    if (mode.skips(text, fields)) {
+      return null;
+    }
+    Query words = best(fields, each -> context.text().words(each, text, all, dates));
     run = text.contains(" ") ? words : null;
     return words;
   }

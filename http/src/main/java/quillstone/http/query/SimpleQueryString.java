@@ -14,15 +14,17 @@ import quillstone.http.server.ApiException;
 /** {@code simple_query_string}: Lucene's grammar, with leaves built as OpenSearch builds them. */
 final class SimpleQueryString extends SimpleQueryParser {
   private final Context context;
+  private final WordMode mode;
   private final Fields fields;
   private final Fields quotedFields;
   private final boolean all;
   private final boolean analyzeWildcard;
 
-  private SimpleQueryString(Context context, Options options) {
+  private SimpleQueryString(Context context, Options options, WordMode mode) {
     super(null, Map.of(), flags(options));
     this.context = context;
-    this.fields = context.fields(options.texts("fields"), options);
+    this.mode = mode;
+    this.fields = context.queryStringFields(options.texts("fields"), options);
     this.quotedFields =
         fields.withSuffix(context.mapping(), options.text("quote_field_suffix", ""));
     this.all = Context.isAnd(options, "default_operator");
@@ -33,13 +35,21 @@ final class SimpleQueryString extends SimpleQueryParser {
   static quillstone.model.search.Query fromClause(Context context, Options options) {
     Context.skipIdleOptions(options);
     String text = QueryLimits.checkedText(options.required("query"), "(|+");
+    String plain = (flags(options) & PHRASE_OPERATOR) == 0 ? text : CurlyQuotes.straighten(text);
     return Queries.withMinimum(
-        QueryLimits.checkedParse(new SimpleQueryString(context, options).parse(text)),
+        WordMode.parse(
+            options,
+            mode ->
+                QueryLimits.checkedParse(
+                    new SimpleQueryString(context, options, mode).parse(plain))),
         options.text("minimum_should_match"));
   }
 
   @Override
   protected @Nullable Query newDefaultQuery(String text) {
+    if (mode.skips(text, fields)) {
+      return null;
+    }
     return embed(fields.best(1, field -> context.text().words(field, text, all, context.dates())));
   }
 

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.input.Names;
+import quillstone.http.mapping.UnmappedFields;
 import quillstone.http.server.ApiException;
 import quillstone.model.schema.Glob;
 import quillstone.model.schema.InvalidValueException;
@@ -71,6 +72,9 @@ final class ValueQueries {
       if (Glob.matches(pattern, field.name()) || field.path().startsWith(pattern + ".")) {
         clauses.add(new Query.Exists(field.name()));
       }
+    }
+    if (clauses.isEmpty()) {
+      UnmappedFields.requireIgnored(mapping, pattern);
     }
     return clauses.size() == 1 ? clauses.getFirst() : Queries.anyOf(clauses);
   }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.input.Options;
+import quillstone.http.mapping.UnmappedFields;
 import quillstone.http.server.ApiException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Facet;
@@ -69,6 +70,9 @@ sealed interface Aggregation permits TermsAggregation, DateHistogram {
     if (name.startsWith("_") || (field != null && field.type() == Mapping.Type.TEXT)) {
       throw ApiException.badRequest(
           "cannot aggregate [" + name + "]: use a keyword, date or number field");
+    }
+    if (field == null) {
+      UnmappedFields.requireIgnored(mapping, name);
     }
     return field;
   }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.LinkedHashMap;
 import java.util.List;
 import quillstone.http.input.Options;
+import quillstone.http.mapping.UnmappedFields;
 import quillstone.http.server.ApiException;
 import quillstone.model.schema.Glob;
 import quillstone.model.schema.Mapping;
@@ -28,6 +29,9 @@ final class Highlights {
       Options patterns = Options.of("fields", group);
       for (String pattern : patterns.otherKeys()) {
         Highlight own = settings(patterns.object(pattern), shared);
+        if (mapping.fields().stream().noneMatch(field -> Glob.matches(pattern, field.name()))) {
+          UnmappedFields.requireIgnored(mapping, pattern);
+        }
         for (Mapping.Field field : mapping.fields()) {
           if (field.type().isTextual() && Glob.matches(pattern, field.name())) {
             byField.put(field.name(), of(field.name(), own));
@@ -56,6 +60,9 @@ final class Highlights {
     var _ = options.choice("order", "none");
     var _ = options.choice("require_field_match", "true");
     var _ = options.choice("no_match_size", "0");
+    if (options.node("pre_tags") != null && options.node("post_tags") == null) {
+      throw ApiException.badRequest("[pre_tags] needs [post_tags] beside it");
+    }
     var settings =
         new Highlight(
             "",

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import quillstone.http.input.Options;
 import quillstone.http.input.SourceChoice;
+import quillstone.http.mapping.UnmappedFields;
 import quillstone.http.query.QueryParser;
 import quillstone.http.server.ApiException;
 import quillstone.http.server.Parameters;
@@ -16,12 +17,13 @@ import quillstone.model.search.Query;
 import quillstone.model.search.Search;
 
 /** Reads a search's body and URL. Where both give an option, the URL wins. */
-record SearchParser(Mapping mapping) {
+record SearchParser(Mapping declared) {
   /** What {@link #policy} reads, and options that cannot change an answer. */
   static final String POLICY_PARAMETERS =
       "timeout search_type allow_partial_search_results preference request_cache"
           + " max_concurrent_shard_requests pre_filter_shard_size batched_reduce_size"
-          + " ccs_minimize_roundtrips ignore_unavailable allow_no_indices expand_wildcards";
+          + " ccs_minimize_roundtrips ignore_unavailable allow_no_indices expand_wildcards "
+          + UnmappedFields.OPTION;
 
   static final String PARAMETERS =
       "from size sort track_total_hits typed_keys version " + SourceChoice.PARAMETERS;
@@ -39,6 +41,12 @@ record SearchParser(Mapping mapping) {
     if (options.text("preference", "").startsWith("_shards")) {
       throw ApiException.badRequest("[preference] cannot choose shards");
     }
+    // Neither can change which collection answers: any other name is a 404.
+    var _ = options.flag("ignore_unavailable", false);
+    var _ = options.flag("allow_no_indices", true);
+    if (!options.text("expand_wildcards", "open").matches("(.*,)?(open|all)(,.*)?")) {
+      throw options.invalid("expand_wildcards", "a list with open or all");
+    }
     boolean fresh =
         options.text("search_type") == null
             ? base.freshStatistics()
@@ -52,6 +60,7 @@ record SearchParser(Mapping mapping) {
   }
 
   SearchRequest search(Parameters url, Options body, SearchRequest.Policy given) {
+    Mapping mapping = mappingFor(url, body);
     int from = url.count("from", body.count("from", 0, MAX_WINDOW), MAX_WINDOW);
     int size = url.count("size", body.count("size", DEFAULT_SIZE, MAX_WINDOW), MAX_WINDOW);
     if (from + size > MAX_WINDOW) {
@@ -65,13 +74,13 @@ record SearchParser(Mapping mapping) {
     List<Aggregation> aggregations = Aggregation.parseAll(mapping, body);
     var facets = new ArrayList<Facet>();
     aggregations.forEach(aggregation -> aggregation.facet().ifPresent(facets::add));
-    Fetch fetch = fetch(url, body);
+    Fetch fetch = fetch(mapping, url, body);
     long countUpTo = countUpTo(url, countUpTo(body, size == 0 ? COUNT_WITHOUT_HITS : 0));
     var search =
         new Search(
-            query(url, body),
+            query(mapping, url, body),
             size == 0 ? 0 : from + size,
-            sorting.keys(),
+            sorting.indexedKeys(),
             sorting.after(),
             Math.max(0, countUpTo),
             facets,
@@ -96,12 +105,17 @@ record SearchParser(Mapping mapping) {
 
   /** A search that counts every match and returns none. */
   Search count(Parameters url, Options body) {
-    Query query = query(url, body);
+    Query query = query(mappingFor(url, body), url, body);
     body.finish();
     return new Search(query, 0, List.of(), null, Long.MAX_VALUE, List.of(), Fetch.NOTHING);
   }
 
-  private Fetch fetch(Parameters url, Options body) {
+  private Mapping mappingFor(Parameters url, Options body) {
+    boolean ignore = url.flag(UnmappedFields.OPTION, body.flag(UnmappedFields.OPTION, false));
+    return ignore ? declared.allowingUnmapped() : declared;
+  }
+
+  private static Fetch fetch(Mapping mapping, Parameters url, Options body) {
     SourceChoice source = SourceChoice.ALL.overriddenBy(body).overriddenBy(url);
     return new Fetch(
         source.wanted(),
@@ -110,11 +124,20 @@ record SearchParser(Mapping mapping) {
         Highlights.parse(mapping, body.object("highlight")));
   }
 
-  private Query query(Parameters url, Options body) {
+  private static Query query(Mapping mapping, Parameters url, Options body) {
     var parser = new QueryParser(mapping, System.currentTimeMillis());
+    body.refuseNull("query");
     JsonNode query = body.node("query");
     if (url.text("q") != null) {
+      if (query != null) {
+        throw ApiException.badRequest("give parameter [q] or a [query] in the body, not both");
+      }
       return parser.parse(url);
+    }
+    for (String name : QueryParser.PARAMETERS.split(" ", -1)) {
+      if (url.text(name) != null) {
+        throw ApiException.badRequest(url.describe(name) + " applies only to parameter [q]");
+      }
     }
     return query == null ? new Query.MatchAll() : parser.parse(query);
   }

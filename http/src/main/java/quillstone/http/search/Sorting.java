@@ -5,10 +5,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.input.Options;
+import quillstone.http.mapping.UnmappedFields;
 import quillstone.http.server.ApiException;
 import quillstone.http.server.Parameters;
 import quillstone.model.schema.Dates;
@@ -22,15 +24,20 @@ import quillstone.model.search.Value;
  * A search's {@code sort} and {@code search_after}, and the form that sort values take in JSON. As
  * in OpenSearch, a missing number is shown as the one that would sort last.
  *
+ * @param keys as the client gave them, with any that are not indexed
+ * @param after a value for each key that is indexed
  * @param cursor the {@link ScoreCursor} that follows the values of {@code search_after}
  */
-record Sorting(
-    Mapping mapping, List<SortKey> keys, @Nullable List<Value> after, @Nullable String cursor) {
+record Sorting(List<Key> keys, @Nullable List<Value> after, @Nullable String cursor) {
   private static final int MAX_KEYS = 8;
-  private static final List<SortKey> BY_SCORE = List.of(new SortKey(SortKey.SCORE, true));
+  private static final List<Key> BY_SCORE =
+      List.of(new Key(SortKey.SCORE, true, Mapping.Type.DOUBLE, true));
+
+  /** One key. If it is not indexed, every document lacks it, and the shards are not told of it. */
+  record Key(String field, boolean descending, Mapping.Type type, boolean indexed) {}
 
   static Sorting parse(Mapping mapping, Parameters url, Options body) {
-    var keys = new ArrayList<SortKey>();
+    var keys = new ArrayList<Key>();
     for (JsonNode node : body.nodes("sort")) {
       if (node.isTextual()) {
         keys.add(key(mapping, node.asText(), Options.empty("sort")));
@@ -55,9 +62,19 @@ record Sorting(
       throw ApiException.badRequest("[track_scores] is not supported: add [_score] to the sort");
     }
     if (body.node("search_after") == null) {
-      return new Sorting(mapping, keys.equals(BY_SCORE) ? List.of() : keys, null, null);
+      return new Sorting(keys.equals(BY_SCORE) ? List.of() : keys, null, null);
     }
-    return new Sorting(mapping, keys, null, null).startingAfter(body.nodes("search_after"));
+    return new Sorting(keys, null, null).startingAfter(body.nodes("search_after"));
+  }
+
+  /** What the shards sort by. */
+  List<SortKey> indexedKeys() {
+    List<SortKey> indexed =
+        keys.stream()
+            .filter(Key::indexed)
+            .map(key -> new SortKey(key.field, key.descending))
+            .toList();
+    return indexed.isEmpty() && !keys.isEmpty() ? List.of(new SortKey(SortKey.ID, false)) : indexed;
   }
 
   /** Whether the first hit has the highest score. */
@@ -69,10 +86,10 @@ record Sorting(
   void writeValues(JsonGenerator json, List<Value> values, @Nullable String nextCursor)
       throws IOException {
     json.writeArrayFieldStart("sort");
-    for (int i = 0; i < keys.size(); i++) {
-      SortKey key = keys.get(i);
-      Mapping.Type type = typeOf(key);
-      switch (values.get(i)) {
+    Iterator<Value> found = values.iterator();
+    for (Key key : keys) {
+      Mapping.Type type = key.type();
+      switch (key.indexed ? found.next() : new Value.Missing()) {
         case Value.Score(float score) -> json.writeNumber(score);
         case Value.Text(String text) -> json.writeString(text);
         case Value.Numeric(long number) -> writeNumber(json, type, number);
@@ -99,7 +116,7 @@ record Sorting(
     return Options.ofShorthand("sort", node, "order");
   }
 
-  private static SortKey key(Mapping mapping, String name, Options options) {
+  private static Key key(Mapping mapping, String name, Options options) {
     boolean score = name.equals(SortKey.SCORE);
     boolean descending =
         options.text("order") == null
@@ -107,16 +124,30 @@ record Sorting(
             : options.choice("order", "asc", "desc").equals("desc");
     var _ = options.choice("missing", "_last");
     var _ = options.choice("mode", descending ? "max" : "min");
-    var _ = options.node("unmapped_type");
+    String unmappedType = options.text("unmapped_type");
     options.finish();
     Mapping.Field field = mapping.field(name);
-    if (!score
-        && !name.equals(SortKey.ID)
-        && (field == null || field.type() == Mapping.Type.TEXT)) {
+    if (score || name.equals(SortKey.ID)) {
+      return new Key(name, descending, score ? Mapping.Type.DOUBLE : Mapping.Type.KEYWORD, true);
+    }
+    if (name.startsWith("_") || (field != null && field.type() == Mapping.Type.TEXT)) {
       throw ApiException.badRequest(
           "cannot sort by [" + name + "]: use a keyword, date or number field, _score or _id");
     }
-    return new SortKey(name, descending);
+    if (field != null) {
+      return new Key(name, descending, field.type(), true);
+    }
+    if (unmappedType == null) {
+      UnmappedFields.requireIgnored(mapping, name);
+    }
+    Mapping.Type type =
+        switch (options.text("unmapped_type", "keyword")) {
+          case "keyword" -> Mapping.Type.KEYWORD;
+          case "date", "long", "integer", "short", "byte", "boolean" -> Mapping.Type.LONG;
+          case "double", "float" -> Mapping.Type.DOUBLE;
+          default -> throw options.invalid("unmapped_type", "keyword, date or a number's type");
+        };
+    return new Key(name, descending, type, false);
   }
 
   private Sorting startingAfter(List<JsonNode> nodes) {
@@ -124,19 +155,27 @@ record Sorting(
     if (keys.isEmpty() || (nodes.size() != keys.size() && !hasCursor)) {
       throw ApiException.badRequest("[search_after] needs a [sort], and one value for each key");
     }
+    if (keys.stream().noneMatch(Key::indexed)) {
+      throw ApiException.badRequest("[search_after] needs a [sort] by something that is indexed");
+    }
     var values = new ArrayList<Value>();
     for (int i = 0; i < keys.size(); i++) {
       try {
-        values.add(valueOf(keys.get(i), nodes.get(i)));
+        Value value = valueOf(keys.get(i), nodes.get(i));
+        if (keys.get(i).indexed) {
+          values.add(value);
+        } else if (!(value instanceof Value.Missing)) {
+          throw new InvalidValueException("no document has a value there");
+        }
       } catch (InvalidValueException e) {
         throw ApiException.badRequest(
             "[search_after] for [" + keys.get(i).field() + "]: " + e.getMessage());
       }
     }
-    return new Sorting(mapping, keys, values, hasCursor ? nodes.getLast().asText() : null);
+    return new Sorting(keys, values, hasCursor ? nodes.getLast().asText() : null);
   }
 
-  private Value valueOf(SortKey key, JsonNode node) {
+  private static Value valueOf(Key key, JsonNode node) {
     if (node.isContainerNode()) {
       throw new InvalidValueException("a value cannot be an object or an array");
     }
@@ -147,7 +186,7 @@ record Sorting(
     if (node.isNull()) {
       return new Value.Missing();
     }
-    Mapping.Type type = typeOf(key);
+    Mapping.Type type = key.type();
     if (type == Mapping.Type.KEYWORD) {
       return new Value.Text(text);
     }
@@ -171,16 +210,11 @@ record Sorting(
     return Math.abs(rough) >= 0x1p63 ? (long) rough : Numbers.whole(text);
   }
 
-  private long lastNumber(SortKey key) {
-    if (typeOf(key) == Mapping.Type.DOUBLE) {
+  private static long lastNumber(Key key) {
+    if (key.type() == Mapping.Type.DOUBLE) {
       return NumericUtils.doubleToSortableLong(
           key.descending() ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY);
     }
     return key.descending() ? Long.MIN_VALUE : Long.MAX_VALUE;
-  }
-
-  private Mapping.Type typeOf(SortKey key) {
-    Mapping.Field field = mapping.field(key.field());
-    return field == null ? Mapping.Type.KEYWORD : field.type();
   }
 }

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Named values from a URL or a JSON object, read by type. One that does not fit is a 400. */
 public interface Values {
-  Pattern DURATION = Pattern.compile("(\\d{1,9})(nanos|micros|ms|s|m|h|d)");
+  Pattern DURATION =
+      Pattern.compile("(\\d{1,9}|\\d{10,15}(?=nanos|micros|ms))(nanos|micros|ms|s|m|h|d)");
 
   /** The value as text, or null if it is absent. */
   @Nullable String text(String name);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,6 +32,21 @@ class MappingJsonTest {
             new Field("body.raw", "body", Mapping.Type.KEYWORD, Analysis.STANDARD, 9),
             Field.of("court.fee", Mapping.Type.DOUBLE))
         .isEqualTo(MappingJson.parse(MappingJson.format(mapping)).fields());
+  }
+
+  @Test
+  void saysWhichUnmappedFieldsASearchMayName() {
+    String properties = "{'properties':{'a':{'type':'text'},'notes':{'enabled':false}}}";
+    Mapping some = parse(properties);
+    assertThat(Stream.of("notes", "notes.x", "notesy", "b").filter(some::ignores))
+        .containsExactly("notes", "notes.x");
+    assertThat(MappingJson.parse(MappingJson.format(some))).isEqualTo(some);
+
+    String all =
+        "{'settings':{'index.query.parse.allow_unmapped_fields':true},'mappings':"
+            + properties
+            + "}";
+    assertThat(parse(all).ignores("b")).isTrue();
   }
 
   @ParameterizedTest

@@ -9,6 +9,7 @@ import org.apache.lucene.analysis.core.KeywordAnalyzer;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.TermRangeQuery;
 import org.apache.lucene.search.WildcardQuery;
 import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.Mapping;
@@ -76,6 +77,15 @@ final class Sought {
           add(
               new WildcardQuery(new Term(name, pattern)),
               List.of(FROM_FIRST_WILDCARD.matcher(pattern).replaceFirst("")));
+      case Query.TermRange range when isOfField(range.field()) ->
+          add(
+              TermRangeQuery.newStringRange(
+                  range.field(),
+                  range.from(),
+                  range.to(),
+                  range.fromIncluded(),
+                  range.toIncluded()),
+              List.of(""));
       case Query.Bool bool ->
           Stream.of(bool.must(), bool.should(), bool.filter())
               .flatMap(List::stream)

@@ -36,11 +36,7 @@ public final class Dates {
   public static long parse(String text, ZoneId zone, boolean roundUp) {
     Matcher iso = ISO.matcher(text);
     if (iso.matches()) {
-      try {
-        return millisOf(iso, zone, roundUp);
-      } catch (DateTimeException e) {
-        throw new InvalidValueException("[" + text + "] is not a date: " + e.getMessage());
-      }
+      return checkedMillisOf(iso, zone, roundUp);
     }
     if (EPOCH_MILLIS.matcher(text).matches()) {
       return Numbers.decimal(text).setScale(0, RoundingMode.FLOOR).longValueExact();
@@ -48,6 +44,24 @@ public final class Dates {
     throw new InvalidValueException(
         Numbers.quote(text)
             + " is not a date: use 2024-03-01, 2024-03-01T09:30:00Z or epoch milliseconds");
+  }
+
+  /** As {@link #parse(String, ZoneId, boolean)}, but a long number is no date. */
+  public static long parseIso(String text, ZoneId zone, boolean roundUp) {
+    Matcher iso = ISO.matcher(text);
+    if (!iso.matches()) {
+      throw new InvalidValueException(
+          Numbers.quote(text) + " is not a date: use 2024-03-01 or 2024-03-01T09:30:00Z");
+    }
+    return checkedMillisOf(iso, zone, roundUp);
+  }
+
+  private static long checkedMillisOf(Matcher iso, ZoneId zone, boolean roundUp) {
+    try {
+      return millisOf(iso, zone, roundUp);
+    } catch (DateTimeException e) {
+      throw new InvalidValueException("[" + iso.group() + "] is not a date: " + e.getMessage());
+    }
   }
 
   private static long millisOf(Matcher iso, ZoneId zone, boolean roundUp) {

@@ -2,10 +2,22 @@ package quillstone.model.schema;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quillstone.model.wire.Added;
 import quillstone.model.wire.Tag;
 
-/** The indexed fields, and BM25's parameters. */
-public record Mapping(List<Field> fields, float k1, float b) {
+/**
+ * The indexed fields, and BM25's parameters.
+ *
+ * @param disabled paths that are declared and not indexed: a search may name them, or what is in
+ *     them
+ * @param allowsUnmapped whether a search may name any field that is not indexed
+ */
+public record Mapping(
+    List<Field> fields,
+    float k1,
+    float b,
+    @Added(1) List<String> disabled,
+    @Added(2) boolean allowsUnmapped) {
   public static final Mapping DEFAULT =
       new Mapping(
           List.of(
@@ -63,6 +75,21 @@ public record Mapping(List<Field> fields, float k1, float b) {
 
   public Mapping {
     fields = List.copyOf(fields);
+    disabled = List.copyOf(disabled);
+  }
+
+  public Mapping(List<Field> fields, float k1, float b) {
+    this(fields, k1, b, List.of(), false);
+  }
+
+  public Mapping allowingUnmapped() {
+    return new Mapping(fields, k1, b, disabled, true);
+  }
+
+  /** Whether a search may name this, though it is not indexed and so matches nothing. */
+  public boolean ignores(String name) {
+    return allowsUnmapped
+        || disabled.stream().anyMatch(path -> (name + ".").startsWith(path + "."));
   }
 
   public @Nullable Field field(String name) {

@@ -47,6 +47,11 @@ final class Differences {
     if (path.endsWith("/error") && !theirs.isMissingNode() && ours.isObject()) {
       return;
     }
+    if (path.endsWith("/sort")
+        && ours.size() == theirs.size() + 1
+        && ours.get(theirs.size()).asText().startsWith("s1.")) {
+      ((ArrayNode) ours).remove(theirs.size());
+    }
     if (theirs.isObject() && ours.isObject() && !path.endsWith("/_source")) {
       var keys = new TreeSet<String>();
       theirs.fieldNames().forEachRemaining(keys::add);
@@ -57,8 +62,10 @@ final class Differences {
       }
       keys.forEach(key -> compare(path + "/" + key, theirs.path(key), ours.path(key)));
     } else if (theirs.isArray() && ours.isArray() && theirs.size() == ours.size()) {
+      List<JsonNode> theirItems = inOrder(theirs);
+      List<JsonNode> ourItems = inOrder(ours);
       for (int i = 0; i < theirs.size(); i++) {
-        compare(path + "/" + i, inOrder(theirs).get(i), inOrder(ours).get(i));
+        compare(path + "/" + i, theirItems.get(i), ourItems.get(i));
       }
     } else if (!theirs.equals(ours) && !closeEnough(theirs, ours)) {
       found.add("%s: %.300s, ours %.300s".formatted(path, theirs, ours));

@@ -9,7 +9,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.system.harness.Http;
@@ -28,6 +33,14 @@ class OpenSearchComparisonTest {
   /** So that both give 20 hits and an exact count, on fresh statistics and with time to spare. */
   private static final String ALIKE =
       "search_type=dfs_query_then_fetch&timeout=1m&track_total_hits=true&size=20&_source=title";
+
+  /** A word for a number or a date. OpenSearch lets it pass where it has no need of that clause. */
+  private static final Pattern REFUSED_BY_US =
+      Pattern.compile("is not a number|or epoch milliseconds|wildcards need a text");
+
+  /** OpenSearch cannot round up a week's date, or an hour with AM or PM. */
+  private static final Pattern REFUSED_BY_THEM =
+      Pattern.compile("failed to parse date field \\[[^]]*(W37|AM)");
 
   @Test
   void everyDifferenceIsDeliberate(@TempDir Path folder) throws IOException {
@@ -50,6 +63,43 @@ class OpenSearchComparisonTest {
     surprises.forEach(System.out::println);
     System.out.printf("%d requests, %d surprises%n", lines.size(), surprises.size());
     assertThat(surprises.size()).isZero();
+  }
+
+  /** {@code -Dseed} and {@code -Drequests} choose others. */
+  @Test
+  void generatedSearchesGetTheSameAnswerOrAKnownRefusal(@TempDir Path folder) throws IOException {
+    var generator = new RequestGenerator(Long.getLong("seed", 1));
+    int requests = Integer.getInteger("requests", 10_000);
+    List<String> lines = Stream.generate(generator::next).distinct().limit(requests).toList();
+    var answered = new AtomicInteger();
+    List<String> surprises;
+    try (var both = new SideBySide(folder, 16, 1)) {
+      both.load(documents());
+      surprises =
+          lines.stream()
+              .gather(Gatherers.mapConcurrent(6, line -> surprise(both, line, answered)))
+              .flatMap(Optional::stream)
+              .toList();
+    }
+    surprises.stream().sorted(Comparator.comparingInt(String::length)).forEach(System.out::println);
+    System.out.printf(
+        "%d generated, %d answered by both, %d surprises%n",
+        requests, answered.get(), surprises.size());
+    assertThat(surprises.size()).isZero();
+    assertThat(answered.get()).isGreaterThan(requests / 2);
+  }
+
+  private static Optional<String> surprise(SideBySide both, String line, AtomicInteger answered) {
+    Http.Reply theirs = send(both.theirs, line);
+    Http.Reply ours = send(both.ours, line);
+    if (theirs.status() == 200 && ours.status() == 200) {
+      answered.incrementAndGet();
+    }
+    if ((ours.status() == 400 && REFUSED_BY_US.matcher(ours.text()).find())
+        || (ours.status() == 200 && REFUSED_BY_THEM.matcher(theirs.text()).find())) {
+      return Optional.empty();
+    }
+    return Differences.between(theirs, ours).stream().findFirst().map(it -> line + "\n    " + it);
   }
 
   /** See the head of the file of requests for the forms of a line. */

@@ -48,6 +48,10 @@ final class SideBySide implements AutoCloseable {
     Path file =
         Files.writeString(folder.resolve("mapping.json"), creation.formatted(mapping, SIMILARITY));
     String layout = ", \"number_of_replicas\": 2, \"number_of_shards\": " + theirShards;
+    if (theirShards == 1) {
+      // Merging only neighbours keeps the order of loading, by which OpenSearch breaks ties.
+      layout += ", \"merge.policy\": \"log_byte_size\", \"refresh_interval\": -1";
+    }
     Http.Reply created =
         theirs.send("PUT", "/" + INDEX, creation.formatted(mapping, SIMILARITY + layout));
     assertThat(created.status()).as(created.text()).isEqualTo(200);
