@@ -4,9 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -14,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import quillstone.control.shards.Group;
+import quillstone.model.cluster.Member;
 import quillstone.model.cluster.Role;
 import quillstone.security.Keyring;
 
@@ -40,7 +39,9 @@ final class Layout {
     if (coordinatorCount < 1) {
       throw new IllegalArgumentException("a cluster needs at least 1 coordinator");
     }
-    List<Place> free = acrossRacks(places.stream().filter(p -> !given.containsKey(p)).toList());
+    List<Place> free =
+        Member.acrossRacks(
+            places.stream().filter(p -> !given.containsKey(p)).toList(), Place::rack);
     for (Role role : Role.values()) {
       List<Place> chosen =
           places.stream().filter(p -> given.getOrDefault(p, Set.of()).contains(role)).toList();
@@ -123,16 +124,6 @@ final class Layout {
     long racks = spread.stream().map(Place::rack).distinct().count();
     return spread.stream()
         .limit(racks >= MAX_CONTROLLERS ? MAX_CONTROLLERS : MIN_CONTROLLERS)
-        .toList();
-  }
-
-  /** The first node of each rack, then the second of each, and so on. */
-  private static List<Place> acrossRacks(List<Place> places) {
-    var seen = new HashMap<String, Integer>();
-    var turns = new HashMap<Place, Integer>();
-    places.forEach(place -> turns.put(place, seen.merge(place.rack, 1, Integer::sum)));
-    return places.stream()
-        .sorted(Comparator.comparing(place -> turns.getOrDefault(place, 0)))
         .toList();
   }
 }
