@@ -24,10 +24,36 @@ bytes that remain, nesting stops at 200, and decoding ends in the record's own c
 
 ## What it costs
 
-A record's declaration is its format. Tags come from a hash of the case's name, so adding a case moves
-no other, but renaming one or reordering components does change the bytes. `FormatsTest` pins a
-description of every stored and sent type, so such a change fails the build until the format's version
-is raised.
+A record's declaration is its format. Tags first came from a hash of the case's name, so a rename
+changed the bytes, and no record could gain a component. `FormatsTest` pins a description of every
+stored and sent type, so that an innocent edit fails the build.
+
+## Letting records grow
+
+Rolling upgrades need fields that an older reader skips, and all that b975c48 stored had to stay
+readable. Only the winner was built, so the others are judged on their properties.
+
+| option | against it |
+| --- | --- |
+| Protocol Buffers, or Protostuff over the same records | A tag for each field and a length for each nested record: a hit's seven fields would take at least eight bytes more. The old codec would stay as well, to read old data, with a migration for each format. |
+| A count of optional fields after each record | One byte for each record, and every stored format needs a new version and a flag for reading the old one. |
+| Such a count only on records that opt in | Whoever needs to extend a record a year later finds that it did not opt in. |
+| Announce an optional field by bytes that no value can start with | It is our own trick, in about 50 lines. |
+
+The last won. Every value starts with a varint, and the writer never pads one, so `80 00` (zero,
+written long) is free. It is followed by the record's depth, the field's tag and a length. A field
+with its empty value is left out, so each old encoding is a valid new one, and a message that has
+no optional field costs no byte and one look ahead for each record. A field that is present costs five
+bytes or more, so it is no place for what every hit carries.
+
+The depth is needed because a record and its last component end at the same byte. It is not enough
+for a record that takes no bytes at all, so such a record is refused unless a tag precedes it.
+
+The controllers' commands keep their hashes as explicit tags. Cases that are only sent got small
+numbers, which take one byte where the hashes took two.
+
+b975c48 would read `80 00` as a zero and take the rest for damage, and a controller sets a damaged
+log aside. So the owner file's version went up, and that release now stops before it opens anything.
 
 ## Reflection against composed method handles
 

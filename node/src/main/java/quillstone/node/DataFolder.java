@@ -8,6 +8,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import quillstone.control.log.StoredFormat;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.DurableFiles;
@@ -18,8 +19,12 @@ import quillstone.model.wire.MalformedException;
  * A node's stored state. One process at a time may use it, and only under the name that made it.
  */
 final class DataFolder implements AutoCloseable {
+  /**
+   * Version 2 says that the folder may hold added components. A program that knows only version 1
+   * would take those for damage, so it must not open the folder at all.
+   */
   private static final StoredFormat<NodeId> LABEL =
-      new StoredFormat<>("the owner file", 1, Codec.of(NodeId.class));
+      new StoredFormat<>("the owner file", 1, 2, Codec.of(NodeId.class));
 
   private final Path root;
   private final FileChannel lock;
@@ -41,17 +46,21 @@ final class DataFolder implements AutoCloseable {
   }
 
   private static void claim(Path label, NodeId owner) throws IOException {
-    NodeId found;
+    byte[] current = LABEL.encode(owner);
     try {
-      found = LABEL.decode(Files.readAllBytes(label));
+      byte[] stored = Files.readAllBytes(label);
+      NodeId found = LABEL.decode(stored);
+      if (!found.equals(owner)) {
+        throw new IOException(
+            label + " says that this is the data of " + found + ", not of " + owner);
+      }
+      if (Arrays.equals(stored, current)) {
+        return;
+      }
     } catch (NoSuchFileException | MalformedException _) {
-      DurableFiles.replace(label, LABEL.encode(owner));
-      return;
+      // The folder is new, or the label is damaged.
     }
-    if (!found.equals(owner)) {
-      throw new IOException(
-          label + " says that this is the data of " + found + ", not of " + owner);
-    }
+    DurableFiles.replace(label, current);
   }
 
   /** What this node remembers of its cluster. */

@@ -9,9 +9,14 @@ import quillstone.model.wire.MalformedException;
  * A value as it is kept on disk: a checksum of the rest, a version, and the value.
  *
  * @param name what to call it in a message
+ * @param oldestVersion the codec reads the versions from this one on
  */
-public record StoredFormat<T>(String name, int version, Codec<T> codec) {
+public record StoredFormat<T>(String name, int oldestVersion, int version, Codec<T> codec) {
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+  public StoredFormat(String name, int version, Codec<T> codec) {
+    this(name, version, version, codec);
+  }
 
   /** Intact bytes that a different release wrote. Unlike damage, this is no reason to discard. */
   public static final class UnknownVersionException extends RuntimeException {
@@ -33,7 +38,7 @@ public record StoredFormat<T>(String name, int version, Codec<T> codec) {
       throw new MalformedException(name + " fails its checksum");
     }
     int found = in.getInt();
-    if (found != version) {
+    if (found < oldestVersion || found > version) {
       throw new UnknownVersionException(
           name + " has format version " + found + ", and this program reads version " + version);
     }

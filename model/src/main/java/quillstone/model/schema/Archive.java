@@ -1,13 +1,37 @@
 package quillstone.model.schema;
 
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Key;
+import quillstone.model.wire.Added;
 
-/** The one collection that a cluster serves. Fixed when the cluster is created. */
-public record Archive(String name, int shardCount, Mapping mapping) {
+/**
+ * A collection. A cluster serves one, which is fixed when the cluster is created.
+ *
+ * <p>Shards are numbered across the cluster, and a collection owns a run of those numbers for good.
+ * So a shard's number names its collection, in every {@link Key}, {@link ShardSet} and message.
+ */
+public record Archive(String name, int shardCount, Mapping mapping, @Added(9) int firstShard) {
   public Archive {
-    if (shardCount < 1 || shardCount > ShardSet.MAX_SHARDS) {
-      throw new IllegalArgumentException(
-          "the shard count must be from 1 to " + ShardSet.MAX_SHARDS + ", not " + shardCount);
+    if (firstShard < 0) {
+      throw new IllegalArgumentException("a shard's number cannot be " + firstShard);
     }
+    int room = ShardSet.MAX_SHARDS - firstShard;
+    if (shardCount < 1 || shardCount > room) {
+      throw new IllegalArgumentException(
+          "the shard count must be from 1 to " + room + ", not " + shardCount);
+    }
+  }
+
+  /** A cluster's first collection. */
+  public Archive(String name, int shardCount, Mapping mapping) {
+    this(name, shardCount, mapping, 0);
+  }
+
+  public ShardSet shards() {
+    return ShardSet.range(firstShard, firstShard + shardCount);
+  }
+
+  public Key keyOf(String id) {
+    return new Key(firstShard + Key.of(id, shardCount).shard(), id);
   }
 }

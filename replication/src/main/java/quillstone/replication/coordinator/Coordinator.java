@@ -16,13 +16,14 @@ import quillstone.model.document.Write;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
+import quillstone.model.schema.Archive;
 import quillstone.replication.ReplicationSettings;
 import quillstone.replication.message.Request.Intent;
 
 /** Admits clients' writes and reads, up to a limit, and hands them to the loop. */
 public final class Coordinator implements Documents {
   private final Loop loop;
-  private final int shardCount;
+  private final Archive archive;
   private final long largeCallBytes;
 
   /** One for each kind of call, so that no load leaves a takedown or a read without room. */
@@ -31,9 +32,9 @@ public final class Coordinator implements Documents {
   private final CompletableFuture<Quorums> quorums;
 
   private Coordinator(
-      Loop loop, int shardCount, ReplicationSettings settings, Supplier<Quorums> onLoop) {
+      Loop loop, Archive archive, ReplicationSettings settings, Supplier<Quorums> onLoop) {
     this.loop = loop;
-    this.shardCount = shardCount;
+    this.archive = archive;
     this.largeCallBytes = settings.largeCallBytes();
     for (Intent intent : Intent.values()) {
       allowances.put(intent, new Allowance(settings.coordinatorBytes()));
@@ -52,7 +53,7 @@ public final class Coordinator implements Documents {
     var coordinator =
         new Coordinator(
             loop,
-            controllers.state().archive().shardCount(),
+            controllers.state().archive(),
             settings,
             () -> new Quorums(loop, network, controllers, settings, meters));
     meters.gauge("quillstone.coordinator.held.bytes", coordinator, Coordinator::heldBytes);
@@ -72,14 +73,13 @@ public final class Coordinator implements Documents {
   @Override
   public CompletableFuture<List<Outcome>> get(List<String> ids, long timeoutNanos) {
     var deadline = new Deadline(loop, timeoutNanos, /* patient= */ false);
-    return admit(Errand.toRead(ids, shardCount, allowance(Intent.READ), deadline), Quorums::survey);
+    return admit(Errand.toRead(ids, archive, allowance(Intent.READ), deadline), Quorums::survey);
   }
 
   private CompletableFuture<List<Outcome>> write(List<Write> writes, Deadline deadline) {
     boolean anyPut = writes.stream().anyMatch(write -> write.action() == Action.PUT);
     var errand =
-        Errand.toWrite(
-            writes, shardCount, allowance(anyPut ? Intent.PUT : Intent.REMOVE), deadline);
+        Errand.toWrite(writes, archive, allowance(anyPut ? Intent.PUT : Intent.REMOVE), deadline);
     return admit(
         errand, errand.requestBytes() > largeCallBytes ? Quorums::enqueue : Quorums::survey);
   }

@@ -12,6 +12,7 @@ import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.Loop;
+import quillstone.model.schema.Archive;
 
 /**
  * One client call, as operations. Those of one id run one after another. It is built on the
@@ -39,16 +40,16 @@ final class Errand {
     this.outcomes = new Outcome[size];
   }
 
-  static Errand toRead(List<String> ids, int shardCount, Allowance allowance, Deadline deadline) {
+  static Errand toRead(List<String> ids, Archive archive, Allowance allowance, Deadline deadline) {
     var errand = new Errand(ids.size(), allowance, deadline);
     for (int i = 0; i < ids.size(); i++) {
-      errand.firstOfEachId.add(errand.add(Key.of(ids.get(i), shardCount), i, null));
+      errand.firstOfEachId.add(errand.add(archive.keyOf(ids.get(i)), i, null));
     }
     return errand;
   }
 
   static Errand toWrite(
-      List<Write> writes, int shardCount, Allowance allowance, Deadline deadline) {
+      List<Write> writes, Archive archive, Allowance allowance, Deadline deadline) {
     var errand = new Errand(writes.size(), allowance, deadline);
     var lastOfId = new HashMap<String, Operation>();
     for (int i = 0; i < writes.size(); i++) {
@@ -58,7 +59,7 @@ final class Errand {
       if (last != null && last.absorb(i, write)) {
         continue;
       }
-      Operation added = errand.add(Key.of(write.id(), shardCount), i, write);
+      Operation added = errand.add(archive.keyOf(write.id()), i, write);
       lastOfId.put(write.id(), added);
       if (last == null) {
         errand.firstOfEachId.add(added);
