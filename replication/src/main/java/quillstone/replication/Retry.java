@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.model.runtime.Loop;
+import quillstone.model.runtime.RedactedFailure;
 
 /**
  * Repeats a step on the disk that nothing can go on without, such as while the disk is full. An
@@ -38,7 +39,8 @@ public final class Retry {
           if (failure instanceof Error fatal) {
             throw fatal;
           }
-          LOG.warn("{} failed, and will be tried again: {}", what, failure.toString());
+          LOG.warn(
+              "{} failed, and will be tried again: {}", what, RedactedFailure.describe(failure));
           long nextPauseNanos = Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);
           loop.schedule(pauseNanos, () -> attempt(loop, what, step, then, nextPauseNanos));
         });
