@@ -47,8 +47,11 @@ final class ClusterOptions {
       description = "For the report. With --dir, this machine's cores if not given.")
   private @Nullable Integer serverCores;
 
-  @Option(names = "--threads", paramLabel = "N", description = "Client threads.")
-  private int threads = 4;
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "Client threads: one for every four cores, and at least 4.")
+  private int threads = Math.max(4, Runtime.getRuntime().availableProcessors() / 4);
 
   @Option(names = "--no-hedging", description = "Never send a query to a second coordinator.")
   private boolean noHedging;

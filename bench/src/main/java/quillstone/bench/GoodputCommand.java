@@ -32,6 +32,9 @@ final class GoodputCommand extends DrivingCommand {
       description = "How long the best rate must then be held. If it is missed, it is lowered.")
   private Duration hold = Duration.ZERO;
 
+  @Option(names = "--max-holds", paramLabel = "N", description = "Then report a goodput of 0.")
+  private int maxHolds = 5;
+
   @Option(
       names = "--budget",
       paramLabel = "TIME",
@@ -69,6 +72,7 @@ final class GoodputCommand extends DrivingCommand {
       throws IOException, InterruptedException {
     require(duration.isPositive() && precision > 0, "--duration and --precision must be above 0");
     return experiments.goodput(
-        warmUp, new Experiments.GoodputSearch(from, precision / 100, duration, hold, budget));
+        warmUp,
+        new Experiments.GoodputSearch(from, precision / 100, duration, hold, maxHolds, budget));
   }
 }

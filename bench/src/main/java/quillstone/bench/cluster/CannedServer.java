@@ -20,20 +20,23 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.net.InetAddress;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import quillstone.bench.workload.Corpus;
 import quillstone.bench.workload.TextQuery;
 
 /**
  * Searches nothing, and so shows how much load a driver can offer. Each answer has 20 random
  * documents, from a corpus so large that none will have been written, and passes every check but
- * the audit.
+ * the audit. Only the first hit, at which writes are aimed, is new: the rest are from a stock.
  */
 public final class CannedServer implements AutoCloseable {
   public static final long DOCUMENTS = 1_000_000_000_000_000L;
 
   private static final int THREADS = 4;
+  private static final int ENDINGS = 16_384;
   private static final int MAX_REQUEST_BYTES = 16 << 20;
 
   private final EventLoopGroup threads =
@@ -41,6 +44,8 @@ public final class CannedServer implements AutoCloseable {
 
   /** Listens on loopback. */
   public CannedServer(int port, Corpus corpus) throws InterruptedException {
+    var random = new SplittableRandom(1);
+    List<String> endings = Stream.generate(() -> ending(corpus, random)).limit(ENDINGS).toList();
     new ServerBootstrap()
         .group(threads)
         .channel(NioServerSocketChannel.class)
@@ -49,7 +54,9 @@ public final class CannedServer implements AutoCloseable {
               @Override
               protected void initChannel(Channel channel) {
                 var aggregator = new HttpObjectAggregator(MAX_REQUEST_BYTES);
-                channel.pipeline().addLast(new HttpServerCodec(), aggregator, new Answerer(corpus));
+                channel
+                    .pipeline()
+                    .addLast(new HttpServerCodec(), aggregator, new Answerer(corpus, endings));
               }
             })
         .bind(InetAddress.getLoopbackAddress(), port)
@@ -61,12 +68,37 @@ public final class CannedServer implements AutoCloseable {
     threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
   }
 
+  private static String ending(Corpus corpus, SplittableRandom random) {
+    var json = new StringBuilder();
+    for (int rank = 1; rank < TextQuery.TOP; rank++) {
+      json.append(',').append(hit(corpus, random.nextLong(DOCUMENTS), rank));
+    }
+    return json.append("]}}").toString();
+  }
+
+  private static String hit(Corpus corpus, long number, int rank) {
+    return "{\"_index\":\"archive\",\"_id\":\""
+        + Corpus.id(number)
+        + ("\",\"_shard\":\"" + number % 1000)
+        + ("\",\"_version\":1,\"_score\":" + (TextQuery.TOP - rank) + ".314159")
+        + (",\"_source\":{\"title\":\"" + corpus.title(number, 0) + "\"}}");
+  }
+
   private static final class Answerer extends SimpleChannelInboundHandler<FullHttpRequest> {
+    private static final String BEGINNING =
+        """
+        {"took":1,"timed_out":false,\
+        "_shards":{"total":1000,"successful":1000,"skipped":0,"failed":0},\
+        "coverage":{"partial":false,"covered":"0-999","missing":""},"hits":{"hits":[\
+        """;
+
     private final Corpus corpus;
+    private final List<String> endings;
     private final SplittableRandom random = new SplittableRandom();
 
-    Answerer(Corpus corpus) {
+    Answerer(Corpus corpus, List<String> endings) {
       this.corpus = corpus;
+      this.endings = endings;
     }
 
     @Override
@@ -83,21 +115,8 @@ public final class CannedServer implements AutoCloseable {
     }
 
     private String answer() {
-      var json =
-          new StringBuilder(
-              """
-              {"took":1,"timed_out":false,\
-              "_shards":{"total":1000,"successful":1000,"skipped":0,"failed":0},\
-              "coverage":{"partial":false,"covered":"0-999","missing":""},"hits":{"hits":[\
-              """);
-      for (int rank = 0; rank < TextQuery.TOP; rank++) {
-        long number = random.nextLong(DOCUMENTS);
-        json.append(rank == 0 ? "{" : ",{").append("\"_index\":\"archive\",\"_id\":\"");
-        json.append(Corpus.id(number)).append("\",\"_shard\":\"").append(number % 1000);
-        json.append("\",\"_version\":1,\"_score\":").append(TextQuery.TOP - rank).append(".314159");
-        json.append(",\"_source\":{\"title\":\"").append(corpus.title(number, 0)).append("\"}}");
-      }
-      return json.append("]}}").toString();
+      String first = hit(corpus, random.nextLong(DOCUMENTS), 0);
+      return BEGINNING + first + endings.get(random.nextInt(ENDINGS));
     }
   }
 }

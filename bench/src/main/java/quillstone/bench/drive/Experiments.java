@@ -18,7 +18,6 @@ public final class Experiments {
 
   private static final Duration WARM_UP_STEP = Duration.ofSeconds(1);
   private static final Duration IDLE_PAUSE = Duration.ofMillis(20);
-  private static final int MAX_HOLDS = 6;
   private static final int MAX_CONCURRENCY = 1024;
 
   // A closed loop is held between these medians: busy, but short of the deadline.
@@ -69,10 +68,16 @@ public final class Experiments {
    * @param guess the first rate to try, or 0 to take one from the warm-up
    * @param trial how long each rate of the search is tried
    * @param hold how long the rate that is reported must be held, if that is longer than a trial
+   * @param maxHolds how many ever lower rates are held before giving up
    * @param budget no trial starts unless it and one hold would end within this, warm-up included
    */
   public record GoodputSearch(
-      double guess, double precision, Duration trial, Duration hold, Duration budget) {
+      double guess,
+      double precision,
+      Duration trial,
+      Duration hold,
+      int maxHolds,
+      Duration budget) {
     boolean holds() {
       return hold.compareTo(trial) > 0;
     }
@@ -111,7 +116,7 @@ public final class Experiments {
     do {
       steps.add(run(now("hold " + (steps.size() + 1), rate, plan.hold())));
       rate /= 1 + plan.precision() * (1 << (steps.size() - 1));
-    } while (!steps.getLast().met() && !driver.voided() && steps.size() < MAX_HOLDS);
+    } while (!steps.getLast().met() && !driver.voided() && steps.size() < plan.maxHolds());
     return steps;
   }
 

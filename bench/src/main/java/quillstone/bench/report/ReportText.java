@@ -169,7 +169,8 @@ public final class ReportText {
               shown(report).met() ? "met" : "missed",
               shown(report).offeredRate(),
               goodShare(shown(report).queries()));
-      case GOODPUT -> format("goodput %.1f queries/s", report.goodput()) + ceiling(report);
+      case GOODPUT ->
+          format("goodput %.1f queries/s", report.goodput()) + ceiling(report) + nearMiss(report);
       case FAULTS ->
           format(
               "held %d of %d rows",
@@ -189,6 +190,18 @@ public final class ReportText {
             .filter(rate -> rate > report.goodput())
             .min();
     return missed.isPresent() ? format(", %.1f missed", missed.getAsDouble()) : " or more";
+  }
+
+  /** A cluster that misses a few queries at any rate has no goodput, but still a capacity. */
+  private static String nearMiss(Report report) {
+    OptionalDouble rate =
+        report.steps().stream()
+            .filter(step -> step.queries().misses() * 100 <= step.queries().count())
+            .mapToDouble(Step::offeredRate)
+            .max();
+    return report.goodput() == 0 && rate.isPresent()
+        ? format(", 99%% good at %.1f", rate.getAsDouble())
+        : "";
   }
 
   private static double loadRate(Report report) {

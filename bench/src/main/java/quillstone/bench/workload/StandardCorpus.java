@@ -218,7 +218,10 @@ public final class StandardCorpus implements Corpus {
       int first = at;
       for (int i = sentence; i < Math.min(terms.length, sentence + WORDS_PER_SENTENCE); i++) {
         at = Vocabulary.spell(terms[i], out, at);
-        at = append(terms[i] == Vocabulary.VERSUS ? ". " : " ", out, at);
+        if (terms[i] == Vocabulary.VERSUS) {
+          out[at++] = '.';
+        }
+        out[at++] = ' ';
       }
       at--;
       out[first] = (byte) Character.toUpperCase(out[first]);
