@@ -20,6 +20,10 @@
     </dependency>
     <dependency>
       <groupId>quillstone</groupId>
+      <artifactId>quillstone-records</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>quillstone</groupId>
       <artifactId>quillstone-testkit</artifactId>
     </dependency>
     <dependency>

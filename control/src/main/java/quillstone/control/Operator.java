@@ -4,16 +4,17 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import quillstone.control.Controllers.Receipt;
+import quillstone.control.shards.FormerHolders;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.Seat;
 import quillstone.control.shards.ShardCommand;
 import quillstone.control.shards.ShardOutcome;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.Command;
-import quillstone.control.status.ClusterStatus;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 
@@ -22,25 +23,21 @@ import quillstone.model.cluster.ShardSet;
  * call it. A request that cannot be met fails with an {@link IllegalArgumentException}.
  */
 public record Operator(ControlClient client) {
-  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+  static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /**
    * What the cluster needs a node for. It can be stopped for good once that is nothing.
    *
-   * @param replicas how many it must keep, those that it is still handing over included
+   * @param replicas how many it must keep, those that it is still handing over or purging included
+   * @param unpurged whether it is away with text on its disk
    */
-  public record NodeDuties(int replicas, boolean controller) {}
+  public record NodeDuties(int replicas, boolean controller, boolean unpurged) {}
 
   /** Starts or stops moving all replicas off the node, and gives its duties. */
   public CompletableFuture<NodeDuties> drain(NodeId node, boolean draining) {
     return client
         .order(new Command.Drain(node, draining), PATIENCE_NANOS)
-        .thenApply(receipt -> duties(accepted(receipt).state(), node));
-  }
-
-  /** Lets the cluster take every kind of write, and no more of a backup. It is safe to repeat. */
-  public CompletableFuture<Void> endRestore() {
-    return client.order(new Command.EndRestore(), PATIENCE_NANOS).thenAccept(Operator::accepted);
+        .thenCompose(receipt -> duties(accepted(receipt).state(), node));
   }
 
   /** Changes the cluster's settings. Other nodes learn of it at their next heartbeat. */
@@ -57,9 +54,10 @@ public record Operator(ControlClient client) {
   public CompletableFuture<NodeDuties> dutiesOf(NodeId node) {
     return client
         .read(PATIENCE_NANOS)
-        .thenApply(
+        .thenCompose(
             state -> {
-              if (state.members().stream().noneMatch(member -> member.id().equals(node))) {
+              if (state.members().stream().noneMatch(member -> member.id().equals(node))
+                  && state.formerHolders().shardsOf(node).isEmpty()) {
                 throw new IllegalArgumentException("no node is named " + node);
               }
               return duties(state, node);
@@ -76,7 +74,7 @@ public record Operator(ControlClient client) {
         .thenCompose(_ -> client.status(PATIENCE_NANOS))
         .thenCompose(
             status -> {
-              List<NodeId> alive = aliveIn(status);
+              Set<NodeId> alive = status.alive();
               if (!alive.contains(node)) {
                 throw new IllegalArgumentException(node + " is not a node that is up");
               }
@@ -86,9 +84,32 @@ public record Operator(ControlClient client) {
             });
   }
 
+  /**
+   * Takes the operator's word that the disk of a node that is away has no text left, and gives the
+   * shards whose receipts were waiting for it.
+   */
+  public CompletableFuture<ShardSet> declareWiped(NodeId node) {
+    return client
+        .read(PATIENCE_NANOS)
+        .thenCompose(_ -> client.status(PATIENCE_NANOS))
+        .thenCompose(
+            status -> {
+              ClusterState state = client.state();
+              if (status.alive().contains(node)) {
+                throw new IllegalArgumentException(node + " is up, and clears its own disk");
+              }
+              if (!held(state, node).isEmpty()) {
+                throw new IllegalArgumentException(node + " still has replicas: drain it first");
+              }
+              FormerHolders former = state.formerHolders();
+              var purged = new ShardCommand.Purged(node, former.shardsOf(node), former.serial());
+              return client.submit(purged, PATIENCE_NANOS).thenApply(_ -> purged.shards());
+            });
+  }
+
   /** The ledger counts a node that has died as serving, so those are first declared lost. */
   private CompletableFuture<ShardSet> trust(
-      NodeId node, ShardSet stuck, List<NodeId> alive, ClusterState state) {
+      NodeId node, ShardSet stuck, Set<NodeId> alive, ClusterState state) {
     ShardSet own = ShardSet.EMPTY;
     for (Group group : state.groups().list()) {
       ShardSet shards = group.shards().intersect(stuck);
@@ -112,23 +133,23 @@ public record Operator(ControlClient client) {
         .thenApply(receipt -> ((ShardOutcome.Changed) accepted(receipt).outcome()).shards());
   }
 
-  private static List<NodeId> aliveIn(ClusterStatus status) {
-    return status.nodes().stream()
-        .filter(ClusterStatus.NodeStatus::alive)
-        .map(node -> node.member().id())
-        .toList();
+  private CompletableFuture<NodeDuties> duties(ClusterState state, NodeId node) {
+    int held = held(state, node).size();
+    int unpurged = state.formerHolders().shardsOf(node).size();
+    return client
+        .status(PATIENCE_NANOS)
+        .thenApply(
+            status ->
+                status.alive().contains(node)
+                    ? new NodeDuties(held + unpurged, client.isController(node), false)
+                    : new NodeDuties(held, client.isController(node), held + unpurged > 0));
   }
 
-  private NodeDuties duties(ClusterState state, NodeId node) {
-    int replicas =
-        state.groups().list().stream()
-            .filter(group -> group.concerns(node))
-            .mapToInt(group -> group.shards().size())
-            .sum();
-    return new NodeDuties(replicas, client.isController(node));
+  private static ShardSet held(ClusterState state, NodeId node) {
+    return state.groups().holders(state.shardMap().allShards()).getOrDefault(node, ShardSet.EMPTY);
   }
 
-  private static Receipt accepted(Receipt receipt) {
+  static Receipt accepted(Receipt receipt) {
     if (receipt.outcome() instanceof ShardOutcome.Rejected(String why)) {
       throw new IllegalArgumentException(why);
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import quillstone.control.ControlClient;
 import quillstone.control.Operator;
+import quillstone.control.RestoreProgress;
 import quillstone.http.CollectionApi;
 import quillstone.http.search.SearchDefaults;
 import quillstone.http.server.Parameters;
@@ -16,6 +17,7 @@ import quillstone.model.runtime.Loop;
 import quillstone.model.schema.Archive;
 import quillstone.records.api.BackupApi;
 import quillstone.records.api.ReceiptApi;
+import quillstone.records.api.RestoreApi;
 import quillstone.records.backup.RestoreGate;
 import quillstone.records.erasure.Registrar;
 import quillstone.records.listing.Lister;
@@ -54,12 +56,9 @@ final class CoordinatorRole {
             new MarkReader(controllers, settings, metrics));
     var means =
         new Registrar.Means(
-            controllers,
-            documents,
-            listings,
-            () -> controllers.status(STATUS_NANOS),
-            InstantSource.system());
-    Registrar.start(writes, network, means, eraseWithin, metrics);
+            controllers, documents, () -> controllers.status(STATUS_NANOS), InstantSource.system());
+    controllers.reportProblemsFrom(
+        Registrar.start(writes, network, means, eraseWithin, metrics)::problems);
     return Stream.of(
             CollectionApi.routes(
                 archive,
@@ -67,9 +66,9 @@ final class CoordinatorRole {
                 searches,
                 () -> SearchDefaults.of(new Parameters(controllers.state().settings()))),
             new SettingsApi(new Operator(controllers)).routes(),
-            new ReceiptApi(archive, documents, listings).routes(),
-            new BackupApi(archive, documents, listings, () -> controllers.state().restoring())
-                .routes())
+            new ReceiptApi(archive, documents, listings, controllers).routes(),
+            new BackupApi(archive, listings, controllers).routes(),
+            new RestoreApi(archive, documents, new RestoreProgress(controllers)).routes())
         .flatMap(List::stream)
         .toList();
   }

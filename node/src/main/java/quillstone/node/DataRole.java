@@ -2,13 +2,15 @@ package quillstone.node;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.util.stream.Stream;
 import quillstone.control.ControlClient;
 import quillstone.index.IndexSettings;
 import quillstone.index.NodeIndex;
+import quillstone.model.cluster.HealthProblem;
 import quillstone.model.runtime.Loop;
 import quillstone.model.schema.Archive;
+import quillstone.records.erasure.Copies;
 import quillstone.records.erasure.Eraser;
+import quillstone.records.erasure.Purger;
 import quillstone.records.listing.PageReader;
 import quillstone.replication.ReplicationSettings;
 import quillstone.replication.replica.Replica;
@@ -42,10 +44,9 @@ final class DataRole {
             controllers,
             ReplicationSettings.forHeap(Runtime.getRuntime().maxMemory()),
             metrics);
-    controllers.explainWaitsWith(
-        () ->
-            Stream.concat(replica.status().waits().stream(), replica.status().alarms().stream())
-                .toList());
+    controllers.explainWaitsWith(() -> replica.status().waits());
+    controllers.reportProblemsFrom(
+        () -> replica.status().alarms().stream().map(HealthProblem::yellow).toList());
     PageReader.start(loop, network, replica, index.store(), () -> controllers.state().groups());
     SearchRelay.start(
         machine.newLoop("relay"),
@@ -58,8 +59,17 @@ final class DataRole {
     index.warm().join();
     SearchLeaf.start(loop, network, replica, machine.withFaults(index.searcher()), metrics);
     // A pass could not have ended before the saved rows were read, and would only have slowed that.
-    var copies =
-        new Eraser.Copies(index.store(), () -> replica.status().serving(), replica::trimLog);
-    Eraser.start(loop, network, copies, eraseWithin, metrics);
+    var copies = new Copies(index.store(), replica::inUse, replica::trimLog);
+    var eraser =
+        Eraser.start(
+            loop,
+            network,
+            copies,
+            () -> controllers.state().groups(),
+            () -> replica.status().serving(),
+            eraseWithin,
+            metrics);
+    controllers.reportProblemsFrom(eraser::problems);
+    Purger.start(loop, network.self(), controllers, copies, eraseWithin);
   }
 }

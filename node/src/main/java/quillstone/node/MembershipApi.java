@@ -2,9 +2,7 @@ package quillstone.node;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import quillstone.control.ControlClient;
 import quillstone.control.Operator;
@@ -14,8 +12,10 @@ import quillstone.http.server.Request;
 import quillstone.http.server.Response;
 import quillstone.http.server.Route;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardSet;
+import quillstone.records.api.ControlFailures;
 
-/** {@code /_cluster/drain}, {@code /_cluster/restoring} and {@code /_cluster/override}. */
+/** {@code /_cluster/drain} and {@code /_cluster/override}. */
 final class MembershipApi {
   private static final String DRAIN = "/_cluster/drain/{node}";
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -39,20 +39,21 @@ final class MembershipApi {
             "DELETE", DRAIN, Access.ADMIN, asked -> duties(operator.drain(node(asked), false))),
         Route.of("GET", DRAIN, Access.ADMIN, asked -> duties(operator.dutiesOf(node(asked)))),
         Route.of(
-            "DELETE",
-            "/_cluster/restoring",
-            Access.ADMIN,
-            _ -> answer(operator.endRestore(), _ -> Response.acknowledged())),
-        Route.of(
             "POST",
             "/_cluster/override/trust/{node}",
             Access.ADMIN,
-            asked ->
-                answer(
-                    operator.trust(node(asked)),
-                    shards ->
-                        Response.json(
-                            200, json -> json.writeStringField("shards", shards.toString())))));
+            asked -> shards(operator.trust(node(asked)))),
+        Route.of(
+            "POST",
+            "/_cluster/override/wiped/{node}",
+            Access.ADMIN,
+            asked -> shards(operator.declareWiped(node(asked)))));
+  }
+
+  private static CompletableFuture<Response> shards(CompletableFuture<ShardSet> result) {
+    return answer(
+        result,
+        shards -> Response.json(200, json -> json.writeStringField("shards", shards.toString())));
   }
 
   private static NodeId node(Request request) {
@@ -72,23 +73,12 @@ final class MembershipApi {
                 json -> {
                   json.writeNumberField("replicas", duties.replicas());
                   json.writeBooleanField("controller", duties.controller());
+                  json.writeBooleanField("unpurged", duties.unpurged());
                 }));
   }
 
   static <T> CompletableFuture<Response> answer(
       CompletableFuture<T> result, Function<T, Response> render) {
-    return result.thenApply(render).exceptionally(MembershipApi::explain);
-  }
-
-  private static Response explain(Throwable wrapped) {
-    return switch (wrapped.getCause()) {
-      case IllegalArgumentException refusal ->
-          ApiException.badRequest(String.valueOf(refusal.getMessage())).toResponse();
-      case TimeoutException _ ->
-          new ApiException(
-                  500, "timeout_exception", "the controllers did not answer: see the status")
-              .toResponse();
-      case null, default -> throw new CompletionException(wrapped.getCause());
-    };
+    return result.thenApply(render).exceptionally(ControlFailures::explain);
   }
 }

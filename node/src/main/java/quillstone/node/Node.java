@@ -14,9 +14,11 @@ import quillstone.http.server.HttpServer;
 import quillstone.http.status.FaultsApi;
 import quillstone.http.status.RackPauseApi;
 import quillstone.http.status.StatusApi;
+import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.schema.Archive;
 import quillstone.postings.RankingWarmUp;
+import quillstone.records.erasure.Purger;
 import quillstone.transport.fault.Pause;
 import quillstone.transport.thread.SocketThreads;
 
@@ -48,6 +50,14 @@ public final class Node {
 
     if (config.self().has(Role.DATA)) {
       DataRole.start(machine, control, archive, config.eraseWithin());
+    } else {
+      NodeId self = config.self().id();
+      Purger.start(
+          machine.newLoop("purges"),
+          self,
+          control,
+          new RetiredData(self, machine.folder(), control),
+          config.eraseWithin());
     }
     if (config.self().has(Role.COORDINATOR)) {
       http.serve(Console.routes(config.faults()));

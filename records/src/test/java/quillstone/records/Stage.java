@@ -50,10 +50,6 @@ public final class Stage implements Controllers {
     group = group(group.view() + 1, group.move());
   }
 
-  public void beginMove() {
-    group = group(group.view(), new Group.Move(new NodeId("n1"), new NodeId("n4")));
-  }
-
   @Override
   public ClusterState state() {
     List<Member> members =

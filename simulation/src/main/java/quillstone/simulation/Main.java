@@ -20,7 +20,9 @@ public final class Main implements Callable<Integer> {
   @Option(names = "--from", description = "The first seed.")
   private long from;
 
-  @Option(names = "--scale", description = "The size of each seed's cluster: SMALL or WIDE.")
+  @Option(
+      names = "--scale",
+      description = "The kind of each seed: SMALL, WIDE, ERASURE or RESTORE.")
   private Scale scale = Scale.SMALL;
 
   @Option(names = "--threads", description = "How many seeds run at once.")

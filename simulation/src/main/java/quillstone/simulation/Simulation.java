@@ -4,6 +4,7 @@ import static quillstone.simulation.oracle.Promise.PROGRESS_AFTER_HEALING;
 import static quillstone.testkit.world.Delay.MICROS;
 import static quillstone.testkit.world.Delay.MILLIS;
 
+import java.time.Duration;
 import java.util.function.Consumer;
 import quillstone.simulation.client.Client;
 import quillstone.simulation.client.Workload;
@@ -12,6 +13,8 @@ import quillstone.simulation.cluster.Shape;
 import quillstone.simulation.cluster.SimCluster;
 import quillstone.simulation.fault.Nemesis;
 import quillstone.simulation.fault.Weather;
+import quillstone.simulation.records.ErasureWatch;
+import quillstone.simulation.records.RestoreDriver;
 import quillstone.testkit.world.Delay;
 import quillstone.testkit.world.World;
 
@@ -47,13 +50,17 @@ public final class Simulation {
     Shape shape = scale == Scale.WIDE ? small.widened(dice) : small;
     world.trace(shape::toString);
     world.fabric().setThroughCodecs(dice.oneIn(10));
-    var cluster = new SimCluster(world, shape);
+    var cluster = new SimCluster(world, shape, scale == Scale.RESTORE);
+    var erasure =
+        scale == Scale.ERASURE
+            ? new ErasureWatch(cluster, Duration.ofMillis(dice.oneOf(60, 150, 400)))
+            : null;
     cluster.setStoreLatency(Delay.anyScale(10 * MICROS, dice.oneOf(100, 3_000) * MICROS));
     cluster.setAudited(!dice.oneIn(3));
     var convalescence = new Convalescence(cluster);
     var nemesis = new Nemesis(cluster, dice, weather);
     var workload = new Workload(cluster, dice, scale, nemesis::spares);
-    if (scale == Scale.WIDE) {
+    if (scale == Scale.WIDE || scale == Scale.ERASURE) {
       convalescence.awaitRest();
       workload.putEveryId();
     }
@@ -62,6 +69,7 @@ public final class Simulation {
     }
 
     nemesis.begin();
+    var restore = scale == Scale.RESTORE ? new RestoreDriver(cluster, dice, workload) : null;
     long meanGapNanos = dice.oneOf(3, 10, 30) * MILLIS;
     for (int left = dice.oneOf(15, 30, 60); left > 0; left--) {
       workload.sendOne();
@@ -70,7 +78,13 @@ public final class Simulation {
     nemesis.heal();
 
     if (weather != Weather.DISASTER) {
+      if (restore != null) {
+        restore.awaitEnd();
+      }
       convalescence.awaitRest();
+      if (erasure != null) {
+        erasure.awaitErasure();
+      }
       // A replica measures its disk once a report period, and refuses puts until then.
       long measuringNanos = nemesis.filledADisk() ? shape.replication().reportNanos() : 0;
       demandService(cluster, workload, SERVICE_PATIENCE_NANOS + measuringNanos);

@@ -1,6 +1,5 @@
 package quillstone.simulation;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
@@ -9,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import quillstone.control.shards.Group;
@@ -65,8 +65,14 @@ final class Script {
   }
 
   Script(Shape shape) {
+    this(shape, _ -> {});
+  }
+
+  /** Shows the cluster to the caller before any node has joined. */
+  Script(Shape shape, Consumer<SimCluster> prepare) {
     fabric.setThroughCodecs(true);
     cluster = new SimCluster(world, shape);
+    prepare.accept(cluster);
     healAndRecover();
   }
 
@@ -83,7 +89,7 @@ final class Script {
   }
 
   Write takedown() {
-    return new Write(Action.TAKEDOWN, ID, 0, ("{\"n\":" + ++serial + "}").getBytes(UTF_8));
+    return Filing.takedown(ID, ++serial);
   }
 
   Client client(NodeId coordinator) {

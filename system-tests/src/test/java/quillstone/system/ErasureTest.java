@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.index.disk.DecodedFiles;
@@ -67,7 +68,7 @@ class ErasureTest {
   }
 
   @Test
-  void aReceiptWaitsForTheDiskOfAReplacedNodeUntilItReturnsOrIsDrained() throws IOException {
+  void aReceiptWaitsForTheDiskOfAReplacedNodeUntilItReturnsOrIsWiped() throws IOException {
     try (var cluster = start(3)) {
       Http api = cluster.http("n1");
       String id = idsOn(cluster, "n4").getFirst();
@@ -77,14 +78,26 @@ class ErasureTest {
       cluster.awaitGreen("n1");
 
       takeDownWithout(cluster, "n4", id, secret);
-      assertThat(api.get("/_cluster/health").text()).contains("quillstone drain n4");
+      assertThat(api.get("/_cluster/health").text()).contains("quillstone override wiped n4");
       cluster.start("n4");
       awaitErased(cluster, id, secret);
 
+      await().atMost(PATIENCE).until(() -> idsOn(cluster, "n4").size() > 1);
+      cluster.awaitGreen("n1");
+      String later = idsOn(cluster, "n4").getLast();
+      String laterSecret = fileSecret(cluster, later);
       cluster.kill("n4");
-      assertThat(api.takedown("later").status()).isEqualTo(200);
-      quillstone("drain", "--dir", cluster.folder(), "n4").expectSuccess();
-      await().atMost(PATIENCE).until(() -> receipt(api, "later").hasNonNull("erased"));
+      assertThat(quillstone("drain", "--dir", cluster.folder(), "n4").expectSuccess())
+          .contains("override wiped n4");
+      takeDownWithout(cluster, "n4", later, laterSecret);
+      assertThat(receipt(api, later).get("unreached").toString()).isEqualTo("[\"n4\"]");
+      assertThat(api.get("/_cluster/health").text()).contains("yellow", "erasure is overdue on n4");
+
+      IOUtils.rm(cluster.data("n4"));
+      quillstone("override", "wiped", "--dir", cluster.folder(), "n4").expectSuccess();
+      await().atMost(PATIENCE).until(() -> receipt(api, later).hasNonNull("erased"));
+      assertThat(receipt(api, later).has("unreached")).isFalse();
+      cluster.awaitGreen("n1");
     }
   }
 

@@ -79,6 +79,11 @@ class RecordsTest {
       assertThat(Files.readAllLines(export(cluster, "again.ndjson")).subList(0, 10_001))
           .isEqualTo(Files.readAllLines(list).subList(0, 10_001));
 
+      String longer = "{\"_id\": \"only in the file\"}\n" + lines.getFirst() + "\n";
+      Path other = Files.writeString(folder.resolve("other.ndjson"), longer);
+      expectFailure(run(cluster, "receipts", "--out", other), "[only in the file]");
+      assertThat(other).hasContent(longer);
+
       cluster.kill("n1");
       cluster.kill("n2");
       Http.Reply stale = cluster.http("n3").get("/archive/_takedowns");
@@ -117,8 +122,30 @@ class RecordsTest {
           run(cluster, "restore", backup, "--takedowns", list, "--resume"), "--restoring");
     }
 
+    Path foreign =
+        Files.writeString(
+            folder.resolve("foreign.ndjson"),
+            Files.readString(list).replaceAll("(\"cluster_uuid\":\")", "$1f"));
+
     try (var cluster = new RunningCluster(folder.resolve("to"), 3, 7, "--restoring")) {
       Http api = cluster.http("n1");
+      assertThat(api.get("/_cluster/health").text()).contains("yellow", "quillstone restore");
+      List<String> exported = Files.readAllLines(list);
+      expectFailure(run(cluster, "receipts", "--out", list), "being restored");
+      expectFailure(run(cluster, "backup", folder.resolve("empty")), "being restored");
+      assertThat(api.get("/archive/_takedowns").status()).isEqualTo(409);
+      assertThat(api.get("/archive/_backup").status()).isEqualTo(409);
+      assertThat(Files.readAllLines(list)).isEqualTo(exported);
+      assertThat(api.send("DELETE", "/_cluster/restoring", "").text()).contains("not finished");
+
+      Path thinned =
+          Files.writeString(
+              folder.resolve("thinned.ndjson"),
+              exported
+                  .getLast()
+                  .replace("\"receipts\":" + (exported.size() - 1), "\"receipts\":0"));
+      expectFailure(run(cluster, "restore", backup, "--takedowns", thinned), "lacks the takedown");
+      expectFailure(run(cluster, "restore", backup, "--takedowns", foreign), "is of cluster");
       expectFailure(run(cluster, "restore", backup), "--no-takedowns-since-backup");
       expectFailure(run(cluster, "restore", backup, "--takedowns", early), "before the backup");
       List<String> lines = Files.readAllLines(list);
@@ -151,6 +178,16 @@ class RecordsTest {
       assertThat(api.put("d0", "again").status()).isEqualTo(410);
       assertThat(api.get("/archive/_doc/v").text()).contains("\"_version\":7", pretty);
       assertThat(api.send("PUT", versioned("gone", 8), "{}").status()).isEqualTo(409);
+
+      cluster.awaitGreen("n1");
+      JsonNode origin =
+          json(Files.readAllLines(export(cluster, "list.ndjson")).getLast()).get("origin");
+      assertThat(origin.at("/restored_from/0"))
+          .isEqualTo(json(exported.getLast()).at("/origin/cluster_uuid"));
+      assertThat(
+              api.get("/archive/_takedowns?cluster_uuid=" + origin.at("/restored_from/0").asText())
+                  .status())
+          .isEqualTo(400);
     }
   }
 

@@ -1,5 +1,7 @@
 package quillstone.cli.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -47,13 +49,15 @@ public final class DrainCommand implements Callable<Integer> {
                 + REPLACEMENT
                 + " To move just its replicas, add --replicas-only.");
       }
-      int left =
-          replicas(client.send(Request.write(cancel ? "DELETE" : "PUT", path, new byte[0])).join());
+      JsonNode duties =
+          Connection.expectOk(
+              client.send(Request.write(cancel ? "DELETE" : "PUT", path, new byte[0])).join());
       if (cancel) {
         System.out.println(node + " takes replicas again.");
         return 0;
       }
-      for (int shown = 0; left > 0; left = poll(client, path)) {
+      for (int shown = 0; duties.path("replicas").asInt() > 0; duties = poll(client, path)) {
+        int left = duties.path("replicas").asInt();
         if (left != shown) {
           System.out.println(node + " has " + left + " replicas left.");
           shown = left;
@@ -61,6 +65,11 @@ public final class DrainCommand implements Callable<Integer> {
         Thread.sleep(POLL);
       }
       System.out.println(node + " holds no replicas.");
+      if (duties.path("unpurged").asBoolean()) {
+        System.out.println(
+            "It is away, so its disk still has text, and receipts wait for it. Start it once, or wipe the disk and run `quillstone override wiped %s`."
+                .formatted(node));
+      }
       if (controller) {
         System.out.println("It is still a controller, and must keep running. " + REPLACEMENT);
       }
@@ -74,13 +83,11 @@ public final class DrainCommand implements Callable<Integer> {
         .asBoolean();
   }
 
-  /** A node that is down leaves the list once it is drained, and its name is then refused. */
-  private static int poll(Client client, String path) throws IOException {
+  /**
+   * A node that is down leaves the list once nothing waits for it, and its name is then refused.
+   */
+  private static JsonNode poll(Client client, String path) throws IOException {
     Response response = client.send(Request.read(path)).join();
-    return response.status() == 400 ? 0 : replicas(response);
-  }
-
-  private static int replicas(Response response) throws IOException {
-    return Connection.expectOk(response).path("replicas").asInt();
+    return response.status() == 400 ? MissingNode.getInstance() : Connection.expectOk(response);
   }
 }

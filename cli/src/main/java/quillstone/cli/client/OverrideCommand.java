@@ -37,6 +37,20 @@ public final class OverrideCommand {
             : "Shards " + shards + " go on from the copy on " + node + ".");
   }
 
+  @Command(
+      name = "wiped",
+      description =
+          "Your word that the disk of a node that is away has been wiped or destroyed. Receipts then"
+              + " say erased without waiting for it.")
+  void wiped(@Mixin Connection connection, @Parameters(paramLabel = "NODE") String node)
+      throws IOException {
+    String shards = post(connection, "wiped/" + Request.escape(node)).path("shards").asText();
+    System.out.println(
+        shards.isEmpty()
+            ? "No receipt waits for a node named " + node + ", so nothing was changed."
+            : "Receipts of shards " + shards + " no longer wait for " + node + ".");
+  }
+
   private static JsonNode post(Connection connection, String override) throws IOException {
     try (var client = connection.open()) {
       var request = Request.write("POST", "/_cluster/override/" + override, new byte[0]);

@@ -34,7 +34,19 @@ final class Readiness {
     for (ClusterFile.Entry node : cluster.nodes()) {
       await(URI.create(node.http()), "/");
     }
-    await(cluster.coordinators().getFirst(), "/_cluster/health?wait_for_status=green&timeout=1s");
+    URI first = cluster.coordinators().getFirst();
+    await(first, "/_cluster/health?wait_for_status=yellow&wait_for_active_shards=all&timeout=1s");
+    // What keeps health from green after that, such as a restore, takes an operator to change.
+    try (var client = new Client(options.withCoordinators(List.of(first)))) {
+      var health =
+          client.send(Request.read("/_cluster/health?wait_for_status=green&timeout=3s")).join();
+      if (!health.ok()) {
+        health
+            .json()
+            .path("warnings")
+            .forEach(warning -> System.out.println("Note: " + warning.asText()));
+      }
+    }
     // A coordinator may have ended its own rehearsal before the last data node had started.
     for (URI coordinator : cluster.coordinators()) {
       await(coordinator, "/_search?size=1&_source=false&allow_partial_search_results=false");

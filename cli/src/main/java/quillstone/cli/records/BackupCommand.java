@@ -13,12 +13,12 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quillstone.cli.client.Connection;
 import quillstone.cli.client.Tally;
-import quillstone.client.Request;
 import quillstone.model.document.Key;
 import quillstone.records.backup.BackupFolder;
 import quillstone.records.backup.Bundle;
 import quillstone.records.backup.Manifest;
 import quillstone.records.backup.Manifest.Part;
+import quillstone.records.backup.Origin;
 import quillstone.records.listing.Page;
 
 /** Copies a running cluster's collection to a folder. */
@@ -45,6 +45,7 @@ public final class BackupCommand implements Callable<Integer> {
     var folder = new BackupFolder(path);
     var tally = new Tally("copied");
     try (var session = new Session(connection)) {
+      Origin origin = session.origin("/_backup");
       folder.create();
       Instant began = Instant.now();
       int shards = session.get("/_refresh").json().required("_shards").required("total").asInt();
@@ -55,11 +56,13 @@ public final class BackupCommand implements Callable<Integer> {
               ? Math.clamp(session.dataNodes() / NODES_PER_READER, 1, Session.MAX_PARALLEL)
               : parallel,
           shard ->
-              parts[shard] = folder.write(shard, id -> read(session, new Key(shard, id), tally)));
+              parts[shard] =
+                  folder.write(shard, id -> read(session, origin, new Key(shard, id), tally)));
       var manifest =
           new Manifest(
               Manifest.FORMAT,
               session.collection(),
+              origin,
               began.toString(),
               shards,
               session.mapping(),
@@ -76,10 +79,9 @@ public final class BackupCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static Bundle read(Session session, Key after, Tally tally)
+  private static Bundle read(Session session, Origin origin, Key after, Tally tally)
       throws IOException, InterruptedException {
-    var bundle =
-        Bundle.decode(session.get("/_backup?after=" + Request.escape(Page.cursor(after))).body());
+    var bundle = Bundle.decode(session.page("/_backup", origin, Page.cursor(after)).body());
     tally.done(bundle.writes().size());
     return bundle;
   }

@@ -9,15 +9,21 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import quillstone.cli.client.Connection;
-import quillstone.client.Request;
+import quillstone.cli.text.Terminal;
 import quillstone.model.runtime.DurableFiles;
+import quillstone.records.backup.Origin;
+import quillstone.records.listing.Listings;
+import quillstone.records.listing.Page;
 
 /** Exports the list of takedowns. */
 @Command(
@@ -30,7 +36,8 @@ public final class ReceiptsCommand implements Callable<Integer> {
   @Option(
       names = "--out",
       paramLabel = "FILE",
-      description = "Replaced only once the list is whole. Without it: standard output.")
+      description =
+          "Replaced only by a whole list that has all its takedowns. Without it: standard output.")
   @Nullable Path out;
 
   @Override
@@ -41,37 +48,60 @@ public final class ReceiptsCommand implements Callable<Integer> {
       throw new IOException("--out must name a file in a folder that exists, not " + out);
     }
     var list = new ByteArrayOutputStream();
-    long receipts = export(list);
+    Set<String> ids = export(list);
     if (out == null) {
       list.writeTo(System.out);
       if (System.out.checkError()) {
         throw new IOException("could not write the whole list");
       }
     } else {
+      requireNothingLost(out, ids);
       DurableFiles.replace(out, list.toByteArray());
-      System.out.printf(Locale.ROOT, "%,d receipts are in %s.%n", receipts, out);
+      System.out.printf(Locale.ROOT, "%,d receipts are in %s.%n", ids.size(), out);
     }
     return 0;
   }
 
-  private long export(OutputStream list) throws IOException, InterruptedException {
+  private Set<String> export(OutputStream list) throws IOException, InterruptedException {
     Instant asOf = Instant.now();
-    long receipts = 0;
+    var ids = new HashSet<String>();
     try (var session = new Session(connection)) {
-      JsonNode page = session.get("/_takedowns").json();
-      while (true) {
+      Origin origin = session.origin("/_takedowns");
+      for (String after = Page.cursor(Listings.START); after != null; ) {
+        JsonNode page = session.page("/_takedowns", origin, after).json();
         for (JsonNode receipt : page.required("receipts")) {
           list.write((receipt + "\n").getBytes(UTF_8));
-          receipts++;
+          ids.add(receipt.required("_id").asText());
         }
-        if (page.required("next").isNull()) {
-          break;
-        }
-        page = session.get("/_takedowns?after=" + Request.escape(page.get("next").asText())).json();
+        after = page.required("next").textValue();
       }
-      var seal = new TakedownList.Seal(session.collection(), asOf, receipts);
+      var seal = new TakedownList.Seal(session.collection(), origin, asOf, ids.size());
       list.write((seal.line() + "\n").getBytes(UTF_8));
     }
-    return receipts;
+    return ids;
+  }
+
+  /** A takedown is for good, so a list that has lost one is not the earlier list's successor. */
+  private static void requireNothingLost(Path earlier, Set<String> ids) throws IOException {
+    if (!Files.isRegularFile(earlier)) {
+      return;
+    }
+    List<TakedownList.Entry> entries;
+    try {
+      entries = TakedownList.read(earlier).entries();
+    } catch (IOException e) {
+      throw new IOException(
+          "the file was left as it is, since it may hold takedowns that this cluster lacks: "
+              + e.getMessage(),
+          e);
+    }
+    List<String> lost =
+        entries.stream().map(TakedownList.Entry::id).filter(id -> !ids.contains(id)).toList();
+    if (!lost.isEmpty()) {
+      throw new IOException(
+          Terminal.safe(
+              "%s was left as it is, since this cluster lacks %d of its takedowns, such as [%s]. If this is the right cluster, give the file to `quillstone takedown --file` first"
+                  .formatted(earlier, lost.size(), lost.getFirst())));
+    }
   }
 }

@@ -1,13 +1,10 @@
 package quillstone.cli.records;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -16,12 +13,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quillstone.cli.client.Connection;
 import quillstone.cli.client.Tally;
-import quillstone.cli.text.Terminal;
-import quillstone.http.document.Receipt;
 import quillstone.model.document.Write;
-import quillstone.model.schema.InvalidValueException;
 import quillstone.records.backup.BackupFolder;
-import quillstone.records.backup.Bundle;
+import quillstone.records.backup.BundleWriter.Place;
 import quillstone.records.backup.Manifest;
 
 /** Fills a new cluster from a backup, takedowns first. */
@@ -63,60 +57,58 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     var folder = new BackupFolder(path);
     Manifest manifest = folder.manifest();
-    List<Write> receipts = takedowns == null ? List.of() : receipts(takedowns, manifest);
+    ReceiptList list = takedowns == null ? null : ReceiptList.readFor(manifest, takedowns);
     var tally = new Tally("restored");
     try (var session = new Session(connection)) {
       requireFit(session, folder, manifest);
       Session.forEach(
-          manifest.shards(), parallel, shard -> folder.verify(shard, manifest.parts().get(shard)));
+          manifest.shards(),
+          parallel,
+          shard -> verify(folder, shard, manifest.parts().get(shard), list));
+      Set<Integer> finished = session.beginRestore(manifest);
       // Once these are acknowledged the cluster refuses their documents, and never stores the text.
-      for (int from = 0; from < receipts.size(); from += RECEIPTS_PER_BUNDLE) {
-        int to = Math.min(receipts.size(), from + RECEIPTS_PER_BUNDLE);
-        session.restore(new Bundle(receipts.subList(from, to), true));
+      restoreTakedowns(session, list == null ? List.of() : list.takedowns());
+      if (!finished.isEmpty()) {
+        System.out.printf(
+            Locale.ROOT, "%,d of the backup's shards were restored earlier.%n", finished.size());
       }
-      System.out.printf(
-          Locale.ROOT, "%,d takedowns from the list are in place.%n", receipts.size());
+      String backup = manifest.fingerprint();
       Session.forEach(
           manifest.shards(),
           parallel,
-          shard ->
+          shard -> {
+            if (!finished.contains(shard)) {
               folder.read(
                   shard,
-                  bundle -> {
-                    int refused = session.restore(bundle);
+                  (number, bundle) -> {
+                    int refused = session.restore(new Place(backup, shard, number), bundle);
                     tally.done(bundle.writes().size() - refused);
                     tally.skippedTakenDown(refused);
-                  }));
+                  });
+            }
+          });
       session.endRestore();
     }
     System.out.println(tally.summary());
     return 0;
   }
 
-  private static List<Write> receipts(Path file, Manifest manifest) throws IOException {
-    TakedownList list = TakedownList.read(file);
-    TakedownList.Seal seal = list.seal();
-    if (seal == null) {
-      throw new IOException(file + " lacks the last line of an exported list, so it is not whole");
+  private static void verify(
+      BackupFolder folder, int shard, Manifest.Part part, @Nullable ReceiptList list)
+      throws IOException, InterruptedException {
+    folder.verify(shard, part);
+    if (list != null && part.takedowns() > 0) {
+      folder.read(shard, (_, bundle) -> list.requireTakedownsOf(bundle));
     }
-    if (!seal.collection().equals(manifest.collection())) {
-      throw new IOException(
-          Terminal.safe(file + " is of another collection, " + seal.collection()));
+  }
+
+  private static void restoreTakedowns(Session session, List<Write> receipts)
+      throws IOException, InterruptedException {
+    for (int from = 0; from < receipts.size(); from += RECEIPTS_PER_BUNDLE) {
+      session.restoreTakedowns(
+          receipts.subList(from, Math.min(receipts.size(), from + RECEIPTS_PER_BUNDLE)));
     }
-    if (seal.asOf().isBefore(Instant.parse(manifest.began()))) {
-      throw new IOException(
-          "%s was exported at %s, before the backup began at %s, so it has no later takedown"
-              .formatted(file, seal.asOf(), manifest.began()));
-    }
-    var receipts = new ArrayList<Write>();
-    for (TakedownList.Entry entry : list.entries()) {
-      try {
-        receipts.add(Receipt.parse(entry.line().getBytes(UTF_8)).takedown(entry.id()));
-      } catch (InvalidValueException e) {
-        throw new IOException(Terminal.safe(entry.place() + ": " + e.getMessage()), e);
-      }
-    }
-    return receipts;
+    System.out.printf(Locale.ROOT, "%,d takedowns from the list are in place.%n", receipts.size());
   }
 
   private void requireFit(Session session, BackupFolder folder, Manifest manifest)
@@ -127,7 +119,7 @@ public final class RestoreCommand implements Callable<Integer> {
               + folder.mapping());
     }
     // A cluster that was not created for a restore refuses any bundle, and says why.
-    session.restore(new Bundle(List.of(), true));
+    session.restoreTakedowns(List.of());
     String any = "/_search?size=1&_source=false&timeout=20s&allow_partial_search_results=false";
     if (!resume && !session.get(any).json().required("hits").required("hits").isEmpty()) {
       throw new IOException(

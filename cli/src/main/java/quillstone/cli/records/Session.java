@@ -1,7 +1,11 @@
 package quillstone.cli.records;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
@@ -12,7 +16,11 @@ import quillstone.cli.client.Patience;
 import quillstone.client.Client;
 import quillstone.client.Request;
 import quillstone.client.Response;
+import quillstone.model.document.Write;
 import quillstone.records.backup.Bundle;
+import quillstone.records.backup.BundleWriter.Place;
+import quillstone.records.backup.Manifest;
+import quillstone.records.backup.Origin;
 
 /**
  * A long job's requests to the collection, which outlast a restart or a busy spell. Thread-safe.
@@ -20,6 +28,8 @@ import quillstone.records.backup.Bundle;
 final class Session implements AutoCloseable {
 
   static final int MAX_PARALLEL = 32;
+
+  private static final ObjectMapper JSON = new ObjectMapper();
 
   /** The work on one of many items. */
   interface Job {
@@ -61,9 +71,49 @@ final class Session implements AutoCloseable {
     return collection;
   }
 
+  /** Fails if the cluster exports nothing, as during a restore. */
+  Origin origin(String endpoint) throws IOException, InterruptedException {
+    return JSON.treeToValue(get(endpoint + "/origin").json(), Origin.class);
+  }
+
+  /** A page of an export, from that cluster and no other. */
+  Response page(String endpoint, Origin origin, String after)
+      throws IOException, InterruptedException {
+    return get(endpoint + "?cluster_uuid=" + origin.cluster() + "&after=" + Request.escape(after));
+  }
+
+  /** Binds the cluster to the backup, and gives the backup's shards that are restored already. */
+  Set<Integer> beginRestore(Manifest backup) throws IOException, InterruptedException {
+    List<String> lineage = backup.origin() == null ? List.of() : backup.origin().lineage();
+    String target =
+        client.collectionPath()
+            + "/_restore?backup="
+            + backup.fingerprint()
+            + "&parts="
+            + backup.shards()
+            + "&restored_from="
+            + Request.escape(String.join(",", lineage));
+    var finished = new HashSet<Integer>();
+    insist(Request.write("PUT", target, new byte[0]))
+        .json()
+        .required("finished")
+        .forEach(part -> finished.add(part.asInt()));
+    return finished;
+  }
+
+  void restoreTakedowns(List<Write> takedowns) throws IOException, InterruptedException {
+    var _ = restore("", new Bundle(takedowns, true));
+  }
+
   /** Makes the bundle's writes, and says how many were refused as taken down. */
-  int restore(Bundle bundle) throws IOException, InterruptedException {
-    String target = client.collectionPath() + "/_restore?timeout=20s";
+  int restore(Place place, Bundle bundle) throws IOException, InterruptedException {
+    return restore(
+        "&backup=" + place.backup() + "&part=" + place.part() + "&bundle=" + place.bundle(),
+        bundle);
+  }
+
+  private int restore(String place, Bundle bundle) throws IOException, InterruptedException {
+    String target = client.collectionPath() + "/_restore?timeout=20s" + place;
     return insist(Request.write("POST", target, bundle.encode())).json().path("taken_down").asInt();
   }
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.DateTimeException;
@@ -16,6 +17,7 @@ import quillstone.cli.text.TextLines;
 import quillstone.cli.text.TextLines.BadLineException;
 import quillstone.http.input.Names;
 import quillstone.model.schema.Json;
+import quillstone.records.backup.Origin;
 
 /**
  * An exported list of takedowns. It has a receipt on each line, and ends with a {@link Seal}.
@@ -38,16 +40,17 @@ record TakedownList(List<Entry> entries, @Nullable Seal seal) {
   /**
    * Says that the list is whole.
    *
+   * @param origin null in a list of the first release
    * @param asOf it has every takedown acknowledged before this time
    */
-  record Seal(String collection, Instant asOf, long receipts) {
+  record Seal(String collection, @Nullable Origin origin, Instant asOf, long receipts) {
     String line() {
-      return JSON.createObjectNode()
-          .put("format", FORMAT)
-          .put("collection", collection)
-          .put("as_of", asOf.toString())
-          .put("receipts", receipts)
-          .toString();
+      ObjectNode fields =
+          JSON.createObjectNode().put("format", FORMAT).put("collection", collection);
+      if (origin != null) {
+        fields.set("origin", JSON.valueToTree(origin));
+      }
+      return fields.put("as_of", asOf.toString()).put("receipts", receipts).toString();
     }
   }
 
@@ -88,7 +91,8 @@ record TakedownList(List<Entry> entries, @Nullable Seal seal) {
     return new Entry(id, fields.path("reason").textValue(), line, place);
   }
 
-  private static Seal seal(JsonNode fields, int receipts) throws BadLineException {
+  private static Seal seal(JsonNode fields, int receipts)
+      throws BadLineException, JacksonException {
     if (fields.path("format").asInt() != FORMAT) {
       throw new BadLineException(
           "the list is in format %s, and this program reads only format %d"
@@ -102,6 +106,9 @@ record TakedownList(List<Entry> entries, @Nullable Seal seal) {
               + receipts);
     }
     return new Seal(
-        fields.path("collection").asText(), Instant.parse(fields.path("as_of").asText()), receipts);
+        fields.path("collection").asText(),
+        fields.has("origin") ? JSON.treeToValue(fields.get("origin"), Origin.class) : null,
+        Instant.parse(fields.path("as_of").asText()),
+        receipts);
   }
 }

@@ -205,7 +205,7 @@ public final class Planner {
         >= census.countRacks(offer.members);
   }
 
-  /** One that was not drained stays listed: its disk may hold text that receipts must wait for. */
+  /** One that was not drained stays listed, since it is expected back. */
   private void forgetTheDeparted() {
     ledger
         .roster()

@@ -11,6 +11,7 @@ import quillstone.control.Founding;
 import quillstone.control.placement.Layout;
 import quillstone.control.placement.Planner;
 import quillstone.control.shards.Group;
+import quillstone.control.shards.ShardCommand;
 import quillstone.control.state.Command;
 import quillstone.control.state.Ledger;
 import quillstone.model.cluster.Member;
@@ -24,6 +25,9 @@ public final class Caretaker {
 
   /** While nothing moves, the planner runs at every so many ticks. */
   private static final int IDLE_TICKS = 4;
+
+  private static final Command TRACK_HOLDERS =
+      new Command.OnShards(new ShardCommand.TrackHolders());
 
   private final Loop loop;
   private final Founding founding;
@@ -77,6 +81,9 @@ public final class Caretaker {
   public void tick(boolean leading, @Nullable Ledger ledger) {
     foundedThisTick = false;
     ticksLed = leading ? ticksLed + 1 : 0;
+    if (leading && ledger != null && !ledger.shards().formerHolders().isKnown()) {
+      propose.accept(TRACK_HOLDERS);
+    }
     // A new leader may itself have been cut off, so every node first gets time to be heard.
     boolean knowsWhoIsAlive = ticksLed * settings.heartbeatNanos() > settings.silenceNanos();
     if (ledger == null || !knowsWhoIsAlive) {
@@ -129,6 +136,8 @@ public final class Caretaker {
               founding.restoring(),
               attendance.alive(),
               Layout.place(shards, dataNodes, founding.copysetsPerNode())));
+      // At once, while no node has started that could be taken for a former holder.
+      propose.accept(TRACK_HOLDERS);
     }
   }
 

@@ -14,12 +14,12 @@ import quillstone.control.shards.Group;
 import quillstone.control.shards.Seat;
 import quillstone.control.state.Ledger;
 import quillstone.control.state.Ledger.Enrolment;
+import quillstone.control.state.Restore;
 import quillstone.control.status.ClusterStatus;
 import quillstone.control.status.ClusterStatus.NodeStatus;
 import quillstone.control.status.ReplicaReport;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.NodeId;
-import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
 
 /** Puts the ledger and the heartbeats together for an operator. */
@@ -38,7 +38,9 @@ public final class StatusReport {
       List<String> waits,
       List<HealthProblem> ofControllers) {
     List<HealthProblem> problems =
-        Stream.concat(ofControllers.stream(), problemsOfNodes()).toList();
+        Stream.of(ofControllers.stream(), problemsOfRestore(ledger), problemsOfNodes())
+            .flatMap(each -> each)
+            .toList();
     if (ledger == null) {
       List<NodeStatus> heard =
           attendance.alive().stream()
@@ -63,10 +65,10 @@ public final class StatusReport {
           .limit(MAX_OF_A_KIND)
           .forEach(all::add);
       all.addAll(describeMoves(ledger));
-      nodes.stream()
-          .filter(StatusReport::holdsUpReceipts)
+      ledger.shards().formerHolders().byNode().keySet().stream()
+          .filter(node -> !attendance.isAlive(node))
           .limit(MAX_OF_A_KIND)
-          .forEach(node -> all.add(describeAbsence(node.member().id())));
+          .forEach(node -> all.add(describeAbsence(node)));
     }
     return new ClusterStatus(leader, nodes, all, problems);
   }
@@ -84,15 +86,23 @@ public final class StatusReport {
         .map(problem -> new HealthProblem(problem.severity(), node + ": " + problem.description()));
   }
 
-  private static boolean holdsUpReceipts(NodeStatus node) {
-    return node.member().has(Role.DATA)
-        && !node.alive()
-        && !node.draining()
-        && node.replicas().equals(ReplicaReport.NONE);
+  private static Stream<HealthProblem> problemsOfRestore(@Nullable Ledger ledger) {
+    if (ledger == null || !ledger.restoring()) {
+      return Stream.empty();
+    }
+    Restore restore = ledger.restore();
+    String progress =
+        restore == null
+            ? "the cluster waits for `quillstone restore`"
+            : "a restore has finished %d of the backup's %d shards"
+                .formatted(restore.finished().size(), restore.parts());
+    return Stream.of(
+        HealthProblem.yellow(
+            progress + ", and refuses writes without a version until the restore ends"));
   }
 
   private static String describeAbsence(NodeId node) {
-    return "%1$s has been replaced, but no new receipt says erased while its disk may hold the text: start it, or wipe its disk and run `quillstone drain %1$s`"
+    return "%1$s is away, and new receipts of shards that it once held do not say erased while its disk may have the text: start it, or wipe its disk and run `quillstone override wiped %1$s`"
         .formatted(node);
   }
 

@@ -1,5 +1,6 @@
 package quillstone.control.shards;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -66,6 +67,24 @@ public record Group(
     return seatOf(node) != null
         || isIncoming(node)
         || (leaving != null && leaving.former().equals(node));
+  }
+
+  /** The nodes that it {@link #concerns}. */
+  public List<NodeId> holders() {
+    var nodes = new ArrayList<>(members());
+    if (move != null) {
+      nodes.add(move.to());
+    }
+    if (leaving != null) {
+      nodes.add(leaving.former());
+    }
+    return nodes;
+  }
+
+  /** Its shards if the node's seat serves, and otherwise none. */
+  public ShardSet servedBy(NodeId node) {
+    Seat seat = seatOf(node);
+    return seat != null && seat.serving() ? shards : ShardSet.EMPTY;
   }
 
   /** Whether a move has begun and not finished. */

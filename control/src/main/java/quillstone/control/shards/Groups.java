@@ -38,6 +38,18 @@ public record Groups(long revision, List<Group> list) {
     return seated;
   }
 
+  /** Those of the given shards that concern each node, in a new map in order of name. */
+  public Map<NodeId, ShardSet> holders(ShardSet shards) {
+    var holders = new TreeMap<NodeId, ShardSet>();
+    for (Group group : list) {
+      if (group.shards().intersects(shards)) {
+        ShardSet held = group.shards().intersect(shards);
+        group.holders().forEach(node -> holders.merge(node, held, ShardSet::union));
+      }
+    }
+    return holders;
+  }
+
   public List<Mark> marks() {
     return list.stream()
         .flatMap(group -> group.seats().stream())

@@ -66,4 +66,16 @@ public sealed interface ShardCommand {
    */
   @Tag(-6084)
   record Trust(ShardSet shards, NodeId node) implements ShardCommand {}
+
+  /** Begins the record of {@link FormerHolders}, unless that is kept already. */
+  @Tag(1)
+  record TrackHolders() implements ShardCommand {}
+
+  /**
+   * A node's disk has nothing left of shards that it once held.
+   *
+   * @param serial of the {@link FormerHolders} that were known before it was cleared
+   */
+  @Tag(2)
+  record Purged(NodeId node, ShardSet shards, long serial) implements ShardCommand {}
 }

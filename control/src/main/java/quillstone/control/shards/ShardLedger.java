@@ -4,15 +4,21 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardMap.Copyset;
 import quillstone.model.freshness.LogPosition;
+import quillstone.model.wire.Added;
 
 /**
  * All that the controllers know about shards. Nodes learn the groups. The logs change with every
  * report, and stay at the controllers.
+ *
+ * @param former null until that record is begun. Entries from before then must replay alike whether
+ *     or not a snapshot covers them, so they cannot be what begins it
  */
-public record ShardLedger(Groups groups, Map<NodeId, NodeLog> logs) {
+public record ShardLedger(
+    Groups groups, Map<NodeId, NodeLog> logs, @Added(1) @Nullable FormerHolders former) {
   /** A node's latest boot, and the furthest that its log is known to have reached. */
   public record NodeLog(long boot, LogPosition reported) {
     static final NodeLog UNSEEN = new NodeLog(0, LogPosition.START);
@@ -24,11 +30,15 @@ public record ShardLedger(Groups groups, Map<NodeId, NodeLog> logs) {
   /** A new cluster, in which no node has started. */
   public static ShardLedger initial(List<Copyset> copysets) {
     List<Group> groups = copysets.stream().map(ShardLedger::newGroup).toList();
-    return new ShardLedger(new Groups(1, groups), Collections.emptySortedMap());
+    return new ShardLedger(new Groups(1, groups), Collections.emptySortedMap(), null);
   }
 
   public Applied apply(ShardCommand command) {
     return new Transition(this).apply(command);
+  }
+
+  public FormerHolders formerHolders() {
+    return former == null ? FormerHolders.UNKNOWN : former;
   }
 
   NodeLog logOf(NodeId node) {
@@ -38,7 +48,15 @@ public record ShardLedger(Groups groups, Map<NodeId, NodeLog> logs) {
   ShardLedger with(NodeId node, NodeLog log) {
     var edited = new TreeMap<>(logs);
     edited.put(node, log);
-    return new ShardLedger(groups, Collections.unmodifiableMap(edited));
+    return new ShardLedger(groups, Collections.unmodifiableMap(edited), former);
+  }
+
+  ShardLedger with(Groups changed) {
+    return new ShardLedger(changed, logs, former);
+  }
+
+  ShardLedger with(FormerHolders changed) {
+    return changed.equals(formerHolders()) ? this : new ShardLedger(groups, logs, changed);
   }
 
   private static Group newGroup(Copyset copyset) {

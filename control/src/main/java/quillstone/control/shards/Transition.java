@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import quillstone.control.shards.Group.Handover;
@@ -17,9 +18,11 @@ import quillstone.control.shards.ShardCommand.CancelMove;
 import quillstone.control.shards.ShardCommand.ClearMark;
 import quillstone.control.shards.ShardCommand.Lost;
 import quillstone.control.shards.ShardCommand.MarkInView;
+import quillstone.control.shards.ShardCommand.Purged;
 import quillstone.control.shards.ShardCommand.Recovered;
 import quillstone.control.shards.ShardCommand.Report;
 import quillstone.control.shards.ShardCommand.TakeSeat;
+import quillstone.control.shards.ShardCommand.TrackHolders;
 import quillstone.control.shards.ShardCommand.Trust;
 import quillstone.control.shards.ShardLedger.Applied;
 import quillstone.control.shards.ShardLedger.NodeLog;
@@ -60,6 +63,8 @@ final class Transition {
               edit(shards, group -> group.move() != null, g -> g.with(null, g.leaving()));
           case TakeSeat take -> takeSeat(take);
           case Trust trust -> trust(trust);
+          case TrackHolders _ -> trackHolders();
+          case Purged purged -> note(ledger.formerHolders().after(purged));
         };
     return new Applied(ledger, outcome);
   }
@@ -217,6 +222,19 @@ final class Transition {
         g -> g.inView(nextView).withSeats(restart).with(g.move(), null).withOverride(true));
   }
 
+  private ShardOutcome trackHolders() {
+    FormerHolders known = ledger.formerHolders();
+    return note(
+        known.isKnown()
+            ? known
+            : FormerHolders.assumingTheWorst(ledger.logs().keySet(), ledger.groups()));
+  }
+
+  private ShardOutcome note(FormerHolders former) {
+    ledger = ledger.with(former);
+    return new Changed(ShardSet.EMPTY);
+  }
+
   /** Undoes the splitting that moves cause. A merged group starts a new view. */
   private void mergeGroupsAtRest() {
     var groups = new ArrayList<Group>();
@@ -252,13 +270,15 @@ final class Transition {
       }
     }
     if (!edited.isEmpty()) {
-      ledger = new ShardLedger(ledger.groups().with(revision, edited), ledger.logs());
+      Map<NodeId, ShardSet> before = ledger.groups().holders(changed);
+      ledger = ledger.with(ledger.groups().with(revision, edited));
+      note(ledger.formerHolders().after(before, ledger.groups().holders(changed)));
     }
     return new Changed(changed);
   }
 
   private void setGroups(long revision, List<Group> groups) {
-    ledger = new ShardLedger(new Groups(revision, groups), ledger.logs());
+    ledger = ledger.with(new Groups(revision, groups));
   }
 
   private static boolean has(Group group, NodeId node, Predicate<Seat> test) {

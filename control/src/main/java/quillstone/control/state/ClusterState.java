@@ -1,12 +1,15 @@
 package quillstone.control.state;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import quillstone.control.log.Position;
+import quillstone.control.shards.FormerHolders;
 import quillstone.control.shards.Groups;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
@@ -20,9 +23,12 @@ import quillstone.model.schema.Archive;
  * views, seats and marks current only for the groups that concern that node.
  */
 public final class ClusterState {
+  private final long cluster;
   private final Position position;
   private final Archive archive;
   private final boolean restoring;
+  private final @Nullable Restore restore;
+  private final FormerHolders formerHolders;
   private final List<Member> members;
   private final Groups groups;
   private final Map<String, String> settings;
@@ -30,45 +36,49 @@ public final class ClusterState {
   /** Built at first use, and shared by the states that have the same map. */
   private final AtomicReference<ShardMap> shardMap;
 
+  /** A state of which nothing else is known. */
   public ClusterState(
       Position position, Archive archive, boolean restoring, List<Member> members, Groups groups) {
-    this(
-        position,
-        archive,
-        restoring,
-        List.copyOf(members),
-        groups,
-        Map.of(),
-        new AtomicReference<>());
-  }
-
-  private ClusterState(
-      Position position,
-      Archive archive,
-      boolean restoring,
-      List<Member> members,
-      Groups groups,
-      Map<String, String> settings,
-      AtomicReference<ShardMap> shardMap) {
+    this.cluster = 0;
     this.position = position;
     this.archive = archive;
     this.restoring = restoring;
-    this.members = members;
+    this.restore = null;
+    this.formerHolders = FormerHolders.UNKNOWN;
+    this.members = List.copyOf(members);
     this.groups = groups;
-    this.settings = settings;
-    this.shardMap = shardMap;
+    this.settings = Map.of();
+    this.shardMap = new AtomicReference<>();
+  }
+
+  private ClusterState(ClusterState before, Delta delta) {
+    boolean sameMembers = delta.members().isEmpty();
+    boolean sameRevision = delta.revision() == before.groups.revision();
+    this.cluster = delta.cluster();
+    this.position = delta.position();
+    this.archive = before.archive;
+    this.restoring = delta.restoring();
+    this.restore = delta.restore() == null ? before.restore : delta.restore();
+    this.formerHolders = requireNonNullElse(delta.formerHolders(), before.formerHolders);
+    this.members = sameMembers ? before.members : before.membersAfter(delta);
+    this.groups =
+        sameRevision && delta.groups().isEmpty()
+            ? before.groups
+            : before.groups.with(delta.revision(), delta.groups());
+    this.settings = delta.settings();
+    this.shardMap = sameMembers && sameRevision ? before.shardMap : new AtomicReference<>();
   }
 
   /** The state that a delta from the start describes. */
   public static ClusterState of(Delta whole) {
-    return new ClusterState(
-        whole.position(),
-        requireNonNull(whole.archive()),
-        whole.restoring(),
-        List.copyOf(whole.members()),
-        new Groups(whole.revision(), whole.groups()),
-        whole.settings(),
-        new AtomicReference<>());
+    Archive archive = requireNonNull(whole.archive());
+    return new ClusterState(Position.START, archive, false, List.of(), new Groups(0, List.of()))
+        .with(whole);
+  }
+
+  /** Tells this cluster from any other. */
+  public long cluster() {
+    return cluster;
   }
 
   public Position position() {
@@ -82,6 +92,16 @@ public final class ClusterState {
   /** As in {@link Ledger}. An old copy can be wrong only by saying yes. */
   public boolean restoring() {
     return restoring;
+  }
+
+  /** As in {@link Ledger}. */
+  public @Nullable Restore restore() {
+    return restore;
+  }
+
+  /** A node that is no coordinator knows only its own part. */
+  public FormerHolders formerHolders() {
+    return formerHolders;
   }
 
   /** Those that an operator has set. */
@@ -115,18 +135,7 @@ public final class ClusterState {
 
   /** The state after a delta that advances this one. */
   public ClusterState with(Delta delta) {
-    boolean sameMembers = delta.members().isEmpty();
-    boolean sameRevision = delta.revision() == groups.revision();
-    return new ClusterState(
-        delta.position(),
-        archive,
-        delta.restoring(),
-        sameMembers ? members : membersAfter(delta),
-        sameRevision && delta.groups().isEmpty()
-            ? groups
-            : groups.with(delta.revision(), delta.groups()),
-        delta.settings(),
-        sameMembers && sameRevision ? shardMap : new AtomicReference<>());
+    return new ClusterState(this, delta);
   }
 
   private List<Member> membersAfter(Delta delta) {

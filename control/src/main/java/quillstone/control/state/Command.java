@@ -21,6 +21,14 @@ public sealed interface Command {
       List<Copyset> copysets)
       implements Command {}
 
+  /** Names the backup that the cluster is filled from. See {@link Restore}. */
+  @Tag(11)
+  record BeginRestore(String backup, int parts, List<String> ancestors) implements Command {}
+
+  /** Every write of a bundle is on a majority, or has yielded to a version that is. */
+  @Tag(12)
+  record SettleBundle(int part, int bundle, boolean last) implements Command {}
+
   /** Ends the restore that the cluster was created for. Nothing starts another. */
   @Tag(1732)
   record EndRestore() implements Command {}

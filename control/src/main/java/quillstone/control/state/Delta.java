@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.log.Position;
+import quillstone.control.shards.FormerHolders;
 import quillstone.control.shards.Group;
 import quillstone.model.cluster.Member;
 import quillstone.model.schema.Archive;
@@ -14,6 +15,8 @@ import quillstone.model.wire.Added;
  * onwards up to {@code position}.
  *
  * @param archive present only in a delta from the start, which holds everything
+ * @param restore null if there is none, or it has not changed
+ * @param formerHolders null if they have not changed. Only the node's own part, unless complete
  * @param complete whether it has every changed group, as a coordinator needs
  * @param allMembers whether {@code members} replaces the list, rather than amends it
  * @param settings all of them, changed or not
@@ -24,6 +27,8 @@ public record Delta(
     Position position,
     @Nullable Archive archive,
     boolean restoring,
+    @Nullable Restore restore,
+    @Nullable FormerHolders formerHolders,
     boolean complete,
     boolean allMembers,
     List<Member> members,

@@ -5,9 +5,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import quillstone.control.log.Position;
+import quillstone.control.shards.FormerHolders;
 import quillstone.control.shards.Group;
 import quillstone.control.state.Ledger.Enrolment;
 import quillstone.model.cluster.Member;
@@ -40,6 +42,8 @@ public final class History {
   private final Map<NodeId, Long> enrolledAt = new HashMap<>();
 
   private long rosterChangedAt;
+  private long restoreChangedAt;
+  private long formerHoldersChangedAt;
 
   /** A node from before this needs the whole list of members, to see who is no longer on it. */
   private long rosterCutAt;
@@ -51,6 +55,8 @@ public final class History {
     groupOf = new Dated[ledger.archive().shardCount()];
     ledger.groups().list().forEach(group -> date(group, position.index()));
     rosterCutAt = position.index();
+    restoreChangedAt = position.index();
+    formerHoldersChangedAt = position.index();
   }
 
   public Position position() {
@@ -69,6 +75,12 @@ public final class History {
     var affected = new TreeSet<NodeId>();
     noteRoster(before.roster(), affected);
     after.groups().list().forEach(group -> noteGroup(group, affected));
+    if (!Objects.equals(before.restore(), after.restore())) {
+      restoreChangedAt = position.index();
+    }
+    if (!Objects.equals(before.shards().former(), after.shards().former())) {
+      formerHoldersChangedAt = position.index();
+    }
     return affected;
   }
 
@@ -76,13 +88,17 @@ public final class History {
   public Delta since(Position known, Member node) {
     boolean whole = known.equals(Position.START) || known.era() != position.era();
     long seen = whole ? -1 : known.index();
+    boolean complete = whole || node.has(Role.COORDINATOR);
+    FormerHolders former = ledger.shards().formerHolders();
     return new Delta(
         ledger.cluster(),
         whole ? Position.START : known,
         position,
         whole ? ledger.archive() : null,
         ledger.restoring(),
-        whole || node.has(Role.COORDINATOR),
+        restoreChangedAt > seen ? ledger.restore() : null,
+        formerHoldersChangedAt > seen ? (complete ? former : former.about(node.id())) : null,
+        complete,
         rosterCutAt > seen,
         membersSince(seen),
         ledger.groups().revision(),
@@ -139,7 +155,7 @@ public final class History {
     if (groupOf[group.shards().next(0)].group == group) {
       return;
     }
-    List<NodeId> concerned = concerned(group);
+    List<NodeId> concerned = group.holders();
     affected.addAll(concerned);
     long movedAt = -1;
     Dated former = null;
@@ -147,7 +163,7 @@ public final class History {
       if (groupOf[shard] != former) {
         former = groupOf[shard];
         byAge.remove(shard);
-        List<NodeId> formerly = concerned(former.group);
+        List<NodeId> formerly = former.group.holders();
         affected.addAll(formerly);
         movedAt = Math.max(movedAt, formerly.equals(concerned) ? former.movedAt : position.index());
       }
@@ -159,16 +175,5 @@ public final class History {
     var dated = new Dated(group, position.index(), movedAt);
     group.shards().forEach(shard -> groupOf[shard] = dated);
     byAge.putLast(group.shards().next(0), dated);
-  }
-
-  private static List<NodeId> concerned(Group group) {
-    var nodes = new ArrayList<>(group.members());
-    if (group.move() != null) {
-      nodes.add(group.move().to());
-    }
-    if (group.leaving() != null) {
-      nodes.add(group.leaving().former());
-    }
-    return nodes;
   }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.Groups;
 import quillstone.control.shards.ShardCommand;
@@ -21,6 +22,7 @@ import quillstone.model.wire.Added;
  * All that the controllers have agreed about a cluster. Immutable.
  *
  * @param restoring whether it was created for a restore that has not ended
+ * @param restore null unless one has begun. It stays after its end, to say where the data is from
  * @param roster in order of name
  * @param settings those that an operator has set, in order of name
  */
@@ -28,11 +30,16 @@ public record Ledger(
     long cluster,
     Archive archive,
     boolean restoring,
+    @Added(1) @Nullable Restore restore,
     Map<NodeId, Enrolment> roster,
     ShardLedger shards,
     @Added(40) Map<String, String> settings) {
   /** The outcome of a command that succeeds and touches no shard. */
   public static final ShardOutcome DONE = new ShardOutcome.Changed(ShardSet.EMPTY);
+
+  /** Why a cluster refuses a backup. */
+  public static final String NOT_RESTORING =
+      "this cluster takes no backup: it was not created with --restoring, or its restore has ended";
 
   /** An era has room for a trillion views. */
   private static final int VIEWS_PER_ERA_SHIFT = 40;
@@ -54,6 +61,7 @@ public record Ledger(
             found.cluster(),
             found.archive(),
             found.restoring(),
+            null,
             Map.of(),
             ShardLedger.initial(found.copysets()),
             Map.of());
@@ -68,8 +76,11 @@ public record Ledger(
   public Applied apply(Command command) {
     return switch (command) {
       case Command.Found _ -> rejected("the cluster exists already");
+      case Command.BeginRestore begin -> beginRestore(begin);
+      case Command.SettleBundle settled ->
+          restore == null ? rejected("no restore has begun") : progress(restore.after(settled));
       case Command.EndRestore _ ->
-          new Applied(new Ledger(cluster, archive, false, roster, shards, settings), DONE);
+          new Applied(new Ledger(cluster, archive, false, restore, roster, shards, settings), DONE);
       case Command.Configure change -> configure(change);
       case Command.Register(Member member) -> register(member);
       case Command.Drain(NodeId node, boolean draining) -> drain(node, draining);
@@ -85,7 +96,27 @@ public record Ledger(
         groups().list().stream()
             .map(g -> new Group(g.shards(), view, g.seats(), g.move(), g.leaving(), g.overridden()))
             .toList();
-    return with(new ShardLedger(new Groups(view, renewed), shards.logs()));
+    // Those entries may also have moved shards to nodes, so the record of holders begins anew.
+    return with(new ShardLedger(new Groups(view, renewed), shards.logs(), null));
+  }
+
+  private Applied beginRestore(Command.BeginRestore begin) {
+    if (!restoring) {
+      return rejected(NOT_RESTORING);
+    }
+    if (restore == null) {
+      return progress(
+          new Restore(begin.backup(), begin.parts(), begin.ancestors(), ShardSet.EMPTY, Map.of()));
+    }
+    return restore.backup().equals(begin.backup())
+        ? new Applied(this, DONE)
+        : rejected(
+            "this cluster has begun to restore another backup: finish that one, or discard the cluster");
+  }
+
+  private Applied progress(Restore latest) {
+    return new Applied(
+        new Ledger(cluster, archive, restoring, latest, roster, shards, settings), DONE);
   }
 
   private Applied configure(Command.Configure change) {
@@ -94,7 +125,13 @@ public record Ledger(
     edited.putAll(change.values());
     return new Applied(
         new Ledger(
-            cluster, archive, restoring, roster, shards, Collections.unmodifiableMap(edited)),
+            cluster,
+            archive,
+            restoring,
+            restore,
+            roster,
+            shards,
+            Collections.unmodifiableMap(edited)),
         DONE);
   }
 
@@ -144,13 +181,19 @@ public record Ledger(
   }
 
   private Ledger with(ShardLedger changed) {
-    return new Ledger(cluster, archive, restoring, roster, changed, settings);
+    return new Ledger(cluster, archive, restoring, restore, roster, changed, settings);
   }
 
   private Ledger withRoster(Consumer<Map<NodeId, Enrolment>> edit) {
     var edited = new TreeMap<>(roster);
     edit.accept(edited);
     return new Ledger(
-        cluster, archive, restoring, Collections.unmodifiableMap(edited), shards, settings);
+        cluster,
+        archive,
+        restoring,
+        restore,
+        Collections.unmodifiableMap(edited),
+        shards,
+        settings);
   }
 }

@@ -2,6 +2,8 @@ package quillstone.control.status;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
@@ -29,6 +31,13 @@ public record ClusterStatus(
    */
   public record NodeStatus(
       Member member, boolean alive, long silentMillis, boolean draining, ReplicaReport replicas) {}
+
+  public Set<NodeId> alive() {
+    return nodes.stream()
+        .filter(NodeStatus::alive)
+        .map(node -> node.member().id())
+        .collect(Collectors.toUnmodifiableSet());
+  }
 
   /** The shards that at least so many live nodes serve: 1 to search, 2 to write, 3 when whole. */
   public ShardSet servedBy(int replicas) {

@@ -67,7 +67,11 @@ final class Health {
         return Colour.RED;
       }
     }
-    return Arrays.equals(startedByShard, assignedByShard) ? Colour.GREEN : Colour.YELLOW;
+    return isEveryReplicaStarted() ? Colour.GREEN : Colour.YELLOW;
+  }
+
+  boolean isEveryReplicaStarted() {
+    return Arrays.equals(startedByShard, assignedByShard);
   }
 
   long nodesUp() {

@@ -50,7 +50,7 @@ public final class StatusApi {
     return List.of(
         Route.of("GET", "/", Access.PUBLIC, Route.Handler.now(_ -> Response.json(200, api::about))),
         Route.of("GET", "/_cluster/health /_cluster/health/{index}", Access.READ, api::health)
-            .taking("wait_for_status wait_for_nodes timeout local")
+            .taking("wait_for_status wait_for_nodes wait_for_active_shards timeout local")
             .taking("cluster_manager_timeout master_timeout")
             .evenBeforeReady(),
         Route.of("GET", "/_cat/nodes", Access.READ, api::nodes)
@@ -103,10 +103,12 @@ public final class StatusApi {
       throw url.invalid("wait_for_nodes", "N or >=N");
     }
     int count = Integer.parseInt(nodes.replace(">=", ""));
+    boolean whole = url.choice("wait_for_active_shards", "0", "all").equals("all");
     return await(
         request,
         health ->
-            health.colour().compareTo(worst) <= 0
+            (!whole || health.isEveryReplicaStarted())
+                && health.colour().compareTo(worst) <= 0
                 && (nodes.startsWith(">=") ? health.nodesUp() >= count : health.nodesUp() == count),
         request.arrivalNanos() + url.timeout(DEFAULT_WAIT).toNanos());
   }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import quillstone.control.ControlClient;
 import quillstone.http.document.Receipt;
 import quillstone.http.document.Timeouts;
 import quillstone.http.document.WriteResult;
@@ -12,6 +13,7 @@ import quillstone.http.server.Access;
 import quillstone.http.server.Request;
 import quillstone.http.server.Response;
 import quillstone.http.server.Route;
+import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Change;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
@@ -25,17 +27,22 @@ public final class ReceiptApi {
   private final Archive archive;
   private final Documents documents;
   private final Paging paging;
+  private final UnreachedHolders unreached;
 
-  public ReceiptApi(Archive archive, Documents documents, Listings listings) {
+  public ReceiptApi(
+      Archive archive, Documents documents, Listings listings, ControlClient controllers) {
     this.archive = archive;
     this.documents = documents;
-    this.paging = new Paging(archive, listings);
+    this.paging = new Paging(archive, listings, controllers);
+    this.unreached = new UnreachedHolders(controllers);
   }
 
   public List<Route> routes() {
     return List.of(
         Route.of("GET", "/{index}/_takedown/{id}", Access.TAKEDOWN, this::lookUp).taking("timeout"),
-        Route.of("GET", "/{index}/_takedowns", Access.TAKEDOWN, this::list).taking("after"));
+        Route.of("GET", "/{index}/_takedowns", Access.TAKEDOWN, this::list)
+            .taking(Paging.PARAMETERS),
+        Route.of("GET", "/{index}/_takedowns/origin", Access.TAKEDOWN, paging::describeOrigin));
   }
 
   private CompletableFuture<Response> lookUp(Request request) {
@@ -43,14 +50,35 @@ public final class ReceiptApi {
     String id = Names.requireId(request.parameters().text("id"));
     return documents
         .get(List.of(id), Timeouts.remainingNanos(request, 1))
-        .thenApply(
+        .thenCompose(
             outcomes ->
                 outcomes.getFirst() instanceof Outcome.Found(Change change)
-                    ? receipt(change)
-                    : WriteResult.errorOf(outcomes.getFirst()).toResponse());
+                    ? unreachedFor(List.of(change)).thenApply(absent -> receipt(change, absent))
+                    : CompletableFuture.completedFuture(
+                        WriteResult.errorOf(outcomes.getFirst()).toResponse()));
   }
 
-  private Response receipt(Change change) {
+  private CompletableFuture<UnreachedHolders.Found> unreachedFor(List<Change> changes) {
+    return changes.stream().anyMatch(ReceiptApi::isOpen)
+        ? unreached.find()
+        : CompletableFuture.completedFuture(UnreachedHolders.NONE);
+  }
+
+  private static boolean isOpen(Change change) {
+    return change.version().takenDown() && change.version().external() < Receipt.ERASED_VERSION;
+  }
+
+  private static void writeReceipt(
+      JsonGenerator json, Change takedown, UnreachedHolders.Found absent) throws IOException {
+    Receipt.parse(takedown.body()).writeFields(json);
+    List<NodeId> nodes = isOpen(takedown) ? absent.of(takedown.key().shard()) : List.of();
+    if (!nodes.isEmpty()) {
+      json.writeFieldName("unreached");
+      json.writeArray(nodes.stream().map(NodeId::name).toArray(String[]::new), 0, nodes.size());
+    }
+  }
+
+  private Response receipt(Change change, UnreachedHolders.Found absent) {
     boolean found = change.version().takenDown();
     return Response.json(
         found ? 200 : 404,
@@ -59,7 +87,7 @@ public final class ReceiptApi {
           json.writeStringField("_id", change.key().id());
           json.writeBooleanField("found", found);
           if (found) {
-            Receipt.parse(change.body()).writeFields(json);
+            writeReceipt(json, change, absent);
           }
         });
   }
@@ -67,16 +95,23 @@ public final class ReceiptApi {
   private CompletableFuture<Response> list(Request request) {
     return paging
         .page(Selection.TAKEDOWNS, paging.after(request), archive.shardCount())
-        .thenApply(page -> Response.json(200, json -> write(json, page)).expecting(page.bytes()));
+        .thenCompose(
+            page ->
+                unreachedFor(page.changes())
+                    .thenApply(
+                        absent ->
+                            Response.json(200, json -> write(json, page, absent))
+                                .expecting(page.bytes())));
   }
 
-  private void write(JsonGenerator json, Page page) throws IOException {
+  private void write(JsonGenerator json, Page page, UnreachedHolders.Found absent)
+      throws IOException {
     json.writeStringField("_index", archive.name());
     json.writeArrayFieldStart("receipts");
     for (Change change : page.changes()) {
       json.writeStartObject();
       json.writeStringField("_id", change.key().id());
-      Receipt.parse(change.body()).writeFields(json);
+      writeReceipt(json, change, absent);
       json.writeEndObject();
     }
     json.writeEndArray();

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
 import java.io.DataInputStream;
@@ -41,9 +42,9 @@ public final class BackupFolder {
     Bundle after(String id) throws IOException, InterruptedException;
   }
 
-  /** Takes a shard's bundles, in order. */
+  /** Takes a shard's bundles, in order, numbered from 0. */
   public interface Sink {
-    void accept(Bundle bundle) throws IOException, InterruptedException;
+    void accept(int number, Bundle bundle) throws IOException, InterruptedException;
   }
 
   private final Path folder;
@@ -109,9 +110,12 @@ public final class BackupFolder {
     }
     try {
       JsonNode fields = JSON.readTree(Files.readAllBytes(file));
-      if (fields.path("format").asInt() != Manifest.FORMAT) {
+      int format = fields.path("format").asInt();
+      if (format == 1) {
+        ((ObjectNode) fields).putNull("origin");
+      } else if (format != Manifest.FORMAT) {
         throw new IOException(
-            "%s is in format %s, and this program reads only format %d"
+            "%s is in format %s, and this program reads only formats up to %d"
                 .formatted(file, fields.get("format"), Manifest.FORMAT));
       }
       Manifest manifest = JSON.treeToValue(fields, Manifest.class);
@@ -139,9 +143,10 @@ public final class BackupFolder {
   public void read(int shard, Sink sink) throws IOException, InterruptedException {
     try (var in = new DataInputStream(new ZstdInputStream(Files.newInputStream(fileOf(shard))))) {
       Bundle bundle;
+      int number = 0;
       do {
         bundle = Bundle.decode(in.readNBytes(in.readInt()));
-        sink.accept(bundle);
+        sink.accept(number++, bundle);
       } while (!bundle.last());
     }
   }

@@ -1,21 +1,39 @@
 package quillstone.records.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The last file that a backup writes. Without it a folder is no backup.
  *
+ * @param origin null in format 1
  * @param began every write acknowledged before this time is in the backup
  * @param parts one for each shard, in order
  */
 public record Manifest(
-    int format, String collection, String began, int shards, JsonNode mapping, List<Part> parts) {
-  public static final int FORMAT = 1;
+    int format,
+    String collection,
+    @Nullable Origin origin,
+    String began,
+    int shards,
+    JsonNode mapping,
+    List<Part> parts) {
+  public static final int FORMAT = 2;
 
   /** One shard's file. */
   public record Part(String sha256, long documents, long deletions, long takedowns) {}
+
+  /** Tells this backup from any other. */
+  public String fingerprint() {
+    return UUID.nameUUIDFromBytes(
+            (began + parts.stream().map(Part::sha256).toList()).getBytes(UTF_8))
+        .toString();
+  }
 
   public long total(ToLongFunction<Part> count) {
     return parts.stream().mapToLong(count).sum();

@@ -1,30 +1,35 @@
 package quillstone.records.erasure;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quillstone.control.shards.Group;
+import quillstone.control.shards.Groups;
+import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
-import quillstone.model.document.Head;
 import quillstone.model.document.Key;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 import quillstone.model.runtime.RedactedFailure;
-import quillstone.model.store.ShardStore;
-import quillstone.records.erasure.Messages.Order;
+import quillstone.records.erasure.Messages.Ask;
 import quillstone.records.erasure.Messages.Report;
 
-/** Makes one data node's passes, one at a time. Owned by the replica's loop. */
+/**
+ * Makes one data node's passes, one at a time, and says which takedowns they have covered. Owned by
+ * the replica's loop.
+ */
 public final class Eraser {
   private static final Logger LOG = LoggerFactory.getLogger(Eraser.class);
   private static final long TICK_NANOS = SECONDS.toNanos(1);
@@ -33,137 +38,210 @@ public final class Eraser {
   /** Those that are no longer held count too. */
   private static final ShardSet EVERY_SHARD = ShardSet.range(0, ShardSet.MAX_SHARDS);
 
-  /**
-   * The node's copies.
-   *
-   * @param serving the shards that have caught up since the node started
-   * @param trimLog completes once no log file holds anything taken in before the call
-   */
-  public record Copies(
-      ShardStore store, Supplier<ShardSet> serving, Supplier<CompletableFuture<Void>> trimLog) {}
+  /** Some 20 MB of heap. What is past it waits for further passes, which rewrite nothing. */
+  private static final int KEYS_PER_NODE = 200_000;
 
-  private record Job(long id, CompletableFuture<ShardSet> doubtful) {}
+  /** A report takes in shards until it has so many, and so holds 10 MB of the longest ids. */
+  private static final int KEYS_PER_REPORT = 10_000;
 
   private final Loop loop;
+  private final NodeId self;
   private final Network.Port<Report> port;
   private final Copies copies;
+  private final Supplier<Groups> groups;
+  private final Duration within;
   private final long periodNanos;
   private final Counter passes;
-  private final Map<NodeId, Job> latestJobs = new HashMap<>();
-  private ShardSet serving = ShardSet.EMPTY;
-  private long dueNanos;
-  private boolean passing;
-  private ShardSet nextShards = ShardSet.EMPTY;
-  private @Nullable CompletableFuture<Void> nextPass;
 
-  private Eraser(Loop loop, Network network, Copies copies, Duration within, MeterRegistry meters) {
+  /** By shard, what the latest pass to succeed has covered. */
+  private final Map<Integer, OpenTakedowns> erased = new TreeMap<>();
+
+  private ShardSet serving = ShardSet.EMPTY;
+  private ShardSet wanted = ShardSet.EMPTY;
+  private boolean passing;
+  private long dueNanos;
+  private long retryNanos;
+
+  /** The shards that their latest pass did not erase. */
+  private volatile ShardSet failed = ShardSet.EMPTY;
+
+  /** When the latest whole pass to end had begun. */
+  private volatile long coveredNanos;
+
+  private Eraser(
+      Loop loop,
+      Network network,
+      Copies copies,
+      Supplier<Groups> groups,
+      Duration within,
+      MeterRegistry meters) {
     this.loop = loop;
+    this.self = network.self();
     this.port = network.port(Messages.REPORT);
     this.copies = copies;
+    this.groups = groups;
+    this.within = within;
     // A takedown waits half of its time at most for a pass, which leaves the pass the other half.
     this.periodNanos = within.toNanos() / 2;
     this.passes = meters.counter("quillstone.erasure.passes");
+    this.coveredNanos = loop.nanos();
     this.dueNanos = loop.nanos() + periodNanos;
   }
 
-  public static void start(
-      Loop loop, Network network, Copies copies, Duration within, MeterRegistry meters) {
-    var eraser = new Eraser(loop, network, copies, within, meters);
-    network.listen(Messages.ORDER, loop, eraser::receive);
-    loop.execute(eraser::tick);
+  /**
+   * Starts the passes.
+   *
+   * @param caughtUp the shards that have caught up since the node started
+   */
+  public static Eraser start(
+      Loop loop,
+      Network network,
+      Copies copies,
+      Supplier<Groups> groups,
+      Supplier<ShardSet> caughtUp,
+      Duration within,
+      MeterRegistry meters) {
+    var eraser = new Eraser(loop, network, copies, groups, within, meters);
+    network.listen(Messages.ASK, loop, eraser::receive);
+    loop.execute(() -> eraser.tick(caughtUp));
+    return eraser;
   }
 
-  private void tick() {
-    loop.schedule(TICK_NANOS, this::tick);
+  /** Any thread may call it. */
+  public List<HealthProblem> problems() {
+    ShardSet unerased = failed.intersect(copies.store().shards());
+    if (!unerased.isEmpty()) {
+      return List.of(
+          HealthProblem.yellow(
+              "the erasure of %d shards has failed, as it does on a full disk: see the node's log"
+                  .formatted(unerased.size())));
+    }
+    if (loop.nanos() - coveredNanos > within.toNanos()) {
+      return List.of(
+          HealthProblem.yellow(
+              "erasure is overdue, since its passes take too long for --erase-within-seconds "
+                  + within.toSeconds()));
+    }
+    return List.of();
+  }
+
+  private void tick(Supplier<ShardSet> caughtUp) {
+    loop.schedule(Math.min(TICK_NANOS, periodNanos), () -> tick(caughtUp));
     // A replica that has just recovered may have an old disk, or a peer's files.
-    boolean recovered = !serving.containsAll(copies.serving.get());
-    serving = copies.serving.get();
+    boolean recovered = !serving.containsAll(caughtUp.get());
+    serving = caughtUp.get();
     if (recovered || loop.nanos() - dueNanos >= 0) {
-      var _ = pass(EVERY_SHARD);
+      pass(EVERY_SHARD);
+    } else if (!passing && loop.nanos() - retryNanos >= 0) {
+      pass(failed);
     }
   }
 
-  private void receive(NodeId from, Order order) {
-    Job job = latestJobs.get(from);
-    if (job == null || job.id != order.id() || job.doubtful.isCompletedExceptionally()) {
-      job = new Job(order.id(), carryOut(order));
-      latestJobs.put(from, job);
-      report(from, job);
-    } else if (job.doubtful.isDone()) {
-      report(from, job);
-    }
-  }
-
-  private void report(NodeId to, Job job) {
-    loop.when(job.doubtful, doubtful -> port.send(to, new Report(job.id, doubtful)), _ -> {});
-  }
-
-  /** Looks first and erases afterwards: a pass covers only the takedowns that came before it. */
-  private CompletableFuture<ShardSet> carryOut(Order order) {
-    ShardSet held = copies.store.shards();
-    List<Key> keys = order.takenDown().stream().filter(key -> held.contains(key.shard())).toList();
-    ShardSet misplaced =
-        ShardSet.of(order.takenDown(), Key::shard)
-            .minus(held)
-            .union(order.foreign().intersect(held));
-    ShardSet covered = order.takenDown().isEmpty() ? order.foreign().minus(held) : EVERY_SHARD;
-    return copies
-        .store
-        .heads(keys)
-        .thenApply(Eraser::lackingTakedowns)
-        .thenComposeAsync(behind -> pass(covered).thenApply(_ -> misplaced.union(behind)), loop);
-  }
-
-  private static ShardSet lackingTakedowns(List<Head> heads) {
-    List<Head> lacking = heads.stream().filter(head -> !head.version().takenDown()).toList();
-    return ShardSet.of(lacking, head -> head.key().shard());
-  }
-
-  /** The end of a pass over the log and these shards, or more, that begins after this call. */
-  private CompletableFuture<Void> pass(ShardSet shards) {
-    nextShards = nextShards.union(shards);
-    CompletableFuture<Void> pass = nextPass == null ? new CompletableFuture<>() : nextPass;
-    nextPass = pass;
-    beginNext();
-    return pass;
-  }
-
-  private void beginNext() {
-    CompletableFuture<Void> pass = nextPass;
-    if (passing || pass == null) {
+  /** Has a pass over the log and these shards, or more, begin now or after the present one. */
+  private void pass(ShardSet shards) {
+    wanted = wanted.union(shards);
+    if (passing || wanted.isEmpty()) {
       return;
     }
-    nextPass = null;
+    ShardSet chosen = wanted;
+    long beganNanos = loop.nanos();
+    wanted = ShardSet.EMPTY;
     passing = true;
-    ShardSet shards = nextShards;
-    nextShards = ShardSet.EMPTY;
-    if (shards.equals(EVERY_SHARD)) {
-      dueNanos = loop.nanos() + periodNanos;
+    if (chosen.equals(EVERY_SHARD)) {
+      dueNanos = beganNanos + periodNanos;
     }
+    // Lists first and erases afterwards: a pass covers only the takedowns that came before it.
+    var found = new TreeMap<Integer, OpenTakedowns>();
     loop.when(
-        copies.trimLog.get().thenCompose(_ -> copies.store.erase(shards, periodNanos / 4)),
+        list(chosen, found).thenComposeAsync(_ -> copies.erase(chosen, periodNanos / 4), loop),
         left -> {
-          if (!left.isEmpty()) {
-            pass.completeExceptionally(new IllegalStateException("no room to erase " + left));
-            dueNanos = loop.nanos() + Math.min(periodNanos, RETRY_NANOS);
-            ended();
-            return;
-          }
           passes.increment();
-          pass.complete(null);
-          ended();
+          found.keySet().removeIf(left::contains);
+          erased.keySet().removeIf(chosen.minus(left)::contains);
+          erased.putAll(found);
+          if (chosen.equals(EVERY_SHARD)) {
+            coveredNanos = beganNanos;
+          }
+          ended(chosen, left);
         },
         failure -> {
           LOG.warn(
               "erasure failed, and will be tried again: {}", RedactedFailure.describe(failure));
-          pass.completeExceptionally(failure);
-          dueNanos = loop.nanos() + Math.min(periodNanos, RETRY_NANOS);
-          ended();
+          ended(chosen, chosen);
         });
   }
 
-  private void ended() {
+  private void ended(ShardSet chosen, ShardSet left) {
+    failed = failed.minus(chosen).union(left);
+    retryNanos = loop.nanos() + Math.min(periodNanos, RETRY_NANOS);
     passing = false;
-    beginNext();
+    pass(ShardSet.EMPTY);
+  }
+
+  /**
+   * Lists only serving copies. One that is recovering may yet be replaced by a peer's files within
+   * the same view. It goes a shard at a time, since writes need the same threads.
+   */
+  private CompletableFuture<Void> list(ShardSet shards, Map<Integer, OpenTakedowns> found) {
+    ShardSet held = copies.store().shards();
+    int limit = Math.min(KEYS_PER_REPORT, KEYS_PER_NODE / Math.max(1, held.size()));
+    CompletableFuture<Void> listed = completedFuture(null);
+    for (Group group : groups.get().list()) {
+      for (int shard : group.servedBy(self).intersect(shards).intersect(held)) {
+        listed =
+            listed
+                .thenCompose(_ -> OpenTakedowns.list(copies.store(), shard, group.view(), limit))
+                .thenAcceptAsync(open -> found.put(shard, open), loop)
+                // The shard has been dropped or lost meanwhile.
+                .exceptionally(_ -> null);
+      }
+    }
+    return listed;
+  }
+
+  private void receive(NodeId from, Ask ask) {
+    var lists = new TreeMap<Integer, OpenTakedowns>();
+    ShardSet answered = ShardSet.EMPTY;
+    int keys = 0;
+    for (int shard : ask.shards()) {
+      OpenTakedowns open = erased.get(shard);
+      if (keys >= KEYS_PER_REPORT) {
+        break;
+      }
+      answered = answered.union(ShardSet.of(shard));
+      // In another view this node may have a different copy, which that pass did not erase.
+      if (open != null && open.view() == ask.view()) {
+        lists.put(shard, open);
+        keys += open.keys().size();
+      }
+    }
+    report(from, ask.id(), answered, lists);
+  }
+
+  private void report(NodeId to, long id, ShardSet shards, Map<Integer, OpenTakedowns> lists) {
+    var checks = new TreeMap<Integer, CompletableFuture<OpenTakedowns>>();
+    lists.forEach((shard, open) -> checks.put(shard, open.stillOpen(copies.store())));
+    loop.when(
+        CompletableFuture.allOf(checks.values().toArray(CompletableFuture<?>[]::new)),
+        _ -> {
+          var keys = new ArrayList<Key>();
+          long omitted = 0;
+          ShardSet needingAPass = shards.filter(shard -> !lists.containsKey(shard));
+          for (var check : checks.entrySet()) {
+            int shard = check.getKey();
+            OpenTakedowns open = check.getValue().join();
+            keys.addAll(open.keys());
+            omitted += open.omitted();
+            if (open.omitted() > 0 && (open.keys().isEmpty() || !open.equals(lists.get(shard)))) {
+              needingAPass = needingAPass.union(ShardSet.of(shard));
+            }
+            erased.replace(shard, lists.get(shard), open);
+          }
+          port.send(to, new Report(id, shards, keys, keys.size() + omitted));
+          if (!passing) {
+            pass(needingAPass.intersect(serving).minus(failed));
+          }
+        },
+        _ -> {});
   }
 }

@@ -7,26 +7,21 @@ import quillstone.model.runtime.Protocol;
 import quillstone.model.runtime.Protocol.Traffic;
 import quillstone.model.wire.Codec;
 
-/** What a {@link Registrar} and an {@link Eraser} say to each other. */
+/** What a {@link ReplicaPoll} and an {@link Eraser} say to each other. */
 final class Messages {
-  /**
-   * Asks for a pass. It is repeated, with the same id, until it is answered.
-   *
-   * @param takenDown ids whose takedowns the node should hold
-   * @param foreign shards that it should not hold at all
-   */
-  record Order(long id, List<Key> takenDown, ShardSet foreign) {}
+  /** Asks which open takedowns a replica has erased. It is repeated until it is answered. */
+  record Ask(long id, long view, ShardSet shards) {}
 
   /**
-   * The pass is over.
+   * The answer about the first of the shards.
    *
-   * @param doubtful the shards that were not as the order expected, and may still have such text
+   * @param erased by passes that began in the view that was asked about
+   * @param open how many open takedowns the latest passes found, those that are not named included
    */
-  record Report(long id, ShardSet doubtful) {}
+  record Report(long id, ShardSet shards, List<Key> erased, long open) {}
 
-  static final Protocol<Order> ORDER = new Protocol<>(62, Traffic.BULK, Codec.of(Order.class));
-  static final Protocol<Report> REPORT =
-      new Protocol<>(63, Traffic.CONTROL, Codec.of(Report.class));
+  static final Protocol<Ask> ASK = new Protocol<>(62, Traffic.CONTROL, Codec.of(Ask.class));
+  static final Protocol<Report> REPORT = new Protocol<>(63, Traffic.BULK, Codec.of(Report.class));
 
   private Messages() {}
 }

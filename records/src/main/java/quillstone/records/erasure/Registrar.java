@@ -8,18 +8,23 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.control.Controllers;
+import quillstone.control.shards.Group;
+import quillstone.control.state.ClusterState;
 import quillstone.control.status.ClusterStatus;
 import quillstone.http.document.Receipt;
-import quillstone.http.server.Limits;
+import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Key;
@@ -28,145 +33,94 @@ import quillstone.model.document.Write;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 import quillstone.model.runtime.RedactedFailure;
-import quillstone.records.listing.Listings;
-import quillstone.records.listing.Selection;
 
 /**
- * Writes into receipts when their text was erased. Each <em>round</em> lists the takedowns that do
- * not say so yet, has them inspected, and amends those that pass. Owned by the loop.
+ * Writes into receipts when their text was erased. Each <em>round</em> takes the groups in turn,
+ * and amends a receipt once both of these hold, in this order. Owned by the loop.
+ *
+ * <ol>
+ *   <li>Each of the three replicas has reported a pass, in one view, that covered the takedown.
+ *   <li>The controllers show that the shard still has that view, is not moving, and has no former
+ *       holder. So those three copies are the only ones, and any later copy is of them.
+ * </ol>
  *
  * <p>The live coordinator with the first name does it, but two at once do no harm: the first
  * amendment stands.
  */
 public final class Registrar {
   private static final Logger LOG = LoggerFactory.getLogger(Registrar.class);
-  private static final long TIMEOUT_NANOS = SECONDS.toNanos(20);
-  private static final long RETRY_NANOS = SECONDS.toNanos(60);
-
-  /** A node looks up its share of these in one go, and an order may hold 10 MB of their ids. */
-  private static final int KEYS_PER_INSPECTION = 20_000;
-
+  private static final long READ_NANOS = SECONDS.toNanos(5);
+  private static final long WRITE_NANOS = SECONDS.toNanos(20);
+  private static final long LONGEST_PAUSE_NANOS = SECONDS.toNanos(60);
+  private static final int ROUNDS_PER_PERIOD = 8;
   private static final int RECEIPTS_PER_WRITE = 250;
 
-  /** What it uses of its coordinator. */
+  /**
+   * What it uses of its coordinator.
+   *
+   * @param clock only dates the amendments
+   */
   public record Means(
       Controllers controllers,
       Documents documents,
-      Listings listings,
       Supplier<CompletableFuture<ClusterStatus>> status,
       InstantSource clock) {}
 
   private final Loop loop;
   private final NodeId self;
   private final Means means;
-  private final Orders orders;
-  private final long periodNanos;
-  private final AtomicLong unerased;
+  private final ReplicaPoll poll;
+  private final long withinNanos;
+  private final AtomicLong unerased = new AtomicLong();
+
+  /** Since when each former holder has kept receipts waiting. */
+  private final Map<NodeId, Long> awaitedNanos = new TreeMap<>();
+
+  private volatile List<HealthProblem> problems = List.of();
 
   private Registrar(
       Loop loop, Network network, Means means, Duration within, MeterRegistry meters) {
     this.loop = loop;
     this.self = network.self();
     this.means = means;
-    this.orders = new Orders(loop, network, means.status);
-    this.periodNanos = within.toNanos() / 4;
-    this.unerased = new AtomicLong();
+    this.poll = new ReplicaPoll(loop, network);
+    this.withinNanos = within.toNanos();
     meters.gauge("quillstone.takedowns.unerased", unerased);
   }
 
-  public static void start(
+  public static Registrar start(
       Loop loop, Network network, Means means, Duration within, MeterRegistry meters) {
     var registrar = new Registrar(loop, network, means, within, meters);
-    loop.execute(() -> registrar.pauseAfter(false));
+    loop.execute(registrar::pause);
+    return registrar;
   }
 
-  /** What was left over may only have met a restart or a move, so it is tried again sooner. */
-  private void pauseAfter(boolean finished) {
-    loop.schedule(finished ? periodNanos : Math.min(periodNanos, RETRY_NANOS), this::round);
+  /** Any thread may call it. */
+  public List<HealthProblem> problems() {
+    return problems;
+  }
+
+  private void pause() {
+    loop.schedule(Math.min(withinNanos / ROUNDS_PER_PERIOD, LONGEST_PAUSE_NANOS), this::round);
   }
 
   private void round() {
-    unerased.set(0);
     loop.when(
-        means
-            .status
-            .get()
-            .thenComposeAsync(
-                status -> isOnDuty(status) ? walk(Listings.START, new ArrayList<>()) : done(),
-                loop),
-        _ -> pauseAfter(unerased.get() == 0),
+        means.status.get().thenComposeAsync(status -> new Round(status).run(), loop),
+        _ -> pause(),
         failure -> {
           LOG.warn(
               "cannot tell yet which takedowns are erased: {}", RedactedFailure.describe(failure));
-          pauseAfter(false);
+          pause();
         });
   }
 
-  private boolean isOnDuty(ClusterStatus status) {
-    return status.nodes().stream()
-        .filter(node -> node.alive() && node.member().has(Role.COORDINATOR))
-        .limit(1)
-        .anyMatch(node -> node.member().id().equals(self));
-  }
-
-  private CompletableFuture<Void> walk(@Nullable Key after, List<Key> found) {
-    if (after == null) {
-      return inspect(found);
-    }
-    if (found.size() >= KEYS_PER_INSPECTION) {
-      return inspect(found).thenComposeAsync(_ -> walk(after, new ArrayList<>()), loop);
-    }
-    return means
-        .listings
-        .page(Selection.UNERASED, after, means.controllers.state().archive().shardCount())
-        .thenComposeAsync(
-            page -> {
-              List<Key> keys =
-                  page.changes().stream().filter(this::isPastLateWrites).map(Change::key).toList();
-              found.addAll(keys);
-              unerased.addAndGet(keys.size());
-              return walk(page.next(), found);
-            },
-            loop);
-  }
-
-  /**
-   * A put that began before the takedown may be sent again until its timeout. It loses to the
-   * takedown, but its text could pass through a log after the inspection.
-   */
-  private boolean isPastLateWrites(Change takedown) {
-    Duration age = Duration.between(Receipt.parse(takedown.body()).time(), means.clock.instant());
-    return age.abs().compareTo(Duration.ofNanos(Math.min(periodNanos, Limits.TIMEOUT.toNanos())))
-        >= 0;
-  }
-
-  private CompletableFuture<Void> inspect(List<Key> keys) {
-    if (keys.isEmpty()) {
-      return done();
-    }
-    return Inspection.run(loop, means.controllers, orders, keys)
-        .thenCompose(erased -> amend(erased, means.clock.instant()));
-  }
-
-  /**
-   * Reads each receipt afresh, as the listing may have shown one that lost to an overlapping one.
-   */
-  private CompletableFuture<Void> amend(List<Key> keys, Instant erased) {
-    if (keys.isEmpty()) {
-      return done();
-    }
-    int count = Math.min(keys.size(), RECEIPTS_PER_WRITE);
-    return means
-        .documents
-        .get(keys.subList(0, count).stream().map(Key::id).toList(), TIMEOUT_NANOS)
-        .thenCompose(found -> means.documents.write(amendments(found, erased), TIMEOUT_NANOS))
-        .thenComposeAsync(
-            outcomes -> {
-              unerased.addAndGet(
-                  -outcomes.stream().filter(Outcome.Written.class::isInstance).count());
-              return amend(keys.subList(count, keys.size()), erased);
-            },
-            loop);
+  /** The shards that have only the three copies that they had in the view. */
+  private static ShardSet confinedTo(long view, ClusterState state) {
+    return ShardSet.unionOf(
+            state.groups().list(),
+            group -> group.view() == view && !group.moving() ? group.shards() : ShardSet.EMPTY)
+        .minus(state.formerHolders().shards());
   }
 
   private static List<Write> amendments(List<Outcome> found, Instant erased) {
@@ -181,5 +135,109 @@ public final class Registrar {
 
   private static CompletableFuture<Void> done() {
     return CompletableFuture.completedFuture(null);
+  }
+
+  /** One turn of every group. Its steps run on the loop. */
+  private final class Round {
+    private final ClusterStatus status;
+    private final Set<NodeId> alive;
+    private ShardSet heldUp = ShardSet.EMPTY;
+    private long open;
+
+    Round(ClusterStatus status) {
+      this.status = status;
+      this.alive = status.alive();
+    }
+
+    CompletableFuture<Void> run() {
+      CompletableFuture<Void> steps = done();
+      for (Group group :
+          isOnDuty() ? means.controllers.state().groups().list() : List.<Group>of()) {
+        steps = steps.thenComposeAsync(_ -> inspect(group, group.shards()), loop);
+      }
+      return steps.thenRunAsync(this::publish, loop);
+    }
+
+    private boolean isOnDuty() {
+      return status.nodes().stream()
+          .filter(node -> node.alive() && node.member().has(Role.COORDINATOR))
+          .limit(1)
+          .anyMatch(node -> node.member().id().equals(self));
+    }
+
+    private CompletableFuture<Void> inspect(Group group, ShardSet shards) {
+      if (shards.isEmpty()) {
+        return done();
+      }
+      return poll.ask(
+              group.members().stream().filter(alive::contains).toList(), group.view(), shards)
+          .thenCompose(
+              result -> {
+                open += result.open();
+                return confirm(result.erased(), group.view())
+                    .thenComposeAsync(_ -> inspect(group, shards.minus(result.shards())), loop);
+              });
+    }
+
+    private CompletableFuture<Void> confirm(List<Key> keys, long view) {
+      if (keys.isEmpty()) {
+        return done();
+      }
+      return means
+          .controllers
+          .read(READ_NANOS)
+          .thenComposeAsync(
+              after -> {
+                ShardSet clean = confinedTo(view, after);
+                heldUp = heldUp.union(ShardSet.of(keys, Key::shard).minus(clean));
+                return amend(
+                    keys.stream().filter(key -> clean.contains(key.shard())).toList(),
+                    means.clock.instant());
+              },
+              loop);
+    }
+
+    /**
+     * Reads each receipt from a majority, since one replica's may have lost to an overlapping one.
+     */
+    private CompletableFuture<Void> amend(List<Key> keys, Instant erased) {
+      if (keys.isEmpty()) {
+        return done();
+      }
+      int count = Math.min(keys.size(), RECEIPTS_PER_WRITE);
+      return means
+          .documents
+          .get(keys.subList(0, count).stream().map(Key::id).toList(), WRITE_NANOS)
+          .thenCompose(found -> means.documents.write(amendments(found, erased), WRITE_NANOS))
+          .thenComposeAsync(
+              outcomes -> {
+                open -= outcomes.stream().filter(Outcome.Written.class::isInstance).count();
+                return amend(keys.subList(count, keys.size()), erased);
+              },
+              loop);
+    }
+
+    private void publish() {
+      unerased.set(open);
+      Map<NodeId, ShardSet> former = means.controllers.state().formerHolders().byNode();
+      awaitedNanos.keySet().removeIf(node -> !isOnDuty() || !former.containsKey(node));
+      former.forEach(
+          (node, shards) -> {
+            if (shards.intersects(heldUp)) {
+              awaitedNanos.putIfAbsent(node, loop.nanos());
+            }
+          });
+      // The replicas' passes have had the first half of the time.
+      problems =
+          awaitedNanos.entrySet().stream()
+              .filter(since -> loop.nanos() - since.getValue() > withinNanos / 2)
+              .map(
+                  since ->
+                      HealthProblem.yellow(
+                          "erasure is overdue on "
+                              + since.getKey()
+                              + ", whose disk may have the text of taken-down documents"))
+              .toList();
+    }
   }
 }

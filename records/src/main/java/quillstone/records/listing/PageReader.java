@@ -9,8 +9,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.Groups;
-import quillstone.control.shards.Seat;
-import quillstone.http.document.Receipt;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Head;
@@ -55,8 +53,7 @@ public final class PageReader {
 
   private long servingView(int shard) {
     for (Group group : groups.get().list()) {
-      Seat seat = group.seatOf(self);
-      if (group.shards().contains(shard) && seat != null && seat.serving()) {
+      if (group.servedBy(self).contains(shard)) {
         return group.view();
       }
     }
@@ -87,22 +84,17 @@ public final class PageReader {
       await(
           switch (ask.selection()) {
             case EVERYTHING -> store.scan(shard, afterId, PAGE_IDS);
-            case TAKEDOWNS, UNERASED -> store.takedowns(shard, afterId, PAGE_IDS);
+            case TAKEDOWNS -> store.takedowns(shard, afterId, PAGE_IDS);
           },
           heads ->
               readBodies(
-                  heads.stream().filter(this::isWanted).map(Head::key).toList(),
+                  heads.stream().map(Head::key).toList(),
                   heads.size() < PAGE_IDS ? null : heads.getLast().key()));
     }
 
     @Override
     public void unproven(ShardSet shards) {
       answer(null);
-    }
-
-    private boolean isWanted(Head head) {
-      return ask.selection() != Selection.UNERASED
-          || head.version().external() < Receipt.ERASED_VERSION;
     }
 
     private void readBodies(List<Key> keys, @Nullable Key afterAll) {

@@ -8,8 +8,5 @@ public enum Selection {
   @Tag(0)
   EVERYTHING,
   @Tag(1)
-  TAKEDOWNS,
-  /** The takedowns whose receipts do not say yet that the text is erased. */
-  @Tag(2)
-  UNERASED
+  TAKEDOWNS
 }

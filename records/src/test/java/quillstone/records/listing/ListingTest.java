@@ -65,8 +65,6 @@ class ListingTest {
 
     assertThat(walk(Selection.EVERYTHING)).isEqualTo(heads);
     assertThat(walk(Selection.TAKEDOWNS)).isEqualTo(takedowns);
-    assertThat(walk(Selection.UNERASED))
-        .isEqualTo(takedowns.stream().filter(head -> head.version().external() == 0).toList());
   }
 
   @Test

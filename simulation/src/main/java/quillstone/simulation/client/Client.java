@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.model.freshness.Evidence;
@@ -20,7 +21,7 @@ import quillstone.simulation.oracle.Promise;
 import quillstone.testkit.world.World;
 
 /** Calls one coordinator. A future completes once its answer has passed the oracle. */
-public final class Client {
+public final class Client implements Documents {
   public static final long SEARCH_NANOS = 250 * MILLIS;
 
   private final SimCluster cluster;
@@ -50,6 +51,7 @@ public final class Client {
     return node;
   }
 
+  @Override
   public CompletableFuture<List<Outcome>> write(List<Write> writes, long timeoutNanos) {
     return call(
         () -> writes.stream().map(Describe::write).toList().toString(),
@@ -58,6 +60,7 @@ public final class Client {
         timeoutNanos);
   }
 
+  @Override
   public CompletableFuture<List<Outcome>> get(List<String> ids, long timeoutNanos) {
     return call(
         () -> "GET " + ids,

@@ -1,6 +1,5 @@
 package quillstone.simulation.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static quillstone.testkit.world.Delay.MICROS;
 import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
@@ -61,11 +60,20 @@ public final class Workload {
     this.mustServe = mustServe;
     this.cluster = cluster;
     this.dice = dice;
-    int count = scale == Scale.WIDE ? WIDE_IDS : dice.oneOf(1, 2, 4, 8, 12);
+    int count =
+        switch (scale) {
+          case WIDE -> WIDE_IDS;
+          case SMALL, RESTORE -> dice.oneOf(1, 2, 4, 8, 12);
+          case ERASURE -> dice.oneOf(4, 8, 12);
+        };
     ids = IntStream.range(0, count).mapToObj(i -> "doc" + i).toList();
     externalPercent = dice.oneOf(0, 0, 20, 60);
-    takedownPercent = dice.oneOf(0, 1, 2) * Math.min(count, 12);
+    takedownPercent = (scale == Scale.ERASURE ? 2 : dice.oneOf(0, 1, 2)) * Math.min(count, 12);
     timeout = dice.oneOf(Delay.fixed(FULL_TIMEOUT_NANOS), Delay.anyScale(2 * MILLIS, 500 * MILLIS));
+  }
+
+  public List<String> ids() {
+    return ids;
   }
 
   /** One at a time, since some seeds have queues too small for more. */
@@ -106,12 +114,12 @@ public final class Workload {
   }
 
   /** A put that no other write can be mistaken for. */
-  private Write put(String id, long external) {
+  public Write put(String id, long external) {
     return new Write(Action.PUT, id, external, Filing.source(++serial, occurrencesIn(id)));
   }
 
   private int occurrencesIn(String id) {
-    if (scale == Scale.SMALL) {
+    if (scale != Scale.WIDE) {
       return dice.below(Filing.WORDS + 1);
     }
     int shards = cluster.shape().shards();
@@ -191,7 +199,7 @@ public final class Workload {
   private Write write() {
     String id = dice.among(ids);
     if (dice.below(100) < takedownPercent) {
-      return new Write(Action.TAKEDOWN, id, 0, ("{\"n\":" + ++serial + "}").getBytes(UTF_8));
+      return Filing.takedown(id, ++serial);
     }
     // External versions drift upwards, so that some conflict and some do not.
     long external = dice.below(100) < externalPercent ? 1 + serial / 3 + dice.below(4) : 0;

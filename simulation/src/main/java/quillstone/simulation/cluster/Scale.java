@@ -1,10 +1,14 @@
 package quillstone.simulation.cluster;
 
-/** How large a seed's cluster is. */
+/** How large a seed's cluster is, and what it does beside reads and writes. */
 public enum Scale {
   /** A few nodes and ids, so that faults and writes collide. */
   SMALL,
 
   /** Enough nodes and documents that searches guess floors and ask for short lists. */
-  WIDE
+  WIDE,
+  /** Small, with many takedowns, and erasure so frequent that it meets the faults. */
+  ERASURE,
+  /** Small, and created for a restore that runs beside the workload. */
+  RESTORE
 }

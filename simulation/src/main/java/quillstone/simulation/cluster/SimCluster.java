@@ -6,12 +6,14 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.shards.Group;
 import quillstone.control.state.Ledger;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
+import quillstone.model.document.Change;
 import quillstone.model.schema.Mapping;
 import quillstone.simulation.oracle.Oracle;
 import quillstone.testkit.search.BruteForce;
@@ -31,11 +33,19 @@ public final class SimCluster {
   private final Map<NodeId, SimNode> nodes = new LinkedHashMap<>();
   private final List<NodeId> isolated = new ArrayList<>();
   private final List<NodeId> destroyed = new ArrayList<>();
+  private final boolean restoring;
+  private Consumer<SimNode> onServing = _ -> {};
+  private Consumer<Change> onStored = _ -> {};
   private boolean audited;
   private Delay storeLatency = Delay.between(10 * MICROS, 200 * MICROS);
 
   /** Starts the controllers, the coordinators and the founding data nodes. */
   public SimCluster(World world, Shape shape) {
+    this(world, shape, /* restoring= */ false);
+  }
+
+  public SimCluster(World world, Shape shape, boolean restoring) {
+    this.restoring = restoring;
     this.world = world;
     this.shape = shape;
     this.oracle = new Oracle(shape.shards());
@@ -87,6 +97,16 @@ public final class SimCluster {
     storeLatency = latency;
   }
 
+  /** Names the one listener, which is shown each process once its roles have started. */
+  public void onServing(Consumer<SimNode> listener) {
+    onServing = listener;
+  }
+
+  /** Names the one listener to the changes that stores apply, for those that start from now on. */
+  public void onStored(Consumer<Change> listener) {
+    onStored = listener;
+  }
+
   /** Starts the node on whatever its drive holds, unless it is up. */
   public void start(NodeId id) {
     for (Member member : shape.members()) {
@@ -129,12 +149,20 @@ public final class SimCluster {
     };
   }
 
+  boolean isForRestore() {
+    return restoring;
+  }
+
+  void serving(SimNode node) {
+    onServing.accept(node);
+  }
+
   BruteForce bruteForce() {
     return bruteForce;
   }
 
   void prepare(MemoryStore store, MemorySearcher searcher) {
-    store.watch(oracle::stored);
+    store.watch(onStored.andThen(oracle::stored));
     store.setLatency(storeLatency);
     searcher.setLatency(storeLatency);
   }

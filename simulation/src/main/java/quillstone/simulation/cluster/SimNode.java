@@ -19,6 +19,7 @@ import quillstone.model.runtime.Loop;
 import quillstone.model.schema.Archive;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Searches;
+import quillstone.records.backup.RestoreGate;
 import quillstone.replication.coordinator.Coordinator;
 import quillstone.replication.coordinator.MarkReader;
 import quillstone.replication.replica.Replica;
@@ -72,7 +73,7 @@ public final class SimNode {
           boot.network(),
           cluster.register().join(member.id(), loop),
           shape.withRole(Role.CONTROLLER),
-          new Founding(archive, shape.founders()),
+          new Founding(archive, shape.founders(), Founding.AUTOMATIC, cluster.isForRestore()),
           shape.control(),
           meters);
     }
@@ -107,6 +108,10 @@ public final class SimNode {
 
   public ControlClient control() {
     return control;
+  }
+
+  public MeterRegistry meters() {
+    return meters;
   }
 
   public @Nullable Data data() {
@@ -145,11 +150,14 @@ public final class SimNode {
       var evidence = new MarkReader(control, shape.replication(), meters);
       front =
           new Front(
-              Coordinator.start(
-                  boot.newLoop(), boot.network(), control, shape.replication(), meters),
+              new RestoreGate(
+                  Coordinator.start(
+                      boot.newLoop(), boot.network(), control, shape.replication(), meters),
+                  control),
               SearchCoordinator.start(
                   boot.newLoop(), boot.network(), maps, evidence, shape.tuning(), meters),
               evidence);
     }
+    cluster.serving(this);
   }
 }

@@ -64,6 +64,13 @@ final class Attempt {
   /** Whether this write must stay below the other, which got the given version. */
   boolean mustStayBelow(Attempt other, Version otherVersion) {
     boolean earlier = precedesInRequest(other) || ended < other.started;
+    if (write.restored() && other.write.isPlain()) {
+      return true;
+    }
+    if (other.write.restored()) {
+      // A backup's copy yields, even to a write that it did not see.
+      return earlier && acknowledged();
+    }
     boolean outranks =
         write.action() == Action.TAKEDOWN || write.externalVersion() > otherVersion.external();
     return earlier && (acknowledged() || !outranks);

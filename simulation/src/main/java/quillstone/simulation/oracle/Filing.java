@@ -2,6 +2,9 @@ package quillstone.simulation.oracle;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.time.Instant;
+import quillstone.http.document.Receipt;
+import quillstone.model.document.Write;
 import quillstone.model.search.Query;
 
 /**
@@ -18,6 +21,11 @@ public final class Filing {
   public static byte[] source(int serial, int occurrences) {
     String body = "x ".repeat(occurrences) + "z ".repeat(WORDS - occurrences);
     return ("{\"n\":" + serial + ",\"body\":\"" + body + "\"}").getBytes(UTF_8);
+  }
+
+  /** A takedown whose receipt no other serial number gives. */
+  public static Write takedown(String id, int serial) {
+    return new Receipt(Instant.EPOCH, "order " + serial, "", null).takedown(id);
   }
 
   /** Higher is better, and 0 is no match. The query is {@link #WORD} or matches all. */

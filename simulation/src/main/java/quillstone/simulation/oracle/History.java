@@ -50,6 +50,14 @@ final class History {
     return versions.tailMap(floorAtStart, true).values();
   }
 
+  List<byte[]> texts() {
+    return attempts.stream()
+        .map(a -> a.write)
+        .filter(w -> w.action() == Action.PUT)
+        .map(Write::body)
+        .toList();
+  }
+
   Attempt begin(Write write, long moment, int placeInRequest) {
     attempts.add(new Attempt(write, moment, placeInRequest, floor));
     return attempts.getLast();
@@ -112,7 +120,7 @@ final class History {
       if (!version.takenDown()) {
         throw A_WRITE_TAKES_EFFECT_ONCE.broken(attempt + " repeats no takedown");
       }
-    } else if (before.takenDown()) {
+    } else if (before.takenDown() && write.externalVersion() == 0) {
       throw WRITES_KEEP_THEIR_ORDER.broken(
           attempt + " replaced the receipt of an earlier takedown");
     } else if (attempts.stream().noneMatch(attempt::isMergedInto)) {
@@ -131,7 +139,13 @@ final class History {
     long external = attempt.write.externalVersion();
     switch (reason) {
       case TAKEN_DOWN -> vouchFor(attempt, Version::takenDown);
-      case VERSION_CONFLICT -> vouchFor(attempt, v -> external != 0 && v.external() >= external);
+      case VERSION_CONFLICT ->
+          vouchFor(
+              attempt,
+              v ->
+                  (attempt.write.restored() && external == 0)
+                      ? !v.equals(Version.NONE)
+                      : (external != 0 && v.external() >= external));
       case NO_MAJORITY, OVERLOADED, DISK_FULL, RESTORING -> {}
     }
   }

@@ -81,6 +81,11 @@ public final class Oracle {
     history(change.key().id()).saw(change);
   }
 
+  /** The body of every put of the id that was ever sent. */
+  public List<byte[]> textsOf(String id) {
+    return history(id).texts();
+  }
+
   /** Each put needs a body of its own, from {@link Filing}. */
   public Consumer<List<Outcome>> write(List<Write> writes) {
     moment++;

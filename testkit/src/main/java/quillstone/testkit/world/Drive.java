@@ -1,17 +1,21 @@
 package quillstone.testkit.world;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Key;
 import quillstone.model.runtime.Disk;
 import quillstone.model.runtime.Loop;
 
@@ -21,6 +25,7 @@ public final class Drive {
   public static final class Snapshot {
     private final NavigableMap<String, SimFile> files = new TreeMap<>();
     private final NavigableMap<Integer, MemoryShard> shards = new TreeMap<>();
+    private final Set<Key> texts = new LinkedHashSet<>();
 
     private Snapshot() {}
   }
@@ -34,6 +39,10 @@ public final class Drive {
 
   final NavigableMap<String, SimFile> files = new TreeMap<>();
   final NavigableMap<Integer, MemoryShard> shards = new TreeMap<>();
+
+  /** The ids of which the shards' files have some text. Only an erasure takes it away. */
+  final Set<Key> texts = new LinkedHashSet<>();
+
   private final World world;
   private final NodeId node;
 
@@ -47,6 +56,7 @@ public final class Drive {
   private long capacityBytes = 1L << 40;
   private long foreignBytes;
   private int syncsToFail;
+  private int timesRestored;
   private boolean stalled;
 
   Drive(World world, NodeId node, SimLoop device) {
@@ -103,6 +113,23 @@ public final class Drive {
         .toList();
   }
 
+  /** Whether any version's text is in the files of a shard, held or dropped. */
+  public boolean shardFilesHaveTextOf(Key key) {
+    return texts.contains(key);
+  }
+
+  /** Whether the bytes are in one of the {@link #files}. */
+  public boolean anyFileHas(byte[] bytes) {
+    String sought = new String(bytes, ISO_8859_1);
+    return files.values().stream()
+        .anyMatch(file -> new String(file.read(0, file.length()), ISO_8859_1).contains(sought));
+  }
+
+  /** How often an old disk has been swapped in. */
+  public int timesRestored() {
+    return timesRestored;
+  }
+
   public void flipBit(String path, long bit) {
     SimFile file = files.get(path);
     if (file == null || bit >= (long) file.length() * Byte.SIZE) {
@@ -133,6 +160,7 @@ public final class Drive {
     files.forEach((path, file) -> snapshot.files.put(path, file.copy()));
     snapshot.files.values().removeIf(file -> !file.survivesPowerLoss(random));
     shards.forEach((number, shard) -> snapshot.shards.put(number, shard.afterCrash(random)));
+    snapshot.texts.addAll(texts);
     return snapshot;
   }
 
@@ -140,6 +168,8 @@ public final class Drive {
   public void restore(Snapshot snapshot) {
     wipe();
     note("is restored from a backup");
+    timesRestored++;
+    texts.addAll(snapshot.texts);
     snapshot.files.forEach((path, file) -> files.put(path, file.copy()));
     snapshot.shards.forEach((number, shard) -> shards.put(number, shard.afterCrash(random)));
   }
@@ -152,6 +182,7 @@ public final class Drive {
     note("is wiped");
     files.clear();
     shards.clear();
+    texts.clear();
   }
 
   Disk.Space space() {

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.zip.CRC32;
 import quillstone.model.document.Change;
+import quillstone.model.document.Key;
 import quillstone.model.runtime.Disk.FileInfo;
 import quillstone.model.store.ShardExport;
 import quillstone.model.store.ShardImport;
@@ -20,14 +21,14 @@ final class MemoryCopy {
   private static final Codec<Contents> CONTENTS = Codec.of(Contents.class);
   private static final Codec<Sealed> SEALED = Codec.of(Sealed.class);
 
-  record Contents(int shard, List<Change> changes) {}
+  record Contents(int shard, List<Change> changes, List<Key> texts) {}
 
   record Sealed(byte[] contents, long checksum) {}
 
   private MemoryCopy() {}
 
-  static ShardExport export(MemoryStore store, int shard, List<Change> changes) {
-    byte[] contents = CONTENTS.encode(new Contents(shard, changes));
+  static ShardExport export(MemoryStore store, int shard, List<Change> changes, List<Key> texts) {
+    byte[] contents = CONTENTS.encode(new Contents(shard, changes, texts));
     byte[] file = SEALED.encode(new Sealed(contents, checksum(contents)));
     return new ShardExport() {
       @Override
@@ -59,7 +60,11 @@ final class MemoryCopy {
       @Override
       public CompletableFuture<Void> finish() {
         byte[] whole = file.toByteArray();
-        return durably.apply(() -> store.replace(shard, decode(shard, whole)));
+        return durably.apply(
+            () -> {
+              Contents contents = decode(shard, whole);
+              store.replace(shard, contents.changes, contents.texts);
+            });
       }
 
       @Override
@@ -69,14 +74,14 @@ final class MemoryCopy {
     };
   }
 
-  private static List<Change> decode(int shard, byte[] file) throws IOException {
+  private static Contents decode(int shard, byte[] file) throws IOException {
     try {
       Sealed sealed = SEALED.decode(file);
       Contents contents = CONTENTS.decode(sealed.contents);
       if (sealed.checksum != checksum(sealed.contents) || contents.shard != shard) {
         throw new MalformedException("another shard, or a wrong checksum");
       }
-      return contents.changes;
+      return contents;
     } catch (MalformedException e) {
       throw new IOException("the copy of shard " + shard + " is damaged", e);
     }

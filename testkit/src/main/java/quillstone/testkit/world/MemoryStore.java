@@ -11,6 +11,7 @@ import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Head;
 import quillstone.model.document.Key;
+import quillstone.model.runtime.Disk;
 import quillstone.model.store.ShardExport;
 import quillstone.model.store.ShardImport;
 import quillstone.model.store.ShardStore;
@@ -114,7 +115,7 @@ public final class MemoryStore implements ShardStore {
     }
     return later(
             () -> {
-              changes.forEach(change -> held(change.key().shard()).apply(change));
+              changes.forEach(this::keep);
               changes.forEach(watcher);
               return changes;
             })
@@ -164,7 +165,8 @@ public final class MemoryStore implements ShardStore {
 
   @Override
   public CompletableFuture<ShardExport> export(int shard) {
-    return later(() -> MemoryCopy.export(this, shard, contents(shard)));
+    return later(
+        () -> MemoryCopy.export(this, shard, contents(shard), textsOf(ShardSet.of(shard))));
   }
 
   @Override
@@ -174,7 +176,20 @@ public final class MemoryStore implements ShardStore {
 
   @Override
   public CompletableFuture<ShardSet> erase(ShardSet shards, long spareNanos) {
-    return checkpoint().thenApply(_ -> ShardSet.EMPTY);
+    List<Key> dead =
+        textsOf(shards).stream()
+            .filter(key -> !holds(key.shard()) || peek(key).version().takenDown())
+            .toList();
+    // It takes room to rewrite a shard, and none to remove a dropped one.
+    Disk.Space space = drive.space();
+    boolean roomy = space.freeBytes() >= space.floorBytes();
+    ShardSet left = roomy ? ShardSet.EMPTY : ShardSet.of(dead, Key::shard).filter(this::holds);
+    return checkpoint()
+        .thenApply(
+            _ -> {
+              dead.stream().filter(key -> !left.contains(key.shard())).forEach(drive.texts::remove);
+              return left;
+            });
   }
 
   @Override
@@ -182,8 +197,9 @@ public final class MemoryStore implements ShardStore {
     return erasureBytes;
   }
 
-  /** Durably holds exactly these changes of the shard. */
-  void replace(int number, List<Change> changes) {
+  /** Durably holds exactly these changes of the shard, in files with the text of these ids. */
+  void replace(int number, List<Change> changes, List<Key> texts) {
+    drive.texts.addAll(texts);
     var shard = new MemoryShard();
     changes.forEach(shard::apply);
     shard.prepareCheckpoint().run();
@@ -199,6 +215,17 @@ public final class MemoryStore implements ShardStore {
                 .limit(limit)
                 .map(Change::head)
                 .toList());
+  }
+
+  private void keep(Change change) {
+    if (change.action() == Action.PUT && change.version().isAbove(peek(change.key()).version())) {
+      drive.texts.add(change.key());
+    }
+    held(change.key().shard()).apply(change);
+  }
+
+  private List<Key> textsOf(ShardSet shards) {
+    return drive.texts.stream().filter(key -> shards.contains(key.shard())).toList();
   }
 
   private MemoryShard held(int number) {

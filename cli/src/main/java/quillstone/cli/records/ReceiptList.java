@@ -1,0 +1,97 @@
+package quillstone.cli.records;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import quillstone.cli.text.Terminal;
+import quillstone.http.document.Receipt;
+import quillstone.model.document.Action;
+import quillstone.model.document.Write;
+import quillstone.model.schema.InvalidValueException;
+import quillstone.records.backup.Bundle;
+import quillstone.records.backup.Manifest;
+import quillstone.records.backup.Origin;
+
+/** An exported list of takedowns, which a restore trusts to have all that its backup lacks. */
+final class ReceiptList {
+  private final Path file;
+  private final Instant backupBegan;
+  private final List<Write> takedowns;
+  private final Set<String> ids;
+
+  private ReceiptList(Path file, Instant backupBegan, List<Write> takedowns) {
+    this.file = file;
+    this.backupBegan = backupBegan;
+    this.takedowns = takedowns;
+    this.ids = takedowns.stream().map(Write::id).collect(Collectors.toSet());
+  }
+
+  /** Fails unless the list is whole, of the backup's archive, and newer than the backup. */
+  static ReceiptList readFor(Manifest backup, Path file) throws IOException {
+    TakedownList list = TakedownList.read(file);
+    TakedownList.Seal seal = list.seal();
+    if (seal == null) {
+      throw new IOException(file + " lacks the last line of an exported list, so it is not whole");
+    }
+    if (!seal.collection().equals(backup.collection())) {
+      throw new IOException(
+          Terminal.safe(file + " is of another collection, " + seal.collection()));
+    }
+    requireDescent(file, seal, backup);
+    Instant began = Instant.parse(backup.began());
+    if (seal.asOf().isBefore(began)) {
+      throw new IOException(
+          "%s was exported at %s, before the backup began at %s, so it has no later takedown"
+              .formatted(file, seal.asOf(), began));
+    }
+    var takedowns = new ArrayList<Write>();
+    for (TakedownList.Entry entry : list.entries()) {
+      try {
+        takedowns.add(Receipt.parse(entry.line().getBytes(UTF_8)).takedown(entry.id()));
+      } catch (InvalidValueException e) {
+        throw new IOException(Terminal.safe(entry.place() + ": " + e.getMessage()), e);
+      }
+    }
+    return new ReceiptList(file, began, takedowns);
+  }
+
+  List<Write> takedowns() {
+    return takedowns;
+  }
+
+  /**
+   * Fails if it lacks a takedown that the bundle shows to be older than the backup. A later one may
+   * be later than the list too, and the backup itself restores it. Any thread may call it.
+   */
+  void requireTakedownsOf(Bundle bundle) throws IOException {
+    for (Write write : bundle.writes()) {
+      if (write.action() == Action.TAKEDOWN
+          && !ids.contains(write.id())
+          && Receipt.parse(write.body()).time().isBefore(backupBegan)) {
+        throw new IOException(
+            Terminal.safe(
+                "%s lacks the takedown of [%s], which the backup has, so it may lack later ones too. Find a list that has it. If there is none, give this one to `quillstone takedown --file`, and restore with --no-takedowns-since-backup"
+                    .formatted(file, write.id())));
+      }
+    }
+  }
+
+  /** Files of the first release name no cluster. */
+  private static void requireDescent(Path file, TakedownList.Seal seal, Manifest backup)
+      throws IOException {
+    Origin ofList = seal.origin();
+    Origin ofBackup = backup.origin();
+    if (ofList != null && ofBackup != null && !ofList.lineage().contains(ofBackup.cluster())) {
+      throw new IOException(
+          Terminal.safe(
+              "%s is of cluster %s, which is neither the backup's cluster %s nor restored from it"
+                  .formatted(file, ofList.cluster(), ofBackup.cluster())));
+    }
+  }
+}

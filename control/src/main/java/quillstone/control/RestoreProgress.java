@@ -1,0 +1,76 @@
+package quillstone.control;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static quillstone.control.Operator.PATIENCE_NANOS;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import quillstone.control.state.ClusterState;
+import quillstone.control.state.Command;
+import quillstone.control.state.Restore;
+
+/**
+ * Keeps the controllers' account of a restore, so that it cannot end before every bundle is
+ * settled. Until then a restored write may be on one replica only, unseen by a client's write of
+ * the same id, and would outrank that write on its return.
+ *
+ * <p>Any thread may call it, and each call is safe to repeat. One that cannot be met fails with an
+ * {@link IllegalArgumentException}.
+ */
+public record RestoreProgress(ControlClient client) {
+  /** Binds the cluster to one backup for good, and gives what is settled of it. */
+  public CompletableFuture<Restore> begin(String backup, int parts, List<String> ancestors) {
+    return client
+        .order(new Command.BeginRestore(backup, parts, ancestors), PATIENCE_NANOS)
+        .thenApply(receipt -> requireNonNull(Operator.accepted(receipt).state().restore()));
+  }
+
+  /** Completes if this bundle may be written. */
+  public CompletableFuture<Void> admit(String backup, int part, int bundle) {
+    ClusterState known = client.state();
+    return (isReady(known, backup, part, bundle)
+            ? completedFuture(known)
+            : client.read(PATIENCE_NANOS))
+        .thenAccept(
+            state -> {
+              if (!isReady(state, backup, part, bundle)) {
+                throw new IllegalArgumentException(
+                    "this cluster is not restoring that backup, or lacks an earlier bundle of part "
+                        + part);
+              }
+            });
+  }
+
+  /** Notes that every write of an admitted bundle is settled. */
+  public CompletableFuture<Void> settle(int part, int bundle, boolean last) {
+    return client
+        .order(new Command.SettleBundle(part, bundle, last), PATIENCE_NANOS)
+        .thenAccept(Operator::accepted);
+  }
+
+  /** Lets the cluster take every kind of write, and no more of a backup. */
+  public CompletableFuture<Void> end() {
+    // A restore that is complete stays so, which makes it safe to look first and order afterwards.
+    return client
+        .read(PATIENCE_NANOS)
+        .thenCompose(
+            state -> {
+              Restore restore = state.restore();
+              if (state.restoring() && (restore == null || !restore.isComplete())) {
+                throw new IllegalArgumentException(
+                    "the restore is not finished, and ending it could lose later writes: run `quillstone restore` with --resume, or discard this cluster");
+              }
+              return client.order(new Command.EndRestore(), PATIENCE_NANOS);
+            })
+        .thenAccept(Operator::accepted);
+  }
+
+  private static boolean isReady(ClusterState state, String backup, int part, int bundle) {
+    Restore restore = state.restore();
+    return state.restoring()
+        && restore != null
+        && restore.backup().equals(backup)
+        && restore.isReadyFor(part, bundle);
+  }
+}

@@ -1,0 +1,155 @@
+package quillstone.records.api;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import quillstone.control.RestoreProgress;
+import quillstone.control.state.Ledger;
+import quillstone.http.document.Receipt;
+import quillstone.http.document.Timeouts;
+import quillstone.http.document.WriteResult;
+import quillstone.http.input.Names;
+import quillstone.http.server.Access;
+import quillstone.http.server.ApiException;
+import quillstone.http.server.Parameters;
+import quillstone.http.server.Request;
+import quillstone.http.server.Response;
+import quillstone.http.server.Route;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Action;
+import quillstone.model.document.Documents;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Write;
+import quillstone.model.schema.Archive;
+import quillstone.model.schema.InvalidValueException;
+import quillstone.model.schema.SourceParser;
+import quillstone.model.wire.MalformedException;
+import quillstone.records.backup.Bundle;
+import quillstone.records.backup.BundleWriter;
+
+/** Takes a backup's bundles back in. Every request is safe to repeat. */
+public final class RestoreApi {
+  /** A page, and one document of the largest size after it. */
+  private static final int BUNDLE_BYTES = 64 << 20;
+
+  private final Archive archive;
+  private final Documents documents;
+  private final RestoreProgress progress;
+  private final SourceParser sources;
+
+  public RestoreApi(Archive archive, Documents documents, RestoreProgress progress) {
+    this.archive = archive;
+    this.documents = documents;
+    this.progress = progress;
+    this.sources = new SourceParser(archive.mapping());
+  }
+
+  public List<Route> routes() {
+    return List.of(
+        Route.of("PUT", "/{index}/_restore", Access.ADMIN, this::begin)
+            .taking("backup parts restored_from"),
+        Route.of("POST", "/{index}/_restore", Access.ADMIN, this::restore)
+            .taking("timeout backup part bundle")
+            .withBodyUpTo(BUNDLE_BYTES),
+        Route.of("DELETE", "/_cluster/restoring", Access.ADMIN, _ -> end()));
+  }
+
+  private CompletableFuture<Response> begin(Request request) {
+    Parameters url = request.parameters();
+    Names.requireIndex(archive, url.text("index"));
+    return progress
+        .begin(
+            url.required("backup"),
+            number(url, "parts", 1, ShardSet.MAX_SHARDS),
+            url.list("restored_from"))
+        .thenApply(restore -> restore.finished().stream().toArray())
+        .thenApply(
+            finished ->
+                Response.json(
+                    200,
+                    json -> {
+                      json.writeFieldName("finished");
+                      json.writeArray(finished, 0, finished.length);
+                    }))
+        .exceptionally(ControlFailures::explain);
+  }
+
+  private CompletableFuture<Response> end() {
+    return progress
+        .end()
+        .thenApply(_ -> Response.acknowledged())
+        .exceptionally(ControlFailures::explain);
+  }
+
+  /** It answers 200 only once every write is settled. */
+  private CompletableFuture<Response> restore(Request request) {
+    Parameters url = request.parameters();
+    Names.requireIndex(archive, url.text("index"));
+    if (!progress.client().state().restoring()) {
+      throw ApiException.badRequest(Ledger.NOT_RESTORING);
+    }
+    Bundle bundle = decode(request.body());
+    long nanos = Timeouts.remainingNanos(request, bundle.writes().size());
+    if (url.text("backup") == null && bundle.count(Action.TAKEDOWN) == bundle.writes().size()) {
+      return documents.write(bundle.writes(), nanos).thenApply(RestoreApi::respond);
+    }
+    var place =
+        new BundleWriter.Place(
+            url.required("backup"),
+            number(url, "part", 0, ShardSet.MAX_SHARDS - 1),
+            number(url, "bundle", 0, Integer.MAX_VALUE - 1));
+    return new BundleWriter(documents, progress)
+        .write(place, bundle, nanos)
+        .thenApply(RestoreApi::respond)
+        .exceptionally(ControlFailures::explain);
+  }
+
+  private static int number(Parameters url, String name, int min, int max) {
+    var _ = url.required(name);
+    return (int) url.number(name, min, min, max);
+  }
+
+  private Bundle decode(byte[] body) {
+    try {
+      Bundle sent = Bundle.decode(body);
+      return new Bundle(sent.writes().stream().map(this::checked).toList(), sent.last());
+    } catch (MalformedException e) {
+      throw ApiException.badRequest("the body is not a bundle of a backup: " + e.getMessage());
+    }
+  }
+
+  private Write checked(Write write) {
+    String id = Names.requireId(write.id());
+    if (write.externalVersion() < 0
+        || (write.action() == Action.DELETE && write.body().length > 0)) {
+      throw new MalformedException("[" + id + "] is no valid write");
+    }
+    try {
+      if (write.action() == Action.PUT) {
+        sources.validate(write.body());
+      }
+      // That another cluster erased the text says nothing of this one's disks.
+      return write.action() == Action.TAKEDOWN
+          ? Receipt.parse(write.body()).withErased(null).takedown(id)
+          : write.asRestored();
+    } catch (InvalidValueException e) {
+      throw ApiException.badRequest("[" + id + "]: " + e.getMessage());
+    }
+  }
+
+  private static Response respond(List<Outcome> outcomes) {
+    long takenDown = outcomes.stream().filter(RestoreApi::isTakenDown).count();
+    for (Outcome outcome : outcomes) {
+      if (!BundleWriter.isSettled(outcome)) {
+        // Not the outcome's own status, which might say that none of the others was written.
+        String reason = WriteResult.errorOf(outcome).getMessage() + ": send the bundle again";
+        return new ApiException(500, "write_outcome_unknown_exception", reason).toResponse();
+      }
+    }
+    return Response.json(200, json -> json.writeNumberField("taken_down", takenDown));
+  }
+
+  private static boolean isTakenDown(Outcome outcome) {
+    return outcome instanceof Outcome.Refused refused
+        && refused.reason() == Outcome.Reason.TAKEN_DOWN;
+  }
+}

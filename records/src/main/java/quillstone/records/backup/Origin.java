@@ -1,0 +1,29 @@
+package quillstone.records.backup;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import quillstone.control.state.ClusterState;
+import quillstone.control.state.Restore;
+
+/**
+ * The cluster that a backup or a list of takedowns was read from.
+ *
+ * @param restoredFrom the cluster whose backup filled it, then the one that filled that, and so on
+ */
+public record Origin(
+    @JsonProperty(value = "cluster_uuid", required = true) String cluster,
+    @JsonProperty(value = "restored_from", required = true) List<String> restoredFrom) {
+  public static Origin of(ClusterState state) {
+    Restore restore = state.restore();
+    return new Origin(
+        HexFormat.of().toHexDigits(state.cluster()),
+        restore == null ? List.of() : restore.ancestors());
+  }
+
+  /** This cluster, and those that it descends from. */
+  public List<String> lineage() {
+    return Stream.concat(Stream.of(cluster), restoredFrom.stream()).toList();
+  }
+}

@@ -1,0 +1,30 @@
+package quillstone.records.erasure;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.store.ShardStore;
+
+/**
+ * A data node's copies of shards. Use it on the replica's loop.
+ *
+ * @param inUse the shards that the node holds, or may be taking in
+ * @param trimLog completes once no log file holds anything taken in before the call, or will ever
+ *     take a put of an id that was taken down by then
+ */
+public record Copies(
+    ShardStore store, Supplier<ShardSet> inUse, Supplier<CompletableFuture<Void>> trimLog)
+    implements Purger.Leftovers {
+  /** As {@link ShardStore#erase}, and for the log too. */
+  CompletableFuture<ShardSet> erase(ShardSet shards, long spareNanos) {
+    return trimLog.get().thenCompose(_ -> store.erase(shards, spareNanos));
+  }
+
+  @Override
+  public CompletableFuture<ShardSet> purge(ShardSet shards) {
+    ShardSet dropped = shards.minus(inUse.get());
+    return dropped.isEmpty()
+        ? CompletableFuture.completedFuture(dropped)
+        : erase(dropped, 0).thenApply(dropped::minus);
+  }
+}
