@@ -72,8 +72,7 @@ final class Call {
 
   private void attempt(int coordinator, long nowNanos) {
     long elapsedNanos = request.timeout().toNanos() - (deadlineNanos - nowNanos);
-    var attempt =
-        new Attempt(coordinator, nowNanos, tried.isEmpty() ? request : request.after(elapsedNanos));
+    var attempt = new Attempt(coordinator, nowNanos, tried.isEmpty() ? 0 : elapsedNanos);
     tried.set(coordinator);
     out.add(attempt);
     router.sent(coordinator, nowNanos);
@@ -127,17 +126,22 @@ final class Call {
   private final class Attempt implements Exchange {
     final int coordinator;
     final long startNanos;
-    final Request asked;
+    final long elapsedNanos;
 
-    Attempt(int coordinator, long startNanos, Request asked) {
-      this.asked = asked;
+    Attempt(int coordinator, long startNanos, long elapsedNanos) {
+      this.elapsedNanos = elapsedNanos;
       this.coordinator = coordinator;
       this.startNanos = startNanos;
     }
 
     @Override
     public Request request() {
-      return asked;
+      return request;
+    }
+
+    @Override
+    public long elapsedNanos() {
+      return elapsedNanos;
     }
 
     @Override

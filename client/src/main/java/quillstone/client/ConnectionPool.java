@@ -105,7 +105,8 @@ final class ConnectionPool {
     sockets.config().group().execute(task);
   }
 
-  private FullHttpRequest encode(Request request) {
+  private FullHttpRequest encode(Exchange exchange) {
+    Request request = exchange.request();
     var message =
         new DefaultFullHttpRequest(
             HttpVersion.HTTP_1_1,
@@ -117,6 +118,10 @@ final class ConnectionPool {
         .add(HttpHeaderNames.HOST, address.getRawAuthority())
         .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
         .addInt(HttpHeaderNames.CONTENT_LENGTH, request.body().length);
+    if (exchange.elapsedNanos() > 0) {
+      // Only the cluster knows its default deadline, so it works out what is left of that.
+      message.headers().add("Quillstone-Elapsed-Millis", exchange.elapsedNanos() / 1_000_000);
+    }
     if (authorization != null) {
       message.headers().add(HttpHeaderNames.AUTHORIZATION, authorization);
     }
@@ -161,7 +166,7 @@ final class ConnectionPool {
     void write() {
       if (exchange != null && channel != null) {
         try {
-          FullHttpRequest message = encode(exchange.request());
+          FullHttpRequest message = encode(exchange);
           sent = true;
           var _ = channel.writeAndFlush(message, channel.voidPromise());
         } catch (IllegalArgumentException e) {

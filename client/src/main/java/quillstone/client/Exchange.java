@@ -4,6 +4,11 @@ package quillstone.client;
 interface Exchange {
   Request request();
 
+  /** How long the call had run when this attempt began, or 0 for its first. */
+  default long elapsedNanos() {
+    return 0;
+  }
+
   void answered(Response response);
 
   /** If {@code sent} is false, no byte of the request left the client. */

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 
 /**
  * One HTTP request.
@@ -15,11 +14,6 @@ import java.util.concurrent.TimeUnit;
  */
 public record Request(Kind kind, String method, String target, byte[] body, Duration timeout) {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
-
-  /** The default deadline of 250 ms, less a little for the way there and back. */
-  private static final long SEARCH_MILLIS = 245;
-
-  private static final long LEAST_SEARCH_MILLIS = 25;
 
   /** What the client may do to get an answer. */
   public enum Kind {
@@ -51,23 +45,6 @@ public record Request(Kind kind, String method, String target, byte[] body, Dura
 
   public Request withTimeout(Duration limit) {
     return new Request(kind, method, target, body, limit);
-  }
-
-  /**
-   * This request, for an attempt that starts this long into its call. A search that names no
-   * timeout is given what is left of the default one, unless too little is left to be of use.
-   */
-  Request after(long elapsedNanos) {
-    long leftMillis = SEARCH_MILLIS - TimeUnit.NANOSECONDS.toMillis(elapsedNanos);
-    boolean search = target.endsWith("/_search") || target.contains("/_search?");
-    if (!search
-        || leftMillis < LEAST_SEARCH_MILLIS
-        || target.contains("timeout=")
-        || new String(body, UTF_8).contains("\"timeout\"")) {
-      return this;
-    }
-    String limited = target + (target.contains("?") ? "&" : "?") + "timeout=" + leftMillis + "ms";
-    return new Request(kind, method, limited, body, timeout);
   }
 
   /** Escapes any text for use as one path segment or one parameter value. */

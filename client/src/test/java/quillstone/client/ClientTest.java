@@ -70,13 +70,19 @@ class ClientTest {
   }
 
   @Test
-  void aLaterAttemptAtASearchGetsWhatIsLeftOfTheDeadline() {
-    Request search = Request.read("/archive/_search", SOURCE);
-    Request timed = Request.read("/archive/_search?timeout=5s", SOURCE);
+  void aLaterAttemptSaysHowLongItsCallHasRun() throws IOException {
+    var elapsed = new CopyOnWriteArrayList<String>();
+    HttpHandler second =
+        exchange -> {
+          elapsed.add(exchange.getRequestHeaders().getFirst("Quillstone-Elapsed-Millis"));
+          (elapsed.size() == 1 ? HANG_UP : status(200)).handle(exchange);
+        };
+    client =
+        new Client(ClientOptions.of(List.of(server(second), server(second))).withHedging(false));
 
-    assertThat(search.after(100_000_000).target()).isEqualTo("/archive/_search?timeout=145ms");
-    assertThat(search.after(240_000_000)).isSameAs(search);
-    assertThat(timed.after(100_000_000)).isSameAs(timed);
+    assertThat(client.search("{}").join().status()).isEqualTo(200);
+    assertThat(elapsed.getFirst()).isNull();
+    assertThat(elapsed.getLast()).matches("\\d+");
   }
 
   @Test

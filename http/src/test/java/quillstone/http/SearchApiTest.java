@@ -16,6 +16,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.http.RawClient.Reply;
 import quillstone.model.cluster.ShardSet;
@@ -101,6 +102,17 @@ class SearchApiTest {
     assertThat(arrival).isBetween(before, after);
     assertThat(served.archive.lastFresh).isTrue();
     assertThat(reply.at("/coverage/missing").asText()).isEqualTo("0-7");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"45, '', 180", "240, '', 225", "45, ?timeout=1s, 900"})
+  void aClientsLaterAttemptGetsWhatIsLeftOfTheDefault(int elapsed, String url, int shardMillis)
+      throws IOException {
+    long before = System.nanoTime();
+    var _ = client.call("GET /_search" + url, "", "Quillstone-Elapsed-Millis: " + elapsed);
+
+    assertThat(served.archive.lastDeadlineNanos - Duration.ofMillis(shardMillis).toNanos())
+        .isBetween(before, System.nanoTime());
   }
 
   @Test
@@ -257,6 +269,15 @@ class SearchApiTest {
       assertThat(reply.reason())
           .contains("[" + parameter.substring(0, parameter.indexOf('=')) + "]");
     }
+  }
+
+  @Test
+  void anIntervalMayHaveTenDigitsAndAKeyAFractionOfASecond() throws IOException {
+    String histogram =
+        "'field':'published','fixed_interval':'2592000001ms','format':'epoch_second'";
+    Reply reply = search("{'aggs':{'a':{'date_histogram':{" + histogram + "}}}}");
+    assertThat(reply.at("/aggregations/a/buckets/0/key_as_string").asText())
+        .isEqualTo("1578528000.609");
   }
 
   private Reply search(String body) throws IOException {

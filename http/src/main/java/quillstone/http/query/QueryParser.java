@@ -42,6 +42,7 @@ public final class QueryParser {
     Options wrapper = Options.of(place, node);
     String type = wrapper.onlyOtherKey("query type");
     Options body = Options.of(type, wrapper.requiredNode(type));
+    body.refuseNull("fields", "default_field", "values", "queries");
     return switch (type) {
       case "match" -> ofField(body, "query", matches::match);
       case "match_phrase" -> ofField(body, "query", matches::phrase);

@@ -65,7 +65,8 @@ public final class SearchApi {
   }
 
   private CompletableFuture<Response> search(Request request) {
-    SearchRequest.Policy policy = policy(request, defaults.get().forSearch());
+    SearchRequest.Policy policy =
+        policy(request, defaults.get().after(request.elapsedMillis()).forSearch());
     if (runner.turnsAway(request, policy)) {
       return CompletableFuture.completedFuture(OVERLOADED);
     }

@@ -11,6 +11,11 @@ public record SearchDefaults(Duration timeout, boolean allowPartial) {
   private static final String TIMEOUT = "search.default_search_timeout";
   private static final String ALLOW_PARTIAL = "search.default_allow_partial_results";
 
+  /** For the way from the client and back. */
+  private static final long TRAVEL_MILLIS = 5;
+
+  private static final long LEAST_MILLIS = 25;
+
   /** The settings, by OpenSearch's names. */
   public static final List<String> NAMES = List.of(TIMEOUT, ALLOW_PARTIAL);
 
@@ -21,6 +26,16 @@ public record SearchDefaults(Duration timeout, boolean allowPartial) {
       throw settings.invalid(TIMEOUT, "1ms or more");
     }
     return new SearchDefaults(timeout, settings.flag(ALLOW_PARTIAL, STANDARD.allowPartial));
+  }
+
+  /**
+   * For a client's later attempt: what is left of the timeout, unless too little is left to use.
+   */
+  SearchDefaults after(long elapsedMillis) {
+    long leftMillis = timeout.toMillis() - elapsedMillis - TRAVEL_MILLIS;
+    return elapsedMillis == 0 || leftMillis < LEAST_MILLIS
+        ? this
+        : new SearchDefaults(Duration.ofMillis(leftMillis), allowPartial);
   }
 
   SearchRequest.Policy forSearch() {

@@ -58,7 +58,12 @@ final class Call {
     try {
       var request =
           new Request(
-              pass.parameters(), upload.bytes(), pass.caller(), arrivalNanos, channel.eventLoop());
+              pass.parameters(),
+              upload.bytes(),
+              pass.caller(),
+              arrivalNanos,
+              pass.elapsedMillis(),
+              channel.eventLoop());
       var _ =
           pass.route()
               .handler()

@@ -5,9 +5,12 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.NetUtil;
 import java.util.Collections;
+import java.util.Map;
 
 /** Decides from a request's head alone whether its body is worth reading. Thread-safe. */
 final class HeadCheck {
+  private static final String ELAPSED = "Quillstone-Elapsed-Millis";
+
   private final RouteTable routeTable;
   private final Authenticator authenticator;
   private final boolean onlyLocalNames;
@@ -20,7 +23,12 @@ final class HeadCheck {
   }
 
   /** A request that may go on. */
-  record Pass(RouteTable.Endpoint endpoint, Parameters parameters, Caller caller, boolean pretty) {
+  record Pass(
+      RouteTable.Endpoint endpoint,
+      Parameters parameters,
+      Caller caller,
+      boolean pretty,
+      long elapsedMillis) {
     Route route() {
       return endpoint.route();
     }
@@ -70,7 +78,19 @@ final class HeadCheck {
       caller.require(route.access().getFirst());
     }
     Parameters parameters = endpoint.bind(target);
-    return new Pass(endpoint, parameters, caller, parameters.flag("pretty", false));
+    return new Pass(
+        endpoint,
+        parameters,
+        caller,
+        parameters.flag("pretty", false),
+        elapsedMillis(head.headers()));
+  }
+
+  private static long elapsedMillis(HttpHeaders headers) {
+    String millis = headers.get(ELAPSED);
+    return millis == null
+        ? 0
+        : new Parameters(Map.of(ELAPSED, millis)).number(ELAPSED, 0, 0, Integer.MAX_VALUE);
   }
 
   static ApiException notReady(Phase phase) {

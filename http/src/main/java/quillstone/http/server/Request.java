@@ -8,6 +8,7 @@ import java.util.concurrent.ScheduledExecutorService;
  * @param parameters those of the query string and the variables of the path
  * @param body decompressed, and empty if there is none
  * @param arrivalNanos {@link System#nanoTime} when its last byte reached this machine
+ * @param elapsedMillis how long its client says that it had waited for an earlier attempt
  * @param loop the connection's event loop, which must not be blocked
  */
 public record Request(
@@ -15,4 +16,5 @@ public record Request(
     byte[] body,
     Caller caller,
     long arrivalNanos,
+    long elapsedMillis,
     ScheduledExecutorService loop) {}

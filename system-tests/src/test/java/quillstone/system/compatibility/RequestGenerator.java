@@ -131,7 +131,7 @@ final class RequestGenerator {
               "simple_query_string",
               queryString(false),
               lenient,
-              maybe("flags", pick("'OR|AND|NOT|WHITESPACE';'PHRASE|PREFIX';'NONE'")));
+              maybe("flags", pick("'OR|AND|NOT|WHITESPACE';'PHRASE|PREFIX|WHITESPACE';'NONE'")));
       case 7, 8 ->
           clause(
               "query_string",
