@@ -35,7 +35,9 @@ import quillstone.bench.workload.TextQuery;
 public final class CannedServer implements AutoCloseable {
   public static final long DOCUMENTS = 1_000_000_000_000_000L;
 
-  private static final int THREADS = 4;
+  /** A few connections carry most of the load, so fewer threads would leave one of them full. */
+  private static final int THREADS = 16;
+
   private static final int ENDINGS = 16_384;
   private static final int MAX_REQUEST_BYTES = 16 << 20;
 
