@@ -16,6 +16,10 @@
     </dependency>
     <dependency>
       <groupId>quillstone</groupId>
+      <artifactId>quillstone-engine</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>quillstone</groupId>
       <artifactId>quillstone-bench</artifactId>
     </dependency>
   </dependencies>

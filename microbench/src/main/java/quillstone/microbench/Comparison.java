@@ -1,90 +1,102 @@
 package quillstone.microbench;
 
 import java.io.PrintStream;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.Executor;
-import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import quillstone.bench.workload.QueryClass;
-import quillstone.bench.workload.QueryMix;
 import quillstone.bench.workload.TextQuery;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.search.Task;
-import quillstone.postings.rank.Match;
 
-/** Runs fresh queries on both engines. Their statistics are gathered beforehand, untimed. */
-record Comparison(
-    PlainShards plain, DerivedShards derived, QueryMix mix, int threads, Executor pool) {
+/** Times the same searches on several indexes, ours first, and fails if their answers differ. */
+final class Comparison {
+  /** One query, as a node gets it. */
+  record Job(TextQuery query, Task.Rank task, ShardSet shards) {}
 
-  /** Fails unless both give the same scores to the last bit. Only valid before any write. */
-  void checkAgreement(int queries, int shards) {
-    List<Task.Rank> tasks = tasks(draw(queries));
-    IntConsumer check =
-        i -> {
-          Task.Rank task = tasks.get(i);
-          List<Match> matches = derived.rank(task, ShardSet.range(0, shards));
-          if (!matches.stream().map(Match::score).toList().equals(plain.topScores(task, shards))) {
-            throw new IllegalStateException("the engines disagree on " + task.search().query());
+  /** The indexes take turns, so that a change in the machine's speed falls on all alike. */
+  private static final int JOBS_PER_TURN = 500;
+
+  private final List<Job> jobs;
+  private final List<Timings> timings;
+
+  /** The other indexes run only the first {@code othersLimit} jobs. */
+  Comparison(List<Contender> contenders, List<Job> jobs, int othersLimit) {
+    this.jobs = jobs;
+    timings = contenders.stream().map(c -> new Timings(c.name(), new double[jobs.size()])).toList();
+    var ours = new Contender.Answer[jobs.size()];
+    for (int from = 0; from < jobs.size(); from += JOBS_PER_TURN) {
+      for (int c = 0; c < contenders.size(); c++) {
+        for (int i = from; i < Math.min(jobs.size(), from + JOBS_PER_TURN); i++) {
+          Job job = jobs.get(i);
+          long start = CpuClock.threadNanos();
+          Contender.Answer answer =
+              c == 0 || i < othersLimit ? contenders.get(c).search(job.task, job.shards) : null;
+          timings.get(c).micros()[i] =
+              answer == null ? Double.NaN : (CpuClock.threadNanos() - start) / 1e3;
+          if (c == 0) {
+            ours[i] = answer;
+          } else if (answer != null && !agree(ours[i], answer, job.task)) {
+            throw new IllegalStateException(
+                "%s gives %s, and ours %s, for %s"
+                    .formatted(contenders.get(c).name(), answer, ours[i], job.task.search().query()));
           }
-        };
-    var _ = Timings.measure(queries, threads, pool, check, _ -> {});
-  }
-
-  /**
-   * Times both engines on the first so many shards. Lucene, being slow, gets only the first
-   * queries, and each ratio is over just those.
-   *
-   * @param write is called before each of the derived index's searches, with its number
-   */
-  Result run(int queries, int luceneQueries, int shards, IntConsumer write) {
-    List<TextQuery> drawn = draw(queries);
-    List<Task.Rank> tasks = tasks(drawn);
-    ShardSet wanted = ShardSet.range(0, shards);
-    return new Result(
-        drawn,
-        shards,
-        Timings.measure(queries, threads, pool, i -> derived.rank(tasks.get(i), wanted), write),
-        Timings.measure(
-            luceneQueries, threads, pool, i -> plain.topScores(tasks.get(i), shards), _ -> {}));
-  }
-
-  private List<TextQuery> draw(int queries) {
-    return Stream.generate(mix::next).limit(queries).toList();
-  }
-
-  private List<Task.Rank> tasks(List<TextQuery> queries) {
-    return queries.parallelStream().map(plain::task).toList();
-  }
-
-  record Result(List<TextQuery> queries, int shards, Timings derived, Timings lucene) {
-    void print(PrintStream out) {
-      out.printf("%nMicroseconds of CPU for one search of %d shards%n", shards);
-      out.printf(
-          "%-14s %8s %9s %9s %9s %10s %10s %8s%n",
-          "class", "queries", "mean", "median", "p99", "per shard", "Lucene/sh.", "ratio");
-      for (QueryClass kind : QueryClass.values()) {
-        print(out, kind.label(), i -> queries.get(i).queryClass() == kind);
-      }
-      print(out, "filtered", i -> queries.get(i).filter() != null);
-      print(out, "all", _ -> true);
-    }
-
-    private void print(PrintStream out, String label, IntPredicate wanted) {
-      Timings ours = derived.only(wanted);
-      double theirs = lucene.only(wanted).mean();
-      if (ours.micros().length > 0) {
-        out.printf(
-            "%-14s %8d %9.1f %9.1f %9.1f %10.2f %10.1f %8.1f%n",
-            label,
-            ours.micros().length,
-            ours.mean(),
-            ours.quantile(0.5),
-            ours.quantile(0.99),
-            ours.mean() / shards,
-            theirs / shards,
-            theirs / derived.only(wanted.and(i -> i < lucene.micros().length)).mean());
+        }
       }
     }
+  }
+
+  /** Each ratio is over just the jobs that both ran. */
+  void print(PrintStream out) {
+    out.printf("%-14s %6s %7s %7s %7s %7s", "us of CPU", "jobs", "mean", "median", "p99", "p99.9");
+    timings.stream().skip(1).forEach(other -> out.printf(" %8s %5s", other.name(), "ratio"));
+    out.println();
+    for (QueryClass kind : QueryClass.values()) {
+      printRow(out, kind.label(), i -> jobs.get(i).query.queryClass() == kind);
+    }
+    printRow(out, "filtered", i -> jobs.get(i).query.filter() != null);
+    printRow(out, "all", _ -> true);
+  }
+
+  /** Lists the jobs on which ours took longest, beyond twice the time of the last index. */
+  void printWorst(PrintStream out, int count) {
+    double[] ours = timings.getFirst().micros();
+    double[] theirs = Arrays.stream(timings.getLast().micros()).map(t -> t > 0 ? t : 0).toArray();
+    IntStream.range(0, jobs.size())
+        .boxed()
+        .sorted(Comparator.comparingDouble(i -> (timings.size() > 1 ? 2 * theirs[i] : 0) - ours[i]))
+        .limit(count)
+        .forEach(
+            i ->
+                out.printf(
+                    "%8.0f %8.0f %s%n", ours[i], theirs[i], jobs.get(i).task.search().query()));
+  }
+
+  private void printRow(PrintStream out, String label, IntPredicate wanted) {
+    Timings ours = timings.getFirst().only(wanted);
+    if (ours.micros().length == 0) {
+      return;
+    }
+    out.printf(
+        "%-14s %6d %7.1f %7.1f %7.0f %7.0f",
+        label,
+        ours.micros().length,
+        ours.mean(),
+        ours.quantile(0.5),
+        ours.quantile(0.99),
+        ours.quantile(0.999));
+    for (Timings other : timings.subList(1, timings.size())) {
+      double mean = other.only(wanted).mean();
+      out.printf(" %8.0f %5.1f", mean, mean / timings.getFirst().only(wanted.and(other::ran)).mean());
+    }
+    out.println();
+  }
+
+  /** Lucene is given no floor, so its hits below that are left out. */
+  private static boolean agree(Contender.Answer ours, Contender.Answer theirs, Task.Rank task) {
+    List<Float> wanted = theirs.scores().stream().filter(s -> s >= task.floor().score()).toList();
+    return ours.total() == theirs.total() && ours.scores().equals(wanted);
   }
 }

@@ -2,7 +2,6 @@ package quillstone.microbench;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 
@@ -23,21 +22,7 @@ final class CpuClock {
     return result;
   }
 
-  void run(Runnable work) {
-    var _ =
-        get(
-            () -> {
-              work.run();
-              return work;
-            });
-  }
-
-  Executor timing(Executor threads) {
-    return work -> threads.execute(() -> run(work));
-  }
-
-  /** The time so far, which it then forgets. */
-  double takeMicros() {
-    return nanos.sumThenReset() / 1e3;
+  double micros() {
+    return nanos.sum() / 1e3;
   }
 }

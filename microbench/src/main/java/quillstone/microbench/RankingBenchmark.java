@@ -6,48 +6,64 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.function.IntConsumer;
-import org.apache.lucene.index.DirectoryReader;
-import org.apache.lucene.index.LeafReader;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import quillstone.bench.workload.Corpus;
+import quillstone.bench.workload.QueryClass;
 import quillstone.bench.workload.QueryLines;
 import quillstone.bench.workload.QueryMix;
 import quillstone.bench.workload.Share;
 import quillstone.bench.workload.StandardCorpus;
 import quillstone.bench.workload.TextCorpus;
 import quillstone.bench.workload.TextQuery;
-import quillstone.postings.NodePostings;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.search.Fetch;
+import quillstone.model.search.LuceneRewrite;
+import quillstone.model.search.Query;
+import quillstone.model.search.ScoreFloor;
+import quillstone.model.search.Search;
+import quillstone.model.search.Statistics;
+import quillstone.model.search.Task;
 
-/** The command: builds, loads, checks, ages and then times. */
+/** The command: builds the indexes, and then checks and times fresh queries on each. */
 @Command(
     name = "ranking-benchmark",
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
-    description = "Times one node's ranking beside plain Lucene on the same indexes.")
+    description = "Times one node's ranking beside one merged Lucene index of the same documents.")
 public final class RankingBenchmark implements Callable<Integer> {
+  /** What is asked of the node. */
+  enum Mode {
+    /** The top 20 of all its shards. */
+    TOP,
+    /** Those that reach its own best score, as when it is a small part of the archive. */
+    FLOOR,
+    /** The top 20 and the exact total. */
+    COUNT,
+    /** The top 20 of five scattered shards, as for a hedge. */
+    FEW_SHARDS
+  }
 
-  @Option(names = "--dir", required = true, description = "Keeps Lucene's indexes between runs.")
+  private static final int FEW = 5;
+
+  @Option(names = "--dir", required = true, description = "Keeps the indexes between runs.")
   private Path folder = Path.of("");
 
-  @Option(names = "--docs", description = "Documents in the collection. With --text: all of them.")
-  private long documents = 1_000_000;
+  @Option(names = "--docs", description = "Documents on the node. With --text: at most so many.")
+  private int documents = 500_000;
 
-  @Option(names = "--shards", description = "Shards in the collection.")
-  private int shards = 1000;
+  @Option(names = "--shards", description = "Shards on the node.")
+  private int shards = 500;
 
-  @Option(names = "--held", description = "How many of the shards this node holds, at most.")
-  private int held = 500;
+  @Option(names = "--segments", split = ",", description = "The segments' relative sizes.")
+  private List<Double> segments = List.of(80.0, 15.0, 4.0, 1.0);
 
-  @Option(names = "--search", split = ",", description = "Numbers of shards to search, or all.")
-  private List<Integer> searched = List.of();
+  @Option(names = "--buffered", description = "Documents in the write buffer.")
+  private int buffered = 1000;
 
   @Option(names = "--text", arity = "1..*", description = "Real documents, as NDJSON files.")
   private List<Path> text = List.of();
@@ -55,23 +71,26 @@ public final class RankingBenchmark implements Callable<Integer> {
   @Option(names = "--query-lines", arity = "1..*", description = "Real queries, for --text.")
   private List<Path> queryLines = List.of();
 
-  @Option(names = "--queries", description = "Queries in each table.")
+  @Option(names = "--mix", description = "One of ${COMPLETION-CANDIDATES}.")
+  private QueryMix.Kind mixKind = QueryMix.Kind.UNIQUE;
+
+  @Option(names = "--class", description = "Only queries of this class.")
+  private @Nullable QueryClass onlyClass;
+
+  @Option(names = "--modes", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
+  private List<Mode> modes = List.of(Mode.TOP);
+
+  @Option(names = "--queries", description = "Queries in each table, after as many untimed.")
   private int queries = 20_000;
 
   @Option(names = "--lucene-queries", description = "How many of them Lucene runs too.")
-  private int luceneQueries = 1000;
+  private int luceneQueries = 2000;
 
-  @Option(names = "--warm-up", description = "Untimed queries before each table.")
-  private int warmUp = 30_000;
+  @Option(names = "--derived", description = "Times the derived index of the module postings too.")
+  private boolean derived;
 
-  @Option(names = "--aging", description = "Writes before timing, which leave dead documents.")
-  private int aging = 200_000;
-
-  @Option(names = "--write-every", description = "Searches for each write while timing.")
-  private int writeEvery = 3;
-
-  @Option(names = "--threads", description = "Threads that build, load and search.")
-  private int threads = 4;
+  @Option(names = "--worst", description = "Lists so many queries that do worst beside Lucene.")
+  private int worst = 0;
 
   @Option(names = "--seed", description = "The workload's seed.")
   private long seed = 1;
@@ -83,78 +102,61 @@ public final class RankingBenchmark implements Callable<Integer> {
   }
 
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new RankingBenchmark(System.out)).execute(arguments));
+    var command = new CommandLine(new RankingBenchmark(System.out));
+    System.exit(command.setCaseInsensitiveEnumValuesAllowed(true).execute(arguments));
   }
 
   @Override
-  public Integer call() throws IOException, InterruptedException, ExecutionException {
-    Corpus corpus = text.isEmpty() ? new StandardCorpus(seed) : TextCorpus.read(text);
-    long size = corpus instanceof TextCorpus real ? real.size() : documents;
-    var layout = new Layout(corpus, size, shards, Math.min(held, shards));
-    var mix = new QueryMix(QueryMix.Kind.UNIQUE, corpus, size, seed, Share.ALL, given(corpus));
-    try (var pool = Executors.newFixedThreadPool(threads)) {
-      List<LeafReader> readers = open(layout, pool);
-      long loaded = readers.stream().mapToLong(LeafReader::maxDoc).sum();
-      try (var derived = new DerivedShards(layout, readers, threads, seed)) {
-        out.printf("Loaded %d documents: %s%n", loaded, size(derived.postings(), loaded));
-        var comparison = new Comparison(new PlainShards(readers), derived, mix, threads, pool);
-        comparison.checkAgreement(luceneQueries, layout.held());
-        out.printf("The top scores of %d queries equal Lucene's%n", luceneQueries);
-        age(derived, loaded);
-        time(comparison, derived, layout.held());
+  public Integer call() throws IOException {
+    Workload workload = workload();
+    var lucene = new LuceneIndex(workload);
+    EngineIndex ours = new EngineIndexer(workload).open(segments, buffered, out);
+    var contenders = new ArrayList<Contender>(List.of(ours, lucene));
+    if (derived) {
+      contenders.add(1, new DerivedIndex(workload));
+    }
+    Corpus corpus = workload.corpus();
+    var mix = new QueryMix(mixKind, corpus, workload.documents(), seed, Share.ALL, given(corpus));
+    var random = new Random(seed);
+    for (Mode mode : modes) {
+      var jobs = new ArrayList<Comparison.Job>();
+      while (jobs.size() < 2 * queries) {
+        TextQuery query = onlyClass == null ? mix.next() : mix.next(onlyClass);
+        jobs.add(job(mode, query, lucene.statistics(query), ours, random));
       }
+      var _ = new Comparison(contenders, jobs.subList(queries, jobs.size()), luceneQueries);
+      var comparison = new Comparison(contenders, jobs.subList(0, queries), luceneQueries);
+      out.printf("%n%s, with every score equal%n", mode);
+      comparison.print(out);
+      comparison.printWorst(out, worst);
     }
     return 0;
   }
 
-  private List<LeafReader> open(Layout layout, ExecutorService pool)
-      throws InterruptedException, ExecutionException {
-    String corpus = text.isEmpty() ? "seed-" + seed : "text-" + text.hashCode();
-    Path indexes = folder.resolve("%s-%d-in-%d".formatted(corpus, layout.documents(), shards));
-    var opening = new ArrayList<Future<DirectoryReader>>();
-    for (int i = 0; i < layout.held(); i++) {
-      int shard = i;
-      opening.add(pool.submit(() -> PlainIndexer.open(layout, shard, indexes)));
-    }
-    var readers = new ArrayList<LeafReader>();
-    for (Future<DirectoryReader> reader : opening) {
-      readers.add(reader.get().leaves().getFirst().reader());
-    }
-    return readers;
+  private Workload workload() throws IOException {
+    boolean narrow = mixKind == QueryMix.Kind.NARROW_UNIQUE;
+    Corpus generated = narrow ? StandardCorpus.narrow(seed) : new StandardCorpus(seed);
+    Corpus corpus = text.isEmpty() ? generated : TextCorpus.read(text);
+    int size = corpus instanceof TextCorpus real ? Math.min(documents, real.size()) : documents;
+    String name = text.isEmpty() ? (narrow ? "narrow-" : "wide-") + seed : "text-" + text.hashCode();
+    return new Workload(corpus, size, shards, Files.createDirectories(folder.resolve(name + "-" + size)));
   }
 
-  private void age(DerivedShards derived, long loaded) throws InterruptedException {
-    for (int i = 0; i < aging; i++) {
-      derived.write();
-      // Merging keeps up with a node's steady writes, so it is not left to fall behind here.
-      if (i % 1000 == 0) {
-        derived.postings().awaitMerges();
-      }
+  private Comparison.Job job(
+      Mode mode, TextQuery drawn, Statistics statistics, EngineIndex ours, Random random) {
+    Query query = LuceneRewrite.of(drawn.analyzed());
+    long countUpTo = mode == Mode.COUNT ? Long.MAX_VALUE : 0;
+    var search = new Search(query, TextQuery.TOP, List.of(), null, countUpTo, List.of(), Fetch.NOTHING);
+    var task = new Task.Rank(search, statistics, ScoreFloor.NONE);
+    ShardSet searched =
+        mode == Mode.FEW_SHARDS
+            ? ShardSet.of(random.ints(FEW, 0, shards).toArray())
+            : ShardSet.range(0, shards);
+    if (mode == Mode.FLOOR) {
+      float best = ours.search(task, searched).scores().stream().findFirst().orElse(0f);
+      task = new Task.Rank(search, statistics, ScoreFloor.of(best));
     }
-    out.printf(
-        "After %d writes: %s. CPU for each: analysis %.1f us, applying %.1f us, merging %.1f us%n",
-        aging,
-        size(derived.postings(), loaded),
-        derived.analyzing.takeMicros() / aging,
-        derived.applying.takeMicros() / aging,
-        derived.merging.takeMicros() / aging);
-  }
-
-  private void time(Comparison comparison, DerivedShards derived, int heldShards) {
-    IntConsumer write =
-        search -> {
-          try {
-            if (search % writeEvery == 0) {
-              derived.write();
-            }
-          } catch (InterruptedException e) {
-            throw new IllegalStateException(e);
-          }
-        };
-    for (int count : searched.isEmpty() ? List.of(heldShards) : searched) {
-      var _ = comparison.run(warmUp, 0, count, write);
-      comparison.run(queries, Math.min(queries, luceneQueries), count, write).print(out);
-    }
+    return new Comparison.Job(drawn, task, searched);
   }
 
   private List<TextQuery> given(Corpus corpus) throws IOException {
@@ -166,10 +168,5 @@ public final class RankingBenchmark implements Callable<Integer> {
       Files.readAllLines(file).forEach(line -> QueryLines.parse(line, real).ifPresent(given::add));
     }
     return given;
-  }
-
-  private static String size(NodePostings postings, long documents) {
-    return "%d segments, %d bytes a document"
-        .formatted(postings.segmentCount(), postings.bytesUsed() / documents);
   }
 }

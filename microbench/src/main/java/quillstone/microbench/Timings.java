@@ -1,40 +1,23 @@
 package quillstone.microbench;
 
 import java.util.Arrays;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
-/** The CPU time of each of a list of searches. */
-record Timings(double[] micros) {
-  /** Runs searches 0 to count - 1 on some threads. What comes between searches is not timed. */
-  static Timings measure(
-      int count, int threads, Executor pool, IntConsumer search, IntConsumer between) {
-    double[] micros = new double[count];
-    var next = new AtomicInteger();
-    Runnable worker =
-        () -> {
-          for (int i; (i = next.getAndIncrement()) < count; ) {
-            between.accept(i);
-            long start = CpuClock.threadNanos();
-            search.accept(i);
-            micros[i] = (CpuClock.threadNanos() - start) / 1e3;
-          }
-        };
-    List<CompletableFuture<Void>> workers =
-        Stream.generate(() -> CompletableFuture.runAsync(worker, pool)).limit(threads).toList();
-    workers.forEach(CompletableFuture::join);
-    return new Timings(micros);
-  }
-
+/** The CPU time of each of a list of searches, and NaN for one that was not run. */
+record Timings(String name, double[] micros) {
+  /** Of the wanted searches, those that were run. */
   Timings only(IntPredicate wanted) {
     return new Timings(
-        IntStream.range(0, micros.length).filter(wanted).mapToDouble(i -> micros[i]).toArray());
+        name,
+        IntStream.range(0, micros.length)
+            .filter(i -> ran(i) && wanted.test(i))
+            .mapToDouble(i -> micros[i])
+            .toArray());
+  }
+
+  boolean ran(int search) {
+    return !Double.isNaN(micros[search]);
   }
 
   double mean() {

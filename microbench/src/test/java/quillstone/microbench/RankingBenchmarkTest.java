@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
-/** The benchmark fails unless the derived index gives Lucene's very scores. */
+/** The benchmark fails unless our segments give Lucene's very scores and totals. */
 class RankingBenchmarkTest {
   @TempDir Path folder;
 
@@ -35,11 +35,11 @@ class RankingBenchmarkTest {
   private void assertAgreement(String... corpus) {
     var arguments = new ArrayList<>(List.of(corpus));
     arguments.addAll(
-        List.of("--dir=" + folder, "--shards=3", "--aging=50", "--warm-up=0", "--queries=50"));
+        List.of("--dir=" + folder, "--shards=9", "--buffered=100", "--queries=400", "--modes=TOP,FLOOR,COUNT"));
     var out = new ByteArrayOutputStream();
     var command = new CommandLine(new RankingBenchmark(new PrintStream(out, true, UTF_8)));
 
     assertThat(command.execute(arguments.toArray(String[]::new))).isZero();
-    assertThat(out.toString(UTF_8)).contains("1000 queries equal Lucene's", "of 3 shards");
+    assertThat(out.toString(UTF_8)).contains("TOP, with every score equal", "COUNT, with every score equal");
   }
 }

@@ -1,7 +1,8 @@
 package quillstone.microbench;
 
 import java.io.IOException;
-import java.nio.file.Path;
+import java.io.UncheckedIOException;
+import java.util.stream.IntStream;
 import org.apache.lucene.document.Document;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.LongField;
@@ -17,15 +18,15 @@ import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.SourceParser;
 
-/** Writes a shard as one Lucene segment, its best case, with the documents in their order. */
-final class PlainIndexer {
+/** Writes the workload's documents as one Lucene segment. */
+final class LuceneIndexer {
   private static final SourceParser PARSER = new SourceParser(Mapping.DEFAULT);
 
-  private PlainIndexer() {}
+  private LuceneIndexer() {}
 
-  /** Builds the shard's index unless an earlier run has, and opens it. */
-  static DirectoryReader open(Layout layout, int shard, Path folder) throws IOException {
-    var directory = new MMapDirectory(folder.resolve(Integer.toString(shard)));
+  /** Builds the index unless an earlier run has, and opens it. */
+  static DirectoryReader open(Workload workload) throws IOException {
+    var directory = new MMapDirectory(workload.folder().resolve("lucene"));
     // Otherwise page faults would count as searching.
     directory.setPreload(MMapDirectory.ALL_FILES);
     if (!DirectoryReader.indexExists(directory)) {
@@ -38,14 +39,20 @@ final class PlainIndexer {
               .setMergeScheduler(new SerialMergeScheduler())
               .setCommitOnClose(false);
       try (var writer = new IndexWriter(directory, config)) {
-        for (long number : layout.numbersIn(shard).toArray()) {
-          writer.addDocument(document(layout.corpus().source(number, 0)));
-        }
+        IntStream.range(0, workload.documents()).parallel().forEach(number -> add(writer, workload.source(number)));
         writer.forceMerge(1);
         writer.commit();
       }
     }
     return DirectoryReader.open(directory);
+  }
+
+  private static void add(IndexWriter writer, byte[] source) {
+    try {
+      writer.addDocument(document(source));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static Document document(byte[] source) {

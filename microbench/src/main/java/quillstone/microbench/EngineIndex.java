@@ -1,0 +1,40 @@
+package quillstone.microbench;
+
+import java.util.List;
+import quillstone.engine.match.QueryPlan;
+import quillstone.engine.match.ScoredDoc;
+import quillstone.engine.match.SegmentSearch;
+import quillstone.engine.match.TopScores;
+import quillstone.engine.segment.SegmentView;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.Archive;
+import quillstone.model.search.Search;
+import quillstone.model.search.Task;
+
+/** Our own segments, searched on the calling thread. */
+record EngineIndex(Archive archive, List<SegmentView> views) implements Contender {
+  @Override
+  public String name() {
+    return "Quillstone";
+  }
+
+  @Override
+  public Answer search(Task.Rank task, ShardSet shards) {
+    Search search = task.search();
+    var plan = new QueryPlan(archive, search.query(), task.statistics(), () -> false);
+    var top = new TopScores(search.limit(), task.floor());
+    long total = 0;
+    for (SegmentView view : views) {
+      var segment = new SegmentSearch(plan, view, shards);
+      if (search.countUpTo() == 0) {
+        while (segment.rankNextWindow(top)) {}
+      } else {
+        while (segment.nextWindow()) {
+          total += segment.retainMatches().count();
+          segment.rankWindow(top);
+        }
+      }
+    }
+    return new Answer(top.hits().stream().map(ScoredDoc::score).toList(), total);
+  }
+}
