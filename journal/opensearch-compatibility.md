@@ -25,6 +25,26 @@ A first version had its own simplifier (commit c380f0a); Lucene's rewrite made i
 
 We had expected `term` on a keyword to score by BM25. OpenSearch 3.9 gives it a constant 1, and so do we.
 
+## What generated requests found
+
+A hand-written list tries options one at a time, and had missed a boost that `quote_field_suffix` lost. `RequestGenerator` combines them by seed.
+
+| difference | outcome |
+| --- | --- |
+| A field listed twice: we multiplied its boosts. OpenSearch takes the last, and in a query string the last that is written out. | Fixed |
+| `minimum_should_match` was ignored when a `query_string` was boosted as a whole, as with `fields: ["body^2"]`. It changed the hits. | Fixed |
+| `*^2` was not lenient, as `*` is | Fixed |
+| An interval of ten digits, such as 30 days in milliseconds, was refused | Fixed |
+| A range of terms was not highlighted | Fixed |
+| A word for a number or date is our 400, even in a clause that OpenSearch skips | Kept |
+| OpenSearch cannot round up a week's date or `hh:mm a`; it takes some bounds of 30 February; it does not read `"12 "` as a long | Kept; the last two are no longer generated |
+
+With those fixed, a new seed gave no other difference in 30,000 searches, of which both engines answered 26,171. The bug in `minimum_should_match` showed in at most 2 of 12,000 at first,
+so rarer ones may remain. The first run's 1,519 differences were mostly false: OpenSearch had merged segments out of order, which reorders its ties.
+
+Reading the date code found more. `strict_date_optional_time||epoch_second` read seconds as milliseconds, a pattern took 30 February for the 28th, and parts that Java could not
+resolve were dropped. The rule now is that every part read must count, or the date is refused.
+
 ## What fuzzing and the limit tests found
 
 - `simple_query_string` nests one level at each change of operator, with no parenthesis in sight: `a|b+` repeated 7,000 times overflowed the stack. Those signs are now counted before parsing.
