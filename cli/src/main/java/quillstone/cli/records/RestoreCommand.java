@@ -113,7 +113,7 @@ public final class RestoreCommand implements Callable<Integer> {
 
   private void requireFit(Session session, BackupFolder folder, Manifest manifest)
       throws IOException, InterruptedException {
-    if (!session.mapping().equals(manifest.mapping())) {
+    if (!session.mapping().path("mappings").equals(manifest.mapping().path("mappings"))) {
       throw new IOException(
           "this cluster has other fields than the backup: create it with --mapping "
               + folder.mapping());

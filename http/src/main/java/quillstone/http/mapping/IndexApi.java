@@ -1,6 +1,9 @@
 package quillstone.http.mapping;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.List;
 import quillstone.http.input.Names;
@@ -29,9 +32,11 @@ public final class IndexApi {
             .orWith(Access.WRITE),
         Route.of(
             "GET",
-            "/_mapping /{index}/_mapping /{index}",
+            "/_mapping /{index}/_mapping",
             Access.READ,
-            Route.Handler.now(this::describe)),
+            Route.Handler.now(request -> describe(request, false))),
+        Route.of(
+            "GET", "/{index}", Access.READ, Route.Handler.now(request -> describe(request, true))),
         Route.of("PUT", "/{index}", Access.WRITE, Route.Handler.now(this::create)));
   }
 
@@ -49,14 +54,18 @@ public final class IndexApi {
         });
   }
 
-  private Response describe(Request request) {
+  private Response describe(Request request, boolean withSettings) {
     Names.requireSelected(archive, request.parameters().text("index"));
-    return Response.json(200, this::writeMapping);
+    return Response.json(200, json -> writeMapping(json, withSettings));
   }
 
-  private void writeMapping(JsonGenerator json) throws IOException {
+  private void writeMapping(JsonGenerator json, boolean withSettings) throws IOException {
     json.writeObjectFieldStart(archive.name());
     Response.writeRawField(json, "mappings", MappingJson.format(archive.mapping()));
+    ObjectNode settings = MappingJson.formatSettings(archive.mapping());
+    if (withSettings && !settings.isEmpty()) {
+      Response.writeRawField(json, "settings", settings.toString().getBytes(UTF_8));
+    }
     json.writeEndObject();
   }
 

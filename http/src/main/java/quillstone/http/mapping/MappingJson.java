@@ -72,6 +72,21 @@ public final class MappingJson {
     return root.toString().getBytes(UTF_8);
   }
 
+  /** The settings that are not the defaults, which {@link #parse} reads back. */
+  static ObjectNode formatSettings(Mapping mapping) {
+    ObjectNode root = JsonNodeFactory.instance.objectNode();
+    if (mapping.k1() != Mapping.DEFAULT.k1() || mapping.b() != Mapping.DEFAULT.b()) {
+      root.withObject("/index/similarity/default")
+          .put("type", "BM25")
+          .put("k1", Float.toString(mapping.k1()))
+          .put("b", Float.toString(mapping.b()));
+    }
+    if (mapping.allowsUnmapped()) {
+      root.withObject("/index/query/parse").put("allow_unmapped_fields", "true");
+    }
+    return root;
+  }
+
   private static ObjectNode property(ObjectNode root, String path) {
     ObjectNode node = root;
     for (String part : path.split("\\.", -1)) {
