@@ -15,6 +15,10 @@ replication and the log need not know of collections at all. A late message for 
 cannot reach its successor, because that has other numbers. Sets of shards are stored as runs, so
 raising the limit changes no format.
 
+As a trial, the 72 tests of `replication` ran with their collection on shards 100 to 107. All passed but
+two, which name shards from 0 to 7 themselves. Placement, the index, search and the API still count a
+collection's shards from 0.
+
 ## The feature version
 
 | option | against it |

@@ -71,6 +71,7 @@ public final class ControlClient implements Controllers {
     readTimes = meters.timer("quillstone.control.reads");
     submitTimes = meters.timer("quillstone.control.commands");
     meters.gauge("quillstone.control.marks", copy, LocalCopy::markCount);
+    meters.gauge("quillstone.control.feature.version", copy, LocalCopy::featureVersion);
   }
 
   /** Starts to join. The disk is a folder for this client alone. */
@@ -96,11 +97,6 @@ public final class ControlClient implements Controllers {
    */
   public CompletableFuture<ClusterState> joined() {
     return joined;
-  }
-
-  /** The id of the cluster that this node has joined. */
-  public long cluster() {
-    return memory.cluster();
   }
 
   /** Fails the join or, if the node has joined, the loop. */

@@ -138,6 +138,9 @@ public final class Controller {
       return;
     }
     String objection = group.objectionTo(heartbeat);
+    if (objection == null && ledger != null) {
+      objection = ledger.objectionTo(heartbeat.member());
+    }
     if (objection != null) {
       // Until a cluster exists, this controller may be the one that was told wrongly.
       if (ledger == null) {

@@ -20,9 +20,11 @@ import org.junit.jupiter.api.Test;
 import quillstone.control.Controllers.Receipt;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.ShardCommand;
+import quillstone.control.shards.ShardOutcome;
 import quillstone.control.state.Command;
 import quillstone.control.status.ClusterStatus;
 import quillstone.control.wire.Reply;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
@@ -90,6 +92,32 @@ class ControllerTest {
 
     assertThatThrownBy(joined::join).hasMessageContaining("belongs to cluster");
     assertThat(status(4).nodes()).hasSize(3);
+  }
+
+  @Test
+  void theFeatureVersionRisesWithTheLastNodeAndNeverFalls() {
+    int old = FeatureVersion.LATEST;
+    int next = old + 1;
+    found(3, 12);
+    world.machine(node(3)).crash();
+    for (Member member : List.of(FRONT, member(1, 1, Role.DATA), member(2, 2, Role.DATA))) {
+      restartAt(member, next);
+    }
+    assertThat(client(1).state().featureVersion()).as("n3 is away").isEqualTo(old);
+    assertThat(restartAt(member(2, 2, Role.DATA), old).joined()).as("a way back").isCompleted();
+    restartAt(member(2, 2, Role.DATA), next);
+
+    world.await(start(speaking(member(3, 3, Role.DATA), next)).joined());
+    world.runFor(SECOND);
+
+    assertThat(clients.values()).allMatch(client -> client.state().featureVersion() == next);
+    assertThatThrownBy(restartAt(member(2, 2, Role.DATA), old).joined()::join)
+        .hasMessageContaining("n2 speaks feature version " + old);
+    // One that was proposed before the last node's.
+    var late = new Command.Register(member(4, 1, Role.DATA));
+    Receipt receipt = world.await(client(0).order(late, SECOND));
+    assertThat(receipt.outcome()).isInstanceOf(ShardOutcome.Rejected.class);
+    assertThat(receipt.state().featureVersion()).isEqualTo(next);
   }
 
   @Test
@@ -314,6 +342,18 @@ class ControllerTest {
         founding,
         SETTINGS,
         new SimpleMeterRegistry());
+  }
+
+  private ControlClient restartAt(Member member, int featureVersion) {
+    world.machine(member.id()).crash();
+    ControlClient client = start(speaking(member, featureVersion));
+    world.runFor(3 * SECOND);
+    return client;
+  }
+
+  private static Member speaking(Member member, int featureVersion) {
+    return new Member(
+        member.id(), member.rack(), member.roles(), member.address(), "", featureVersion);
   }
 
   private ControlClient start(Member member) {

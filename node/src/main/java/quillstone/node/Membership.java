@@ -69,7 +69,7 @@ final class Membership {
     while (true) {
       try {
         ClusterState state = client.joined().get(REMINDER_SECONDS, TimeUnit.SECONDS);
-        machine.tcp().belongTo(client.cluster());
+        machine.tcp().belongTo(state.cluster());
         return state;
       } catch (TimeoutException _) {
         LOG.warn(

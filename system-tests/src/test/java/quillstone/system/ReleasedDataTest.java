@@ -25,6 +25,8 @@ import quillstone.cli.cluster.ClusterFile;
 import quillstone.client.Client;
 import quillstone.client.ClientOptions;
 import quillstone.client.Request;
+import quillstone.http.mapping.MappingJson;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.system.harness.FreePorts;
 import quillstone.system.harness.Http;
 import quillstone.system.harness.Program;
@@ -57,6 +59,8 @@ class ReleasedDataTest {
     try (var cluster = RunningCluster.reopen(folder)) {
       expectSameAnswers(askerOf(cluster.http("n3")), false);
       expectWritesToHonourThePast(cluster.http("n1"));
+      assertThat(cluster.http("n1").metric("quillstone_control_feature_version"))
+          .isEqualTo(FeatureVersion.LATEST);
 
       // What the first start has rewritten must open too. Without n2, n3 is in every majority.
       quillstone("cluster", "down", "--dir", folder).expectSuccess();
@@ -96,6 +100,12 @@ class ReleasedDataTest {
         assertThat(client.takedown("d51", "").join().json().at("/receipt/by").asText())
             .isEqualTo("court-feed");
       }
+
+      Path again = sample.resolve("backup-again");
+      quillstone("backup", "--dir", folder, again).expectSuccess();
+      assertThat(MappingJson.parse(Files.readAllBytes(again.resolve("mapping.json"))))
+          .as("this build's backup has k1 and b")
+          .isEqualTo(MappingJson.parse(Files.readAllBytes(mapping)));
     }
   }
 

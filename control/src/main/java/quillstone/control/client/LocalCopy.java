@@ -44,6 +44,11 @@ public final class LocalCopy {
     return state == null ? 0 : state().groups().marks().size();
   }
 
+  /** The cluster's, or 0 before this node has joined. Any thread may call it. */
+  public int featureVersion() {
+    return state == null ? 0 : state().featureVersion();
+  }
+
   public boolean listsSelf() {
     return state != null && state().members().contains(self);
   }

@@ -30,7 +30,7 @@ public final class MemoryFile {
 
   private final Loop loop;
   private final Disk disk;
-  private volatile Memory stored = Memory.BLANK;
+  private Memory stored = Memory.BLANK;
   private boolean loaded;
   private boolean writing;
 
@@ -66,7 +66,7 @@ public final class MemoryFile {
         onRefusal);
   }
 
-  /** The one that is stored, or 0. Any thread may call it. */
+  /** The one that is stored, or 0. */
   public long cluster() {
     return stored.cluster();
   }

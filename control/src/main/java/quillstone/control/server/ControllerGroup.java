@@ -75,6 +75,12 @@ public final class ControllerGroup {
 
   private static Member withoutControllerRole(Member member) {
     List<Role> roles = member.roles().stream().filter(role -> role != Role.CONTROLLER).toList();
-    return new Member(member.id(), member.rack(), roles, member.address(), member.http());
+    return new Member(
+        member.id(),
+        member.rack(),
+        roles,
+        member.address(),
+        member.http(),
+        member.featureVersion());
   }
 }

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.control.log.Position;
 import quillstone.control.shards.FormerHolders;
 import quillstone.control.shards.Groups;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardMap;
@@ -112,6 +113,11 @@ public final class ClusterState {
   /** In order of name. */
   public List<Member> members() {
     return members;
+  }
+
+  /** What every node understands. An old copy can be wrong only by being too low. */
+  public int featureVersion() {
+    return FeatureVersion.of(members.stream());
   }
 
   /** The same instance until something in it changes. */

@@ -11,6 +11,7 @@ import quillstone.control.shards.Groups;
 import quillstone.control.shards.ShardCommand;
 import quillstone.control.shards.ShardLedger;
 import quillstone.control.shards.ShardOutcome;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
@@ -71,6 +72,20 @@ public record Ledger(
 
   public Groups groups() {
     return shards.groups();
+  }
+
+  /** Why the node may not be a member, or null if it may. */
+  public @Nullable String objectionTo(Member member) {
+    // This is asked at every heartbeat, and a member cannot be below the lowest of them all.
+    Enrolment known = roster.get(member.id());
+    if (known != null && member.featureVersion() >= known.member().featureVersion()) {
+      return null;
+    }
+    int needed = FeatureVersion.of(roster.values().stream().map(Enrolment::member));
+    return member.featureVersion() >= needed
+        ? null
+        : "%s speaks feature version %d, and the cluster has moved on to %d: upgrade it"
+            .formatted(member.id(), member.featureVersion(), needed);
   }
 
   public Applied apply(Command command) {
@@ -136,6 +151,10 @@ public record Ledger(
   }
 
   private Applied register(Member member) {
+    String objection = objectionTo(member);
+    if (objection != null) {
+      return rejected(objection);
+    }
     Enrolment known = roster.get(member.id());
     return enrol(new Enrolment(member, known != null && known.draining()));
   }

@@ -33,7 +33,7 @@ public sealed interface Reply {
   @Tag(5)
   record Foreign(long cluster) implements Reply {}
 
-  /** The node's settings do not fit the cluster, so it may not join. */
+  /** The node's settings or its build do not fit the cluster, so it may not join. */
   @Tag(6)
   record Misconfigured(String why) implements Reply {}
 }

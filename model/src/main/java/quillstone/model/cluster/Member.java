@@ -4,16 +4,29 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.function.Function;
+import quillstone.model.wire.Added;
 
 /**
  * A node as the rest of the cluster knows it.
  *
  * @param address where other nodes reach it, as host:port
  * @param http the base URL of its HTTP API
+ * @param featureVersion the latest {@link FeatureVersion} that its build speaks
  */
-public record Member(NodeId id, String rack, List<Role> roles, String address, String http) {
+public record Member(
+    NodeId id,
+    String rack,
+    List<Role> roles,
+    String address,
+    String http,
+    @Added(9) int featureVersion) {
   public Member {
     roles = List.copyOf(roles);
+  }
+
+  /** A node of this build. */
+  public Member(NodeId id, String rack, List<Role> roles, String address, String http) {
+    this(id, rack, roles, address, http, FeatureVersion.LATEST);
   }
 
   public boolean has(Role role) {

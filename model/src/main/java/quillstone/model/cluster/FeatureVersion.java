@@ -1,0 +1,22 @@
+package quillstone.model.cluster;
+
+import java.util.stream.Stream;
+
+/**
+ * What every node of a cluster understands. A release that adds a message, a command or a component
+ * that must not be skipped raises {@link #LATEST}, and uses it only once the cluster has got there.
+ */
+public final class FeatureVersion {
+  /** This build's. Members that the first release registered have 0. */
+  public static final int LATEST = 1;
+
+  private FeatureVersion() {}
+
+  /**
+   * A cluster's is the lowest of its members', present or away. It never falls, because no node
+   * below it is registered.
+   */
+  public static int of(Stream<Member> members) {
+    return members.mapToInt(Member::featureVersion).min().orElse(0);
+  }
+}
