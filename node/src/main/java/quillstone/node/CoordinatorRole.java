@@ -24,8 +24,8 @@ import quillstone.records.listing.Lister;
 import quillstone.replication.ReplicationSettings;
 import quillstone.replication.coordinator.Coordinator;
 import quillstone.replication.coordinator.MarkReader;
+import quillstone.scatter.ScatterSettings;
 import quillstone.scatter.SearchCoordinator;
-import quillstone.scatter.Tuning;
 
 /** Runs clients' writes and searches. Each has its own loop, so that a bulk delays no query. */
 final class CoordinatorRole {
@@ -34,7 +34,11 @@ final class CoordinatorRole {
   private CoordinatorRole() {}
 
   static List<Route> start(
-      Machine machine, ControlClient controllers, Archive archive, Duration eraseWithin) {
+      Machine machine,
+      ControlClient controllers,
+      Archive archive,
+      Duration eraseWithin,
+      ScatterSettings scatter) {
     var network = machine.network();
     var metrics = machine.metrics();
     var settings = ReplicationSettings.forHeap(Runtime.getRuntime().maxMemory());
@@ -46,7 +50,7 @@ final class CoordinatorRole {
             network,
             () -> controllers.state().shardMap(),
             new MarkReader(controllers, settings, metrics),
-            Tuning.DEFAULT,
+            scatter,
             metrics);
     var listings =
         Lister.start(

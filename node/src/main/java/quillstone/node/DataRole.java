@@ -15,8 +15,6 @@ import quillstone.records.listing.PageReader;
 import quillstone.replication.ReplicationSettings;
 import quillstone.replication.replica.Replica;
 import quillstone.scatter.SearchLeaf;
-import quillstone.scatter.SearchRelay;
-import quillstone.scatter.Tuning;
 
 /** Holds shard replicas: stores their changes, proves them fresh and searches them. */
 final class DataRole {
@@ -48,12 +46,6 @@ final class DataRole {
     controllers.reportProblemsFrom(
         () -> replica.status().alarms().stream().map(HealthProblem::yellow).toList());
     PageReader.start(loop, network, replica, index.store(), () -> controllers.state().groups());
-    SearchRelay.start(
-        machine.newLoop("relay"),
-        network,
-        () -> controllers.state().shardMap(),
-        Tuning.DEFAULT,
-        metrics);
 
     // A cold node is a hundred times slower. Until it listens, queries are routed around it.
     index.warm().join();

@@ -19,6 +19,7 @@ import quillstone.model.cluster.Role;
 import quillstone.model.schema.Archive;
 import quillstone.postings.RankingWarmUp;
 import quillstone.records.erasure.Purger;
+import quillstone.scatter.SearchRelay;
 import quillstone.transport.fault.Pause;
 import quillstone.transport.thread.SocketThreads;
 
@@ -59,10 +60,19 @@ public final class Node {
           new RetiredData(self, machine.folder(), control),
           config.eraseWithin());
     }
+    if (config.self().has(Role.RELAY)) {
+      SearchRelay.start(
+          machine.newLoop("relay"),
+          machine.network(),
+          () -> control.state().shardMap(),
+          config.scatter(),
+          machine.metrics());
+    }
     if (config.self().has(Role.COORDINATOR)) {
       http.serve(Console.routes(config.faults()));
       http.serve(MembershipApi.afterJoining(new Operator(control)));
-      http.serve(CoordinatorRole.start(machine, control, archive, config.eraseWithin()));
+      http.serve(
+          CoordinatorRole.start(machine, control, archive, config.eraseWithin(), config.scatter()));
     }
     if (config.faults()) {
       serveRackPauses(machine, control, http);

@@ -8,6 +8,7 @@ import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.schema.Archive;
+import quillstone.scatter.ScatterSettings;
 import quillstone.transport.net.Address;
 
 /**
@@ -37,6 +38,7 @@ public record NodeConfig(
     boolean restoring,
     Duration repairAfter,
     Duration eraseWithin,
+    ScatterSettings scatter,
     @Nullable Path credentials,
     boolean insecure,
     boolean faults) {

@@ -11,17 +11,17 @@ import quillstone.model.search.Answer;
 import quillstone.model.search.Search;
 import quillstone.model.search.Searches;
 import quillstone.scatter.dispatch.Dispatcher;
-import quillstone.scatter.inquiry.Reception;
+import quillstone.scatter.inquiry.QueryBatcher;
 import quillstone.scatter.message.Level;
 
 /** The top of the query path. */
 public final class SearchCoordinator implements Searches {
   private final Loop loop;
-  private final Reception reception;
+  private final QueryBatcher batcher;
 
-  private SearchCoordinator(Loop loop, Reception reception) {
+  private SearchCoordinator(Loop loop, QueryBatcher batcher) {
     this.loop = loop;
-    this.reception = reception;
+    this.batcher = batcher;
   }
 
   /** Any thread may call it. The loop polls {@code maps}, which must be cheap. */
@@ -30,10 +30,11 @@ public final class SearchCoordinator implements Searches {
       Network network,
       Supplier<ShardMap> maps,
       EvidenceSource evidence,
-      Tuning tuning,
+      ScatterSettings settings,
       MeterRegistry meters) {
-    var dispatcher = Dispatcher.start(Level.COORDINATOR, loop, network, maps, tuning, meters);
-    return new SearchCoordinator(loop, new Reception(loop, dispatcher, evidence, meters));
+    var dispatcher = Dispatcher.start(Level.COORDINATOR, loop, network, maps, settings, meters);
+    return new SearchCoordinator(
+        loop, new QueryBatcher(loop, dispatcher, evidence, settings, meters));
   }
 
   @Override
@@ -42,7 +43,7 @@ public final class SearchCoordinator implements Searches {
     var answer = new CompletableFuture<Answer>();
     long arrivedNanos = loop.nanos();
     loop.execute(
-        () -> reception.receive(search, freshStatistics, arrivedNanos, deadlineNanos, answer));
+        () -> batcher.receive(search, freshStatistics, arrivedNanos, deadlineNanos, answer));
     return answer;
   }
 }

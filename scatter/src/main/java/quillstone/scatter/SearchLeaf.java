@@ -12,19 +12,20 @@ import quillstone.model.freshness.Prover;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 import quillstone.model.search.Finding;
+import quillstone.model.search.ScoreFloor;
 import quillstone.model.search.Task;
 import quillstone.model.store.ShardSearcher;
 import quillstone.scatter.message.Level;
 import quillstone.scatter.message.Part;
-import quillstone.scatter.serve.Order;
-import quillstone.scatter.serve.Responder;
+import quillstone.scatter.serve.RequestServer;
 import quillstone.scatter.serve.SearchCost;
+import quillstone.scatter.serve.ShardJob;
 
 /**
  * The bottom of the query path: it searches the replicas that prove themselves fresh, and declines
  * the others. Owned by the replica's loop.
  */
-public final class SearchLeaf implements Responder.Worker {
+public final class SearchLeaf implements RequestServer.Worker {
   /**
    * Enough to ask a busy peer and take a few changes from it. When proofs are slow because all
    * nodes are busy, a decline would only start the same wait again elsewhere.
@@ -56,7 +57,7 @@ public final class SearchLeaf implements Responder.Worker {
       ShardSearcher searcher,
       MeterRegistry meters) {
     var leaf = new SearchLeaf(replicaLoop, prover, searcher, meters);
-    Responder.start(Level.LEAF, replicaLoop, network, leaf);
+    RequestServer.start(Level.LEAF, replicaLoop, network, leaf);
   }
 
   @Override
@@ -65,9 +66,9 @@ public final class SearchLeaf implements Responder.Worker {
   }
 
   @Override
-  public void work(Evidence evidence, List<Order> orders) {
+  public void work(Evidence evidence, List<ShardJob> jobs) {
     prover.prove(
-        ShardSet.unionOf(orders, Order::shards),
+        ShardSet.unionOf(jobs, ShardJob::shards),
         evidence,
         PROOF_PATIENCE_NANOS,
         new Prover.Verdict() {
@@ -75,51 +76,52 @@ public final class SearchLeaf implements Responder.Worker {
           public void fresh(ShardSet shards) {
             // Invariant: the search starts inside the verdict. A moment later the replica may have
             // been dropped and created anew, and the proof would be about other data.
-            searcher.search(jobs(orders, shards));
+            searcher.search(proven(jobs, shards));
           }
 
           @Override
           public void unproven(ShardSet shards) {
-            for (Order order : orders) {
-              ShardSet declined = order.shards().intersect(shards);
+            for (ShardJob job : jobs) {
+              ShardSet declined = job.shards().intersect(shards);
               unproven.increment(declined.size());
-              order.postDecline(declined);
+              job.decline(declined);
             }
           }
         });
   }
 
-  private List<Job> jobs(List<Order> orders, ShardSet fresh) {
-    var jobs = new ArrayList<Job>(orders.size());
-    for (Order order : orders) {
-      ShardSet shards = order.shards().intersect(fresh);
-      if (!shards.isEmpty()) {
-        (order.task() instanceof Task.Rank ? ranked : measured).increment(shards.size());
-        jobs.add(new Job(order, shards));
+  private List<ProvenJob> proven(List<ShardJob> jobs, ShardSet fresh) {
+    var proven = new ArrayList<ProvenJob>(jobs.size());
+    for (ShardJob job : jobs) {
+      ShardSet shards = job.shards().intersect(fresh);
+      if (!shards.isEmpty() && !job.isCancelled()) {
+        (job.task().task() instanceof Task.Rank ? ranked : measured).increment(shards.size());
+        proven.add(new ProvenJob(job, shards));
       }
     }
-    return jobs;
+    return proven;
   }
 
   /**
-   * An order's proven shards, as the searcher's threads see them. If the searcher takes them in
+   * A job's proven shards, as the searcher's threads see them. If the searcher takes them in
    * pieces, the hits of the first set a floor for the rest, which then mostly find nothing.
    */
-  private final class Job implements ShardSearcher.Job {
-    private final Order order;
+  private final class ProvenJob implements ShardSearcher.Job {
+    private final ShardJob job;
     private final ShardSet shards;
-    private volatile float floor;
+    private volatile ScoreFloor floor;
 
-    Job(Order order, ShardSet shards) {
-      this.order = order;
+    ProvenJob(ShardJob job, ShardSet shards) {
+      this.job = job;
       this.shards = shards;
+      this.floor = job.floor();
     }
 
     @Override
     public Task task() {
-      Task task = order.task();
-      return floor > 0 && task instanceof Task.Rank rank
-          ? rank.narrowedTo(rank.search().limit(), floor)
+      Task task = job.task().task();
+      return task instanceof Task.Rank rank && floor.isAbove(rank.floor())
+          ? new Task.Rank(rank.search(), rank.statistics(), floor)
           : task;
     }
 
@@ -130,17 +132,17 @@ public final class SearchLeaf implements Responder.Worker {
 
     @Override
     public boolean abandoned() {
-      return order.isCancelled() || remainingNanos() < 0;
+      return job.isCancelled() || remainingNanos() < 0;
     }
 
     @Override
     public long remainingNanos() {
-      return order.cutoffNanos() - loop.nanos();
+      return job.cutoffNanos() - loop.nanos();
     }
 
     @Override
     public void spent(ShardSet searched, long nanos) {
-      if (order.task() instanceof Task.Rank) {
+      if (job.task().task() instanceof Task.Rank) {
         cost.add(searched.size(), nanos);
       }
     }
@@ -148,20 +150,20 @@ public final class SearchLeaf implements Responder.Worker {
     @Override
     public void answer(ShardSet covered, Finding finding) {
       // Invariant: the floor only rises, so the part names at least the one it was searched with.
-      var part = new Part(covered, finding, false, floor);
+      var part = new Part(covered, finding, floor);
       if (!covered.equals(shards)) {
-        raiseFloor(part.bar(order.task()));
+        raiseFloor(part.bar(job.task().task()));
       }
-      order.postAnswer(part.shortenedTo(order.shortList()));
+      job.answer(part);
     }
 
-    private synchronized void raiseFloor(float score) {
-      floor = Math.max(floor, score);
+    private synchronized void raiseFloor(ScoreFloor higher) {
+      floor = floor.max(higher);
     }
 
     @Override
     public void decline(ShardSet declined) {
-      order.postDecline(declined);
+      job.decline(declined);
     }
   }
 }

@@ -4,67 +4,109 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.function.Supplier;
 import quillstone.model.cluster.ShardMap;
-import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.Evidence;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
+import quillstone.model.search.ScoreFloor;
+import quillstone.model.search.Task;
 import quillstone.scatter.dispatch.Dispatcher;
 import quillstone.scatter.dispatch.Gather;
 import quillstone.scatter.message.Level;
 import quillstone.scatter.message.Part;
-import quillstone.scatter.serve.Order;
-import quillstone.scatter.serve.Responder;
+import quillstone.scatter.serve.RequestServer;
+import quillstone.scatter.serve.ShardJob;
 
 /**
- * The middle of the query path in a large cluster. It answers as a leaf does, for a slice of the
- * shards, and finds the answers as a coordinator does.
+ * The middle of the query path in a large cluster. It answers as a leaf does, for a cell of the
+ * shards, and finds the answers as a coordinator does. Owned by its loop.
  */
-public final class SearchRelay {
+public final class SearchRelay implements RequestServer.Worker {
+  private final Loop loop;
   private final Dispatcher dispatcher;
 
-  private SearchRelay(Dispatcher dispatcher) {
+  private SearchRelay(Loop loop, Dispatcher dispatcher) {
+    this.loop = loop;
     this.dispatcher = dispatcher;
   }
 
-  /** Any thread may call it. Every data node must run one. */
+  /** Any thread may call it. */
   public static void start(
-      Loop loop, Network network, Supplier<ShardMap> maps, Tuning tuning, MeterRegistry meters) {
-    var relay = new SearchRelay(Dispatcher.start(Level.RELAY, loop, network, maps, tuning, meters));
-    Responder.start(Level.RELAY, loop, network, relay::pass);
+      Loop loop,
+      Network network,
+      Supplier<ShardMap> maps,
+      ScatterSettings settings,
+      MeterRegistry meters) {
+    var dispatcher = Dispatcher.start(Level.RELAY, loop, network, maps, settings, meters);
+    RequestServer.start(Level.RELAY, loop, network, new SearchRelay(loop, dispatcher));
   }
 
-  private void pass(Evidence evidence, List<Order> orders) {
-    for (Order order : orders) {
-      var gather =
-          new Gather(
-              order.parcel(),
-              order.shards(),
-              evidence,
-              order.cutoffNanos(),
-              order.wantsShortList(),
-              new Upstream(order));
-      order.onCancel(() -> dispatcher.cancel(gather));
-      dispatcher.departures().add(gather);
+  @Override
+  public void work(Evidence evidence, List<ShardJob> jobs) {
+    jobs.forEach(job -> new RelayedJob(job, evidence).start());
+  }
+
+  @Override
+  public long queueNanos() {
+    return dispatcher.queueNanos();
+  }
+
+  /**
+   * Merges a job's parts until all are there. After half of its time it passes on what it has, so
+   * that a late copyset costs only its own shards. Those that it cannot ask for, it declines.
+   */
+  private final class RelayedJob implements Gather.Listener {
+    private final ShardJob job;
+    private final Task task;
+    private final Gather gather;
+    private Part held;
+    private boolean holding = true;
+    private Loop.Timer halfTime = () -> {};
+
+    RelayedJob(ShardJob job, Evidence evidence) {
+      this.job = job;
+      task = job.task().task();
+      held = Part.none(task);
+      gather = new Gather(job.task(), job.shards(), evidence, job.cutoffNanos(), this);
     }
-  }
 
-  private record Upstream(Order order) implements Gather.Listener {
+    void start() {
+      halfTime = loop.schedule((job.cutoffNanos() - loop.nanos()) / 2, this::release);
+      job.onCancel(gather::cancel);
+      dispatcher.submit(gather);
+    }
+
     @Override
     public void found(Part part) {
-      order.answer(part);
+      held = held.plus(part, task);
+      if (!part.hits().isEmpty()) {
+        held = held.withinTextLimit();
+      }
+      if (!holding) {
+        release();
+      }
     }
 
     @Override
-    public float floor() {
-      return order.floor();
+    public ScoreFloor floor() {
+      return job.floor().max(held.bar(task));
     }
 
     @Override
-    public void stalled() {}
+    public void stalled() {
+      gather.end();
+    }
 
     @Override
-    public void ended(ShardSet missing, String laggards) {
-      order.decline(missing);
+    public void ended() {
+      halfTime.cancel();
+      release();
+      job.decline(gather.missing());
+    }
+
+    private void release() {
+      holding = false;
+      job.answer(held);
+      held = Part.none(task);
     }
   }
 }

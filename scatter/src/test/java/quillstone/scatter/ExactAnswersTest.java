@@ -12,8 +12,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
@@ -24,13 +26,14 @@ import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Fetch;
+import quillstone.model.search.Finding;
 import quillstone.model.search.Hit;
 import quillstone.model.search.Query;
 import quillstone.model.search.Search;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
-import quillstone.scatter.message.Reply;
-import quillstone.scatter.message.Request;
+import quillstone.scatter.message.ShardReply;
+import quillstone.scatter.message.ShardRequest;
 import quillstone.testkit.search.Findings;
 import quillstone.testkit.world.Delay;
 import quillstone.testkit.world.Fabric;
@@ -47,7 +50,7 @@ class ExactAnswersTest {
   private static SearchCluster clusterOfAnyShape(long seed) {
     int nodes = List.of(3, 5, 6, 12, 31, 60).get((int) (seed % 6));
     int shards = List.of(60, 1, 200, 7).get((int) (seed / 6));
-    var cluster = new SearchCluster(seed, nodes, shards, Tuning.DEFAULT.withRelayAbove(20));
+    var cluster = new SearchCluster(seed, nodes, shards, nodes > 20);
     cluster.write(cluster.corpus.add(250));
     return cluster;
   }
@@ -102,7 +105,7 @@ class ExactAnswersTest {
   }
 
   @Test
-  void aNodeThatHoldsMoreOfTheBestHitsThanGuessedIsAskedAgain() {
+  void aNodeThatHoldsAllTheBestHitsLosesNone() {
     var cluster = new SearchCluster(1, 30, 100);
     ShardSet crowded = cluster.copysetOf(0).shards();
     IntStream.range(0, 400)
@@ -113,7 +116,78 @@ class ExactAnswersTest {
     Search search = Search.top(new Query.MatchAll(), 20, Fetch.NOTHING);
 
     cluster.assertExact(search, cluster.search(search));
+    assertThat(cluster.count("repeats")).isZero();
+  }
+
+  @Test
+  void aRepeatedQueryWhoseBestHitsHaveGoneIsRankedAgainWithoutTheirFloor() {
+    var cluster = new SearchCluster(1, 6, 40);
+    List<Change> documents = ofFallingScore(40, 60);
+    cluster.write(documents);
+    // The statistics are held still, or the deletions would raise the scores that remain.
+    Statistics fixed = cluster.bruteForce.statistics(WRIT.query(), documents);
+    var search = new Search(WRIT.query(), 20, List.of(), null, 0, List.of(), Fetch.NOTHING, fixed);
+    assertBestOfCovered(cluster, documents, cluster.search(search));
+    var floors = new ArrayList<Task.Rank>();
+    cluster.world.fabric().watch(e -> rankings(e).forEach(floors::add));
+
+    assertBestOfCovered(cluster, documents, cluster.search(search));
+    assertThat(floors).isNotEmpty().allMatch(task -> task.floor().score() > 0);
+    assertThat(cluster.count("repeats")).isZero();
+
+    var deleted = new Version(false, 0, new Stamp(1, 2, 1));
+    cluster.write(
+        documents.stream().limit(15).map(c -> new Change(c.key(), deleted, new byte[0])).toList());
+    Answer.Found found = cluster.search(search);
+    assertThat(found.coverage().partial()).isFalse();
+    assertBestOfCovered(cluster, documents.subList(15, 60), found);
     assertThat(cluster.count("repeats")).isEqualTo(1);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @EnumSource(Lateness.class)
+  void aLateLeafCostsOnlyItsOwnHits(Lateness lateness) {
+    var cluster = new SearchCluster(1, 30, 40);
+    List<Change> documents = ofFallingScore(40, 100);
+    cluster.write(documents);
+    var snippets = new Fetch.Highlight("body", 100, 1, "<em>", "</em>", false);
+    var page =
+        new Search(
+            WRIT.query(),
+            20,
+            List.of(),
+            null,
+            10_000,
+            List.of(),
+            new Fetch(true, List.of(), List.of(), List.of(snippets)));
+    if (lateness == Lateness.UNDER_A_FLOOR) {
+      assertBestOfCovered(cluster, documents, cluster.search(page));
+    }
+    int best = documents.getFirst().key().shard();
+    Set<NodeId> late = Set.copyOf(cluster.replicasOf(best));
+    Predicate<Search> delayed = search -> lateness != Lateness.WITH_TEXT || search.fetch().source();
+    Fabric.Rule first =
+        cluster.world.fabric().hold(e -> late.contains(e.to()) && asksToRank(e, delayed));
+    var answer = cluster.start(page);
+    assertThat(cluster.world.runUntil(() -> first.count() > 0, 50 * MILLIS)).isTrue();
+    late.forEach(node -> cluster.searchers.get(node).setLatency(Delay.fixed(1_000 * MILLIS)));
+    first.lift();
+
+    var found = (Answer.Found) cluster.world.await(answer);
+
+    ShardSet missing = found.coverage().missing();
+    assertThat(missing.contains(best)).isTrue();
+    assertThat(cluster.copysetOf(best).shards().containsAll(missing)).isTrue();
+    assertBestOfCovered(cluster, documents, found);
+    assertThat(found.ranked().hits()).hasSize(20).allMatch(hit -> hit.source().length > 0);
+    assertThat(found.ranked().total())
+        .isEqualTo(documents.stream().filter(c -> !missing.contains(c.key().shard())).count());
+  }
+
+  enum Lateness {
+    WITH_THE_RANKING,
+    WITH_TEXT,
+    UNDER_A_FLOOR
   }
 
   @Test
@@ -236,6 +310,13 @@ class ExactAnswersTest {
     return documents;
   }
 
+  /** Each is longer than the one before. */
+  private static List<Change> ofFallingScore(int shards, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> filing(Key.of("d%03d".formatted(i), shards), "writ" + " of".repeat(i)))
+        .toList();
+  }
+
   private static Change filing(Key key, String body) {
     byte[] source = "{\"body\":\"%s\"}".formatted(body).getBytes(UTF_8);
     return new Change(key, new Version(false, 0, new Stamp(1, 1, 1)), source);
@@ -253,16 +334,25 @@ class ExactAnswersTest {
   }
 
   private static boolean bringsHitsOfShardZero(Fabric.Envelope envelope) {
-    return envelope.message() instanceof Reply reply
-        && reply.pieces().stream()
-            .map(Reply.Piece::part)
-            .anyMatch(part -> part != null && part.shards().contains(0) && !part.hits().isEmpty());
+    return envelope.message() instanceof ShardReply reply
+        && reply.results().stream()
+            .anyMatch(
+                result ->
+                    result.finding() instanceof Finding.Ranked ranked
+                        && ranked.hits().stream().anyMatch(hit -> hit.shard() == 0));
   }
 
   private static boolean asksToRank(Fabric.Envelope envelope, Predicate<Search> which) {
-    return envelope.message() instanceof Request request
-        && request.batches().stream()
-            .flatMap(batch -> batch.errands().stream())
-            .anyMatch(e -> e.parcel().task() instanceof Task.Rank r && which.test(r.search()));
+    return rankings(envelope).anyMatch(task -> which.test(task.search()));
+  }
+
+  private static Stream<Task.Rank> rankings(Fabric.Envelope envelope) {
+    return envelope.message() instanceof ShardRequest request
+        ? request.batches().stream()
+            .flatMap(batch -> batch.items().stream())
+            .map(item -> item.task().task())
+            .filter(Task.Rank.class::isInstance)
+            .map(Task.Rank.class::cast)
+        : Stream.empty();
   }
 }

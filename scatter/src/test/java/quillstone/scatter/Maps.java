@@ -14,16 +14,26 @@ public final class Maps {
 
   /** Data nodes n0, n1, ... are dealt to racks r0, r1, ..., and so are coordinators c0, c1, .... */
   public static ShardMap of(int nodes, int racks, int coordinators, int shards, int copysetsEach) {
-    List<Member> data = members("n", nodes, racks, Role.DATA);
+    return of(nodes, racks, coordinators, shards, copysetsEach, List.of(Role.DATA));
+  }
+
+  /** The same, with these roles for each data node. */
+  public static ShardMap of(
+      int nodes, int racks, int coordinators, int shards, int copysetsEach, List<Role> roles) {
+    List<Member> data = members("n", nodes, racks, roles);
     var all = new ArrayList<>(data);
-    all.addAll(members("c", coordinators, racks, Role.COORDINATOR));
+    all.addAll(members("c", coordinators, racks, List.of(Role.COORDINATOR)));
     return new ShardMap(1, shards, all, Layout.place(shards, data, copysetsEach));
   }
 
-  private static List<Member> members(String prefix, int count, int racks, Role role) {
+  public static List<Role> dataRoles(boolean relayed) {
+    return relayed ? List.of(Role.DATA, Role.RELAY) : List.of(Role.DATA);
+  }
+
+  private static List<Member> members(String prefix, int count, int racks, List<Role> roles) {
     var members = new ArrayList<Member>();
     for (int i = 0; i < count; i++) {
-      members.add(new Member(new NodeId(prefix + i), "r" + i % racks, List.of(role), "", ""));
+      members.add(new Member(new NodeId(prefix + i), "r" + i % racks, roles, "", ""));
     }
     return members;
   }

@@ -19,7 +19,8 @@ import quillstone.model.search.Answer;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Query;
 import quillstone.model.search.Search;
-import quillstone.scatter.message.Request;
+import quillstone.scatter.message.Level;
+import quillstone.scatter.message.ShardRequest;
 import quillstone.testkit.search.MemorySearcher;
 import quillstone.testkit.world.Delay;
 import quillstone.testkit.world.Fabric;
@@ -173,6 +174,35 @@ class RoutingTest {
   }
 
   @Test
+  void aNodeThatIsSlowAtEverySearchCostsNoAnswer() {
+    var three = new SearchCluster(1, 3, 48);
+    three.write(three.corpus.add(30));
+    three.searchers.get(three.replicasOf(0).getFirst()).setLatency(Delay.fixed(SECONDS));
+
+    for (int i = 0; i < 2_000; i++) {
+      three.assertExact(ALL, three.search(ALL));
+      three.world.runFor(i < 1_000 ? 20 * MILLIS : 0);
+    }
+
+    assertThat(three.count("hedges.refused")).isZero();
+  }
+
+  @Test
+  void aCellWhoseRelaysAreAllStoppedIsAskedDirectly() {
+    var relayed = new SearchCluster(1, 12, 40, true);
+    relayed.write(relayed.corpus.add(100));
+    relayed.assertExact(ALL, relayed.search(ALL));
+    assertThat(relayed.count("shards.asked", "by", "relay")).isEqualTo(40);
+
+    int toRelays = Level.RELAY.requests().id();
+    Fabric.Rule silence = relayed.world.fabric().drop(e -> e.protocol().id() == toRelays);
+    relayed.assertExact(ALL, relayed.search(ALL));
+
+    assertThat(silence.count()).isPositive();
+    assertThat(relayed.count("shards.asked", "by", "relay")).isEqualTo(40);
+  }
+
+  @Test
   void hedgesStayWithinTheirBudget() {
     replicas.forEach(node -> cluster.searchers.get(node).setLatency(Delay.fixed(100 * MILLIS)));
 
@@ -210,6 +240,6 @@ class RoutingTest {
   }
 
   private static boolean hasErrands(Fabric.Envelope envelope) {
-    return envelope.message() instanceof Request request && !request.batches().isEmpty();
+    return envelope.message() instanceof ShardRequest request && !request.batches().isEmpty();
   }
 }

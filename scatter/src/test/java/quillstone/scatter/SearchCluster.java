@@ -38,6 +38,10 @@ import quillstone.testkit.world.World;
 final class SearchCluster {
   static final long DEADLINE_NANOS = 250 * MILLIS;
 
+  /** Cells are small, so that a cluster with relays has several. */
+  private static final ScatterSettings SETTINGS =
+      new ScatterSettings(ScatterSettings.AUTOMATIC, 4, ScatterSettings.DEFAULT.pilotLeaves());
+
   final World world;
   final ShardMap map;
   final RandomCorpus corpus;
@@ -52,13 +56,11 @@ final class SearchCluster {
       () -> CompletableFuture.completedFuture(new Evidence.ByPeer());
 
   private final MeterRegistry meters = new SimpleMeterRegistry();
-  private final Tuning tuning;
   private Searches coordinator;
 
-  SearchCluster(long seed, int nodes, int shards, Tuning tuning) {
+  SearchCluster(long seed, int nodes, int shards, boolean relayed) {
     this.world = new World(seed);
-    this.map = Maps.of(nodes, 3, 1, shards, 1);
-    this.tuning = tuning;
+    this.map = Maps.of(nodes, 3, 1, shards, 1, Maps.dataRoles(relayed));
     this.corpus = new RandomCorpus(world.random().split(), Mapping.DEFAULT, shards);
     this.queries = new RandomQueries(world.random().split(), corpus);
     world.fabric().setThroughCodecs(true);
@@ -74,7 +76,7 @@ final class SearchCluster {
   }
 
   SearchCluster(long seed, int nodes, int shards) {
-    this(seed, nodes, shards, Tuning.DEFAULT);
+    this(seed, nodes, shards, false);
   }
 
   Machine coordinatorMachine() {
@@ -86,7 +88,7 @@ final class SearchCluster {
     Boot boot = coordinatorMachine().start();
     coordinator =
         SearchCoordinator.start(
-            boot.loop(), boot.network(), () -> map, () -> evidence.get(), tuning, meters);
+            boot.loop(), boot.network(), () -> map, () -> evidence.get(), SETTINGS, meters);
   }
 
   List<NodeId> replicasOf(int shard) {
@@ -161,6 +163,6 @@ final class SearchCluster {
           verdict.fresh(shards.minus(behind));
         };
     SearchLeaf.start(boot.loop(), boot.network(), prover, searcher, meters);
-    SearchRelay.start(boot.newLoop(), boot.network(), () -> map, tuning, meters);
+    SearchRelay.start(boot.newLoop(), boot.network(), () -> map, SETTINGS, meters);
   }
 }

@@ -97,7 +97,8 @@ record HostList(List<Layout.Place> places, Map<Layout.Place, Set<Role>> roles) {
           .map(Role::valueOf)
           .collect(toSet());
     } catch (IllegalArgumentException e) {
-      throw new IOException(where + "roles are data, coordinator and controller, not " + list, e);
+      throw new IOException(
+          where + "roles are data, coordinator, controller and relay, not " + list, e);
     }
   }
 }

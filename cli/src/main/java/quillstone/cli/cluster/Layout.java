@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import quillstone.control.shards.Group;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.Role;
+import quillstone.scatter.ScatterSettings;
 import quillstone.security.Keyring;
 
 /** Gives roles to the machines of a new cluster, and says what each node must be told. */
@@ -34,8 +35,12 @@ final class Layout {
   /**
    * @param given the places whose roles the operator chose. The others hold data, and take any role
    *     that none of these has.
+   * @param relayCount how many of the others are relays too
    */
-  Layout(List<Place> places, Map<Place, Set<Role>> given, int coordinatorCount) {
+  Layout(List<Place> places, Map<Place, Set<Role>> given, int coordinatorCount, int relayCount) {
+    if (relayCount < 0) {
+      throw new IllegalArgumentException("a cluster cannot have " + relayCount + " relays");
+    }
     if (coordinatorCount < 1) {
       throw new IllegalArgumentException("a cluster needs at least 1 coordinator");
     }
@@ -55,6 +60,7 @@ final class Layout {
                 chosen.isEmpty()
                     ? free.subList(Math.max(0, free.size() - coordinatorCount), free.size())
                     : chosen;
+            case RELAY -> Stream.concat(chosen.stream(), free.stream().limit(relayCount)).toList();
           });
     }
     if (with(Role.DATA).size() < Group.REPLICAS) {
@@ -67,6 +73,15 @@ final class Layout {
     if (with(Role.COORDINATOR).isEmpty()) {
       throw new IllegalArgumentException("a cluster needs at least 1 coordinator");
     }
+  }
+
+  int relays() {
+    return with(Role.RELAY).size();
+  }
+
+  /** How many relays a cluster of this many data nodes should have. */
+  int relaysNeeded() {
+    return ScatterSettings.DEFAULT.relaysFor(with(Role.DATA).size());
   }
 
   /** The node's settings, but for its data folder. */

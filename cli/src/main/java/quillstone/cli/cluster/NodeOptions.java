@@ -1,6 +1,7 @@
 package quillstone.cli.cluster;
 
 import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.node.NodeConfig;
+import quillstone.scatter.ScatterSettings;
 import quillstone.transport.net.Address;
 
 /** A node's settings. Each is a flag, and a key of the same name in a configuration file. */
@@ -39,7 +41,7 @@ final class NodeOptions {
       split = COMMA,
       splitSynopsisLabel = ",",
       paramLabel = "ROLE",
-      description = "Any of data, coordinator and controller.")
+      description = "Any of data, coordinator, controller and relay.")
   List<Role> roles = List.of(Role.DATA, Role.COORDINATOR);
 
   @Option(
@@ -90,6 +92,25 @@ final class NodeOptions {
   int eraseWithinSeconds = 3600;
 
   @Option(
+      names = "--tick-ms",
+      paramLabel = "N",
+      description =
+          "The time between a busy node's searches of one copyset. 0 lets it grow with the cluster.")
+  int tickMillis;
+
+  @Option(
+      names = "--cell-leaves",
+      paramLabel = "N",
+      description = "The most data nodes that one relay should send a query to.")
+  int cellLeaves = ScatterSettings.DEFAULT.cellLeaves();
+
+  @Option(
+      names = "--pilot-leaves",
+      paramLabel = "N",
+      description = "A query that reaches this many data nodes first ranks a sample of the shards.")
+  int pilotLeaves = ScatterSettings.DEFAULT.pilotLeaves();
+
+  @Option(
       names = "--credentials",
       paramLabel = "FOLDER",
       description =
@@ -134,6 +155,7 @@ final class NodeOptions {
         archive.restoring,
         Duration.ofSeconds(repairAfterSeconds),
         Duration.ofSeconds(eraseWithinSeconds),
+        new ScatterSettings(MILLISECONDS.toNanos(tickMillis), cellLeaves, pilotLeaves),
         credentials,
         insecure,
         faults);

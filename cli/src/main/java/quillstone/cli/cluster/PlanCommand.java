@@ -76,7 +76,7 @@ final class PlanCommand implements Callable<Integer> {
     var _ = archive.archive(); // Refuses a bad definition before anything is written.
     HostList list = HostList.read(hosts, port);
     List<Layout.Place> places = list.places();
-    var layout = new Layout(places, list.roles(), coordinators);
+    var layout = new Layout(places, list.roles(), coordinators, 0);
     Files.createDirectories(out);
     if (archive.mapping != null) {
       Files.write(out.resolve("mapping.json"), Files.readAllBytes(archive.mapping));
@@ -105,6 +105,12 @@ final class PlanCommand implements Callable<Integer> {
     System.out.println(
         "Nodes in each rack: "
             + places.stream().collect(groupingBy(Layout.Place::rack, TreeMap::new, counting())));
+    if (layout.relays() < layout.relaysNeeded()) {
+      System.out.printf(
+          "A cluster of this size needs %d relays, and the list has %d. Add hosts in different"
+              + " racks with the role relay, or the coordinators' networks will limit searches.%n",
+          layout.relaysNeeded(), layout.relays());
+    }
     return 0;
   }
 }

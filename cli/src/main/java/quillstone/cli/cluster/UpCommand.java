@@ -40,6 +40,12 @@ final class UpCommand implements Callable<Integer> {
       description = "The most nodes that serve clients.")
   int coordinators = Layout.DEFAULT_COORDINATORS;
 
+  @Option(
+      names = "--relays",
+      paramLabel = "N",
+      description = "How many of the nodes of a new cluster are relays too.")
+  int relays;
+
   @Option(names = "--port", paramLabel = "P", description = "The first of 2N ports.")
   int port = 9400;
 
@@ -66,6 +72,12 @@ final class UpCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "As for the command node.")
   @Nullable Integer eraseWithinSeconds;
+
+  @Option(
+      names = "--set",
+      paramLabel = "NAME=VALUE",
+      description = "Another option of the command node, for every node.")
+  Map<String, String> extra = new LinkedHashMap<>();
 
   @Mixin final ArchiveOptions archive = new ArchiveOptions();
 
@@ -122,7 +134,7 @@ final class UpCommand implements Callable<Integer> {
           new Layout.Place(
               "n" + (i + 1), "r" + (i % racks + 1), LOOPBACK, port + i, port + nodes + i));
     }
-    var layout = new Layout(places, Map.of(), coordinators);
+    var layout = new Layout(places, Map.of(), coordinators, relays);
     Ports.requireFree(port, 2 * nodes);
     Files.createDirectories(dir.path);
     for (var place : places) {
@@ -170,6 +182,10 @@ final class UpCommand implements Callable<Integer> {
         (int) file.nodes().stream().map(ClusterFile.Entry::rack).distinct().count());
     requireSame(
         "--coordinators", Math.min(coordinators, file.nodes().size()), file.coordinators().size());
+    requireSame(
+        "--relays",
+        Math.min(relays, file.nodes().size()),
+        (int) file.nodes().stream().filter(node -> node.roles().contains("relay")).count());
     requireSame("--secure", secure, ClusterFile.keyring(dir.path).exists());
     Path kept = dir.path.resolve("mapping.json");
     if (archive.mapping != null
@@ -179,6 +195,9 @@ final class UpCommand implements Callable<Integer> {
     }
     if (heap != null) {
       cluster.setHeap(heap);
+    }
+    for (var setting : extra.entrySet()) {
+      cluster.set(setting.getKey(), setting.getValue());
     }
     if (faults) {
       cluster.set("faults", "true");

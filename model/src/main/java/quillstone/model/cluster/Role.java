@@ -9,5 +9,7 @@ public enum Role {
   @Tag(1)
   COORDINATOR,
   @Tag(2)
-  CONTROLLER
+  CONTROLLER,
+  @Tag(3)
+  RELAY
 }

@@ -1,7 +1,9 @@
 package quillstone.model.cluster;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -57,7 +59,14 @@ public final class ShardSet implements Iterable<Integer> {
   }
 
   public boolean containsAll(ShardSet other) {
-    return other.minus(this).isEmpty();
+    for (int start = other.next(0); start >= 0; ) {
+      int end = nextAbsent(start);
+      if (end == start) {
+        return false;
+      }
+      start = other.next(end);
+    }
+    return true;
   }
 
   public boolean intersects(ShardSet other) {
@@ -87,15 +96,37 @@ public final class ShardSet implements Iterable<Integer> {
   }
 
   public ShardSet intersect(ShardSet other) {
-    return edited(copy -> copy.and(other.bits));
+    return other.containsAll(this) ? this : edited(copy -> copy.and(other.bits));
   }
 
   public ShardSet minus(ShardSet other) {
-    return intersects(other) ? edited(copy -> copy.andNot(other.bits)) : this;
+    if (!intersects(other)) {
+      return this;
+    }
+    return equals(other) ? EMPTY : edited(copy -> copy.andNot(other.bits));
+  }
+
+  /** Cuts it into this many runs of about equal size, or fewer if it has fewer shards. */
+  public List<ShardSet> cut(int pieces) {
+    int[] shards = stream().toArray();
+    int count = Math.min(pieces, shards.length);
+    return IntStream.range(0, count)
+        .mapToObj(
+            i ->
+                of(
+                    Arrays.copyOfRange(
+                        shards, shards.length * i / count, shards.length * (i + 1) / count)))
+        .toList();
   }
 
   public ShardSet filter(IntPredicate keep) {
-    return of(stream().filter(keep).toArray());
+    var kept = new BitSet();
+    for (int shard = next(0); shard >= 0; shard = next(shard + 1)) {
+      if (keep.test(shard)) {
+        kept.set(shard);
+      }
+    }
+    return new ShardSet(kept);
   }
 
   public IntStream stream() {

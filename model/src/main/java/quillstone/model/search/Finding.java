@@ -64,6 +64,9 @@ public sealed interface Finding {
     }
 
     private static List<Hit> best(List<Hit> a, List<Hit> b, Comparator<Hit> order, int limit) {
+      if (b.isEmpty() && a.size() <= limit) {
+        return a; // As it is for most leaves of a wide cluster.
+      }
       int size = Math.min(limit, a.size() + b.size());
       var merged = new ArrayList<Hit>(size);
       int i = 0;

@@ -16,19 +16,6 @@ public sealed interface Task {
     public Rank(Search search, Statistics statistics, float lowestScore) {
       this(search, statistics, ScoreFloor.of(lowestScore));
     }
-
-    public Rank narrowedTo(int limit, float higherFloor) {
-      var shorter =
-          new Search(
-              search.query(),
-              limit,
-              search.sort(),
-              search.after(),
-              search.countUpTo(),
-              search.facets(),
-              search.fetch());
-      return new Rank(shorter, statistics, floor.max(ScoreFloor.of(higherFloor)));
-    }
   }
 
   /** Counts these terms and their fields, and answers with {@link Finding.Measured}. */

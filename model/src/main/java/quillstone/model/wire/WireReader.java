@@ -3,6 +3,9 @@ package quillstone.model.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link WireWriter} wrote. Bad bytes give a {@link MalformedException}. */
 public final class WireReader {
@@ -11,6 +14,7 @@ public final class WireReader {
 
   private final ByteBuffer buffer;
   private int depth;
+  private @Nullable List<String> strings;
 
   public WireReader(ByteBuffer buffer) {
     this.buffer = buffer;
@@ -61,7 +65,22 @@ public final class WireReader {
   }
 
   public String string() {
-    return new String(bytes(), UTF_8);
+    if (strings == null) {
+      return new String(bytes(), UTF_8);
+    }
+    int start = buffer.position();
+    long earlier = -1 - number();
+    if (earlier >= 0 && earlier < strings.size()) {
+      return strings.get((int) earlier);
+    }
+    buffer.position(start);
+    strings.add(new String(bytes(), UTF_8));
+    return strings.getLast();
+  }
+
+  /** The counterpart of {@link WireWriter#shareStrings}. */
+  public void shareStrings() {
+    strings = new ArrayList<>();
   }
 
   /** Fails unless every byte has been read. */

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A growing buffer of encoded values. */
 public final class WireWriter {
@@ -18,6 +21,7 @@ public final class WireWriter {
   private byte[] bytes = new byte[256];
   private int size;
   private int depth;
+  private @Nullable Map<String, Integer> strings;
 
   /** Writes a number in 1 to 10 bytes, fewer the nearer it is to zero. */
   public void number(long value) {
@@ -38,7 +42,20 @@ public final class WireWriter {
   }
 
   public void string(String value) {
-    bytes(value.getBytes(UTF_8));
+    Integer earlier = strings == null ? null : strings.putIfAbsent(value, strings.size());
+    if (earlier == null) {
+      bytes(value.getBytes(UTF_8));
+    } else {
+      number(-1L - earlier);
+    }
+  }
+
+  /**
+   * From here on, a string that comes again takes a byte or two. The reader must call {@link
+   * WireReader#shareStrings} at the same place.
+   */
+  public void shareStrings() {
+    strings = new HashMap<>();
   }
 
   public byte[] toByteArray() {

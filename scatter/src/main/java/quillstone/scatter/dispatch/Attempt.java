@@ -1,136 +1,54 @@
 package quillstone.scatter.dispatch;
 
+import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.search.ScoreFloor;
 
-/** One errand as its sender sees it. */
+/** Some of a gather's shards, asked of one peer. */
 final class Attempt {
-  /** Why an errand was sent. */
-  enum Reason {
-    FIRST,
-    REROUTE,
-    HEDGE
-  }
+  final Gather gather;
+  ShardSet asked;
 
-  private final long id;
-  private final Gather gather;
-  private final Peer peer;
-  private final Reason reason;
-  private final long sentNanos;
-  private ShardSet pending;
-  private ShardSet declined = ShardSet.EMPTY;
-  private long declinedNanos;
-  private long answeredAfterNanos = -1;
-  private int probes;
-  private boolean lost;
-  private boolean late;
-  private boolean parked;
+  /** The shards that are neither answered nor declined. */
+  ShardSet pending;
 
-  Attempt(long id, Gather gather, Router.Leg leg, Reason reason, long sentNanos) {
-    this.id = id;
+  /** The shards that no other attempt has taken over. */
+  ShardSet unrepeated;
+
+  /** The floor that it was sent with, if above the task's own. */
+  @Nullable ScoreFloor floor;
+
+  /** Whether the peer has finished later work, so that this is not merely in its queue. */
+  boolean overtaken;
+
+  /** Whether the peer has answered some of the shards, so that the others are slow. */
+  boolean partlyAnswered;
+
+  Attempt(Gather gather, ShardSet shards) {
     this.gather = gather;
-    this.peer = leg.peer();
-    this.pending = leg.shards();
-    this.reason = reason;
-    this.sentNanos = sentNanos;
+    asked = shards;
+    pending = shards;
+    unrepeated = shards;
   }
 
-  long id() {
-    return id;
+  /** Takes on the shards of a further copyset, before it is sent. */
+  void widen(ShardSet more) {
+    asked = asked.union(more);
+    pending = asked;
+    unrepeated = asked;
   }
 
-  Gather gather() {
-    return gather;
+  boolean isWanted() {
+    return gather.wants(pending);
   }
 
-  Peer peer() {
-    return peer;
-  }
-
-  boolean isFirst() {
-    return reason == Reason.FIRST;
-  }
-
-  long ageNanos(long nowNanos) {
-    return nowNanos - sentNanos;
-  }
-
-  /** The shards on which the peer has yet to report. Empty once the attempt is closed. */
-  ShardSet pending() {
-    return pending;
-  }
-
-  ShardSet declined() {
-    return declined;
-  }
-
-  long sinceDeclineNanos(long nowNanos) {
-    return nowNanos - declinedNanos;
-  }
-
-  boolean hasAnswered() {
-    return answeredAfterNanos >= 0;
-  }
-
-  /** How long the latest answer took, or -1. */
-  long answeredAfterNanos() {
-    return answeredAfterNanos;
-  }
-
-  /** Once its peer has gone silent the errand may be lost. An answer is still welcome. */
-  boolean isLost() {
-    lost |= peer.health() == Peer.Health.SILENT;
-    return lost;
-  }
-
-  /** Whether it may still be waiting its turn at a live peer. */
+  /** Whether it is still in the peer's queue, as far as is known. */
   boolean isQueued() {
-    return !pending.isEmpty() && !isLost() && !peer.hasReached(id);
+    return !overtaken && !partlyAnswered;
   }
 
-  /** An old attempt that its peer has passed over is costly or slow, and no part of a backlog. */
-  void parkIfPassedOver() {
-    if (!parked && peer.hasReached(id)) {
-      parked = true;
-      peer.attemptParked();
-    }
-  }
-
-  void markLost() {
-    lost = true;
-  }
-
-  /** How often the peer has been asked whether it has the errand. */
-  int probes() {
-    return probes;
-  }
-
-  void probed() {
-    probes++;
-  }
-
-  boolean isLate() {
-    return late;
-  }
-
-  void markLate() {
-    late = true;
-  }
-
-  void answered(ShardSet shards, long nowNanos) {
-    pending = pending.minus(shards);
-    answeredAfterNanos = ageNanos(nowNanos);
-    peer.answered(id);
-  }
-
-  void declined(ShardSet shards, long nowNanos) {
-    pending = pending.minus(shards);
-    declined = declined.union(shards);
-    declinedNanos = nowNanos;
-    peer.declined(shards, nowNanos);
-  }
-
-  void close() {
-    pending = ShardSet.EMPTY;
-    peer.attemptClosed(parked);
+  /** The missing shards that rest on this attempt alone. */
+  ShardSet unbacked() {
+    return unrepeated.intersect(pending).intersect(gather.missing());
   }
 }

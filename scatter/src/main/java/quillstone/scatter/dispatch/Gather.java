@@ -4,94 +4,112 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.StringJoiner;
-import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.Evidence;
+import quillstone.model.runtime.Loop;
 import quillstone.model.search.Finding;
-import quillstone.scatter.message.Parcel;
+import quillstone.model.search.ScoreFloor;
+import quillstone.model.search.Task;
+import quillstone.scatter.message.EncodedTask;
 import quillstone.scatter.message.Part;
 
-/** One task on its way to a set of shards: which are still missing, and who has been asked. */
+/** One task on its way to a set of shards: which are still missing, and who has failed them. */
 public final class Gather {
   /** Hears of a gather's progress, on the dispatcher's loop. */
   public interface Listener {
     /** No two parts share a shard. */
     void found(Part part);
 
-    /** The score below which no further hit can matter, or 0. */
-    float floor();
+    /** The place after which no further hit can matter. */
+    ScoreFloor floor();
 
-    /** Every replica of what is missing is down or has passed it over, so no queue is to blame. */
+    /** No replica of what is missing can be asked now, so no queue is to blame. Called once. */
     void stalled();
 
-    /** Whether the missing shards are still worth waiting for, once it has stalled. */
-    default boolean waitsOn() {
-      return true;
-    }
-
-    /**
-     * Called once, unless the gather is cancelled.
-     *
-     * @param laggards for the log: the shards that were slow and their nodes, or empty
-     */
-    void ended(ShardSet missing, String laggards);
+    /** Called once, unless the gather is cancelled. */
+    void ended();
   }
 
   /** A replica that declined may have caught up after this long, and is asked once more. */
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(30);
 
-  /** What is missing after this long is named in the slow-query log. */
-  private static final long SLOW_NANOS = MILLISECONDS.toNanos(50);
+  private static final int MAX_NAMED_LAGGARDS = 8;
 
-  /** More than one rack in ten, or one copyset of a small cluster, may lag behind the bulk. */
-  private static final double BULK_SHARE = 0.8;
+  /** An attempt that was declined or given up on. */
+  private record Failure(Peer peer, ShardSet shards, boolean declined, long atNanos) {}
 
-  private final Parcel parcel;
-  private final int size;
+  private final EncodedTask task;
   private final Evidence evidence;
   private final long cutoffNanos;
-  private final boolean shortLists;
   private final Listener listener;
-  private final List<Attempt> attempts = new ArrayList<>();
+  private final int size;
+  private final List<Failure> failures = new ArrayList<>(0);
   private ShardSet missing;
-  private long startedNanos;
+  private Loop.Timer cutoff = () -> {};
+  private int firstAttempts;
   private long paceNanos = -1;
-  private long bulkNanos = -1;
-  private String laggards = "";
-  private boolean unplaced;
-  private boolean rejected;
+  private boolean paceSettled;
+  private ShardSet stranded = ShardSet.EMPTY;
+  private long strandedTick;
+  private boolean worthWaiting;
+  private boolean stalled;
   private boolean over;
 
-  /**
-   * Describes a gather.
-   *
-   * @param evidence gathered after the task's query arrived
-   * @param shortLists whether a peer with few of the shards may be asked for few of the hits
-   */
+  /** The evidence must have been gathered after the task's query arrived. */
   public Gather(
-      Parcel parcel,
-      ShardSet shards,
-      Evidence evidence,
-      long cutoffNanos,
-      boolean shortLists,
-      Listener listener) {
-    this.parcel = parcel;
+      EncodedTask task, ShardSet shards, Evidence evidence, long cutoffNanos, Listener listener) {
+    this.task = task;
     this.missing = shards;
     this.size = shards.size();
     this.evidence = evidence;
     this.cutoffNanos = cutoffNanos;
-    this.shortLists = shortLists;
     this.listener = listener;
   }
 
-  Parcel parcel() {
-    return parcel;
+  public ShardSet missing() {
+    return missing;
   }
 
-  int size() {
-    return size;
+  public boolean isOver() {
+    return over;
+  }
+
+  /** Stops waiting for what is missing, and tells the listener. */
+  public void end() {
+    if (!over) {
+      cancel();
+      listener.ended();
+    }
+  }
+
+  /** Stops, and tells nobody. */
+  public void cancel() {
+    over = true;
+    cutoff.cancel();
+  }
+
+  /** For the log: the last shards that had to be asked for again, and where they had been. */
+  public String laggards() {
+    var text = new StringJoiner("; ");
+    failures.reversed().stream()
+        .limit(MAX_NAMED_LAGGARDS)
+        .forEach(failure -> text.add(failure.shards + " on " + failure.peer.node()));
+    return text.toString();
+  }
+
+  void start(Loop loop) {
+    long remainingNanos = remainingNanos(loop.nanos());
+    if (remainingNanos <= 0 || missing.isEmpty()) {
+      end();
+    } else {
+      cutoff = loop.schedule(remainingNanos, this::end);
+    }
+  }
+
+  EncodedTask task() {
+    return task;
   }
 
   Evidence evidence() {
@@ -102,143 +120,109 @@ public final class Gather {
     return cutoffNanos - nowNanos;
   }
 
-  boolean allowsShortLists() {
-    return shortLists;
+  boolean wants(ShardSet shards) {
+    return !over && missing.intersects(shards);
   }
 
-  float floor() {
-    return listener.floor();
+  /** The floor that the task carries. */
+  ScoreFloor ownFloor() {
+    return task.task() instanceof Task.Rank rank ? rank.floor() : ScoreFloor.NONE;
   }
 
-  ShardSet missing() {
-    return missing;
+  /** A floor above the task's own, if the parts so far give one. */
+  @Nullable ScoreFloor raisedFloor() {
+    ScoreFloor floor = listener.floor();
+    return floor.isAbove(ownFloor()) ? floor : null;
   }
 
-  List<Attempt> attempts() {
-    return attempts;
-  }
-
-  boolean isOver() {
-    return over;
-  }
-
-  /** Whether some missing shard may be in nobody's hands. */
-  boolean hasUnplaced() {
-    return unplaced;
-  }
-
-  void setUnplaced(boolean unplaced) {
-    this.unplaced = unplaced;
-  }
-
-  boolean hasPace() {
-    return paceNanos >= 0;
-  }
-
-  /** How long the attempt took that brought the task to a quarter of its shards. */
-  long paceNanos() {
-    return paceNanos;
-  }
-
-  /** How long it took to cover the bulk of its shards, or has taken so far, if it was searched. */
-  OptionalLong bulkNanos(long nowNanos) {
-    return attempts.isEmpty() || rejected
-        ? OptionalLong.empty()
-        : OptionalLong.of(bulkNanos < 0 ? nowNanos - startedNanos : bulkNanos);
-  }
-
-  boolean hasSoleAttempt() {
-    return attempts.size() < 2 || !attempts.get(1).isFirst();
-  }
-
-  void start(long nowNanos) {
-    startedNanos = nowNanos;
+  void noteFirstAttempt() {
+    firstAttempts++;
   }
 
   /**
-   * Counts the part unless one of its shards is counted already. Its hits and counts are merged
-   * across its shards, so none of it can be used then, and the other shards are asked for again.
+   * How long an attempt should take, judging by the others: as long as the one that brought the
+   * task to a quarter of its shards. It is negative while all are still running, as they are for a
+   * costly task, and 0 if there are no others.
    */
-  void offer(Part part, Attempt from, long nowNanos) {
-    if (part.finding() instanceof Finding.Rejected && missing.intersects(part.shards())) {
+  long paceNanos() {
+    return paceNanos < 0 && firstAttempts < 2 ? 0 : paceNanos;
+  }
+
+  /**
+   * Counts the part, unless one of its shards is counted already. Its hits and counts are merged
+   * across its shards, so none of it can be used then.
+   */
+  boolean accept(Part part, long tookNanos) {
+    if (part.finding() instanceof Finding.Rejected) {
       // One rejection rejects the whole task, so no other answer is waited for.
-      listener.found(new Part(missing, part.finding()));
-      missing = ShardSet.EMPTY;
-      rejected = true;
-      return;
+      part = new Part(missing, part.finding());
     }
     if (!missing.containsAll(part.shards())) {
-      unplaced = true;
-      return;
+      return false;
     }
     missing = missing.minus(part.shards());
-    if (paceNanos < 0 && 4 * (size - missing.size()) >= size) {
-      paceNanos = from.answeredAfterNanos();
-    }
-    if (bulkNanos < 0 && missing.size() <= (1 - BULK_SHARE) * size) {
-      bulkNanos = nowNanos - startedNanos;
+    if (!paceSettled) {
+      paceNanos = tookNanos;
+      paceSettled = 4 * (size - missing.size()) >= size;
     }
     listener.found(part);
+    if (missing.isEmpty()) {
+      end();
+    }
+    return true;
   }
 
-  /** The shards that the peer is working on or has just declined, or has declined twice. */
-  ShardSet barredFrom(Peer peer, long nowNanos) {
-    ShardSet barred = refusedForGoodBy(peer);
-    for (Attempt attempt : attempts) {
-      if (attempt.peer().equals(peer)) {
-        barred = attempt.isLost() ? barred : barred.union(attempt.pending());
-        if (attempt.sinceDeclineNanos(nowNanos) < RETRY_NANOS) {
-          barred = barred.union(attempt.declined());
+  void noteFailure(Peer peer, ShardSet shards, boolean declined, long nowNanos) {
+    failures.add(new Failure(peer, shards, declined, nowNanos));
+  }
+
+  /** How often the peer has failed any of these shards. */
+  int failures(Peer peer, ShardSet shards) {
+    int count = 0;
+    for (Failure failure : failures) {
+      count += failure.peer.equals(peer) && failure.shards.intersects(shards) ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Whether the peer has just declined any of these shards, or has done so twice. */
+  boolean isRefusedBy(Peer peer, ShardSet shards, long nowNanos) {
+    boolean once = false;
+    for (Failure failure : failures) {
+      if (failure.declined && failure.peer.equals(peer) && failure.shards.intersects(shards)) {
+        if (once || nowNanos - failure.atNanos < RETRY_NANOS) {
+          return true;
         }
+        once = true;
       }
     }
-    return barred;
+    return false;
   }
 
-  ShardSet refusedForGoodBy(Peer peer) {
-    return twice(peer, Attempt::declined);
+  boolean isRefusedForGoodBy(Peer peer, ShardSet shards, long nowNanos) {
+    return isRefusedBy(peer, shards, nowNanos + RETRY_NANOS);
   }
 
-  /** The shards that the peer has had two chances at. */
-  ShardSet wornOutAt(Peer peer) {
-    return twice(peer, attempt -> attempt.pending().union(attempt.declined()));
-  }
-
-  private ShardSet twice(Peer peer, Function<Attempt, ShardSet> shardsOf) {
-    ShardSet once = ShardSet.EMPTY;
-    ShardSet twice = ShardSet.EMPTY;
-    for (Attempt attempt : attempts) {
-      if (attempt.peer().equals(peer)) {
-        ShardSet shards = shardsOf.apply(attempt);
-        twice = twice.union(once.intersect(shards));
-        once = once.union(shards);
-      }
+  /**
+   * Notes that no replica of these shards can be asked at this tick. Once that holds for all that
+   * is missing, the gather has stalled, and it ends if none of it is worth waiting for.
+   */
+  void strand(ShardSet shards, boolean mayRecover, long tick) {
+    if (tick != strandedTick) {
+      strandedTick = tick;
+      stranded = ShardSet.EMPTY;
+      worthWaiting = false;
     }
-    return twice;
-  }
-
-  void noteLaggards(long nowNanos) {
-    if (laggards.isEmpty() && nowNanos - startedNanos >= SLOW_NANOS) {
-      var text = new StringJoiner("; ").setEmptyValue(missing + " on no node");
-      for (Attempt attempt : attempts) {
-        if (attempt.pending().intersects(missing)) {
-          text.add(attempt.pending().intersect(missing) + " on " + attempt.peer().target().node());
-        }
-      }
-      laggards = text.toString();
+    stranded = stranded.union(shards);
+    worthWaiting |= mayRecover;
+    if (!stranded.containsAll(missing)) {
+      return;
     }
-  }
-
-  /** Returns whether to go on waiting. */
-  boolean stall() {
-    listener.stalled();
-    return listener.waitsOn();
-  }
-
-  void end(boolean wanted) {
-    over = true;
-    if (wanted) {
-      listener.ended(missing, laggards);
+    if (!worthWaiting) {
+      end();
+    } else if (!stalled) {
+      stalled = true;
+      listener.stalled();
     }
   }
 }

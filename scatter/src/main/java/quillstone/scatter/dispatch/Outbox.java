@@ -1,88 +1,89 @@
 package quillstone.scatter.dispatch;
 
-import com.carrotsearch.hppc.LongArrayList;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.Evidence;
-import quillstone.scatter.message.Level;
-import quillstone.scatter.message.Request;
+import quillstone.scatter.message.ShardRequest.Batch;
+import quillstone.scatter.message.ShardRequest.Item;
 
-/** The next request to one target, as it fills. */
+/** What one tick has for one peer. A gather's shards in several copysets become one item. */
 final class Outbox {
-  private final Target target;
-  private final List<Request.Batch> batches = new ArrayList<>();
-  private final LongArrayList cancels = new LongArrayList();
-  private final LongArrayList probes = new LongArrayList();
-  private boolean ping;
-  private boolean booked;
-  private long openedNanos;
-
-  Outbox(Target target) {
-    this.target = target;
+  /**
+   * The content of a request.
+   *
+   * @param attempts in the order of the batches' items
+   */
+  record Load(ShardSet usualShards, List<Batch> batches, List<Attempt> attempts) {
+    static final Load NONE = new Load(ShardSet.EMPTY, List.of(), List.of());
   }
 
-  Target target() {
-    return target;
+  private final ArrayDeque<Attempt> attempts = new ArrayDeque<>();
+  private final Map<Gather, Attempt> latest = new HashMap<>();
+  private int shardCount;
+
+  int shardCount() {
+    return shardCount;
   }
 
   boolean isEmpty() {
-    return !isUrgent() && cancels.isEmpty() && probes.isEmpty();
+    return attempts.isEmpty();
   }
 
-  /** Cancels and probes can wait a little for company. */
-  boolean isUrgent() {
-    return ping || !batches.isEmpty();
-  }
-
-  /** Whether other errands go to it now, so that one more would cost no message. */
-  boolean isLeaving() {
-    return booked || !batches.isEmpty();
-  }
-
-  /** Whether errands are about to be added. */
-  void setBooked(boolean booked) {
-    this.booked = booked;
-  }
-
-  void open(long nowNanos) {
-    openedNanos = nowNanos;
-  }
-
-  long ageNanos(long nowNanos) {
-    return nowNanos - openedNanos;
-  }
-
-  void add(Evidence evidence, Request.Errand errand) {
-    if (batches.isEmpty() || !batches.getLast().evidence().equals(evidence)) {
-      batches.add(new Request.Batch(evidence, new ArrayList<>()));
+  /** An item runs on one thread, so only those with few enough shards are joined. */
+  void add(Gather gather, ShardSet shards, Reason reason, int mostJoined) {
+    shardCount += shards.size();
+    Attempt attempt = latest.get(gather);
+    if (attempt != null && attempt.asked.size() + shards.size() <= mostJoined) {
+      attempt.widen(shards);
+      return;
     }
-    batches.getLast().errands().add(errand);
-  }
-
-  void cancel(long errand) {
-    cancels.add(errand);
-  }
-
-  void probe(long errand) {
-    probes.add(errand);
-  }
-
-  void ping() {
-    ping = true;
-  }
-
-  Request take(Level sender) {
-    var narrowed = new ArrayList<Request.Batch>(batches.size());
-    for (Request.Batch batch : batches) {
-      ShardSet shards = ShardSet.unionOf(batch.errands(), Request.Errand::shards);
-      narrowed.add(new Request.Batch(batch.evidence().about(shards), batch.errands()));
+    attempt = new Attempt(gather, shards);
+    latest.put(gather, attempt);
+    if (reason == Reason.FIRST) {
+      gather.noteFirstAttempt();
+      attempts.addLast(attempt);
+    } else {
+      // Its query is older than the new ones, and their answers will show if it is slow again.
+      attempts.addFirst(attempt);
     }
-    var request = new Request(sender, narrowed, cancels.toArray(), probes.toArray(), ping);
-    batches.clear();
-    cancels.clear();
-    probes.clear();
-    ping = false;
-    return request;
+  }
+
+  Load take(long nowNanos) {
+    if (attempts.isEmpty()) {
+      return Load.NONE;
+    }
+    ShardSet usual = attempts.getLast().asked;
+    var left = new ArrayList<>(attempts);
+    attempts.clear();
+    latest.clear();
+    shardCount = 0;
+    var batches = new ArrayList<Batch>(1);
+    var ordered = new ArrayList<Attempt>(left.size());
+    while (!left.isEmpty()) {
+      // A proof depends only on what the evidence says, so equal evidence can be sent once.
+      Evidence evidence = left.getFirst().gather.evidence();
+      int first = ordered.size();
+      left.removeIf(each -> each.gather.evidence().equals(evidence) && ordered.add(each));
+      List<Attempt> batch = ordered.subList(first, ordered.size());
+      var items = new ArrayList<Item>(batch.size());
+      batch.forEach(attempt -> items.add(item(attempt, usual, nowNanos)));
+      batches.add(new Batch(evidence.about(ShardSet.unionOf(batch, each -> each.asked)), items));
+    }
+    return new Load(usual, batches, ordered);
+  }
+
+  private static Item item(Attempt attempt, ShardSet usual, long nowNanos) {
+    attempt.floor = attempt.gather.raisedFloor();
+    return new Item(
+        attempt.gather.task(),
+        attempt.asked.equals(usual) ? null : attempt.asked,
+        attempt.floor,
+        NANOSECONDS.toMicros(attempt.gather.remainingNanos(nowNanos)));
   }
 }

@@ -2,195 +2,229 @@ package quillstone.scatter.dispatch;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
-import quillstone.scatter.Tuning;
+import quillstone.scatter.message.Level;
 
 /**
- * What one dispatcher knows of one target: whether it is alive, how quick, and what it declines.
+ * A leaf or relay as one asker sees it: what it owes, and whether it is alive. Times are on the
+ * {@link Ticker#awakeNanos} clock.
  */
 final class Peer {
-  /** How sure the dispatcher is that the peer is running. */
-  enum Health {
-    HEARD,
-    /** Another node of its rack went silent, and this one has yet to answer a ping. */
-    SUSPECT,
-    SILENT
-  }
+  /** A peer whose queue is older than this gets no work that another can take, and is probed. */
+  static final long LATE_NANOS = MILLISECONDS.toNanos(15);
 
-  /** A peer that declines again as soon as it is tried is left alone twice as long each time. */
-  private static final Tuning.Span DECLINE_MEMORY =
-      new Tuning.Span(MILLISECONDS.toNanos(500), MILLISECONDS.toNanos(4_000));
+  /** Repeating its work any sooner would spend the budget on noise. */
+  static final long PATIENCE_NANOS = MILLISECONDS.toNanos(38);
 
-  /** An old latency counts half after this long, so that a peer once slow is tried again. */
-  private static final double LATENCY_HALF_LIFE_NANOS = MILLISECONDS.toNanos(300);
+  /** A peer that leaves a probe unanswered for this long is silent. */
+  private static final long SILENCE_NANOS = MILLISECONDS.toNanos(20);
 
-  /** Differences in latency well below this are noise. */
-  private static final double LATENCY_GRAIN_NANOS = MILLISECONDS.toNanos(2);
+  /** Longer than the pauses that a query can hope to outwait. */
+  private static final long GONE_NANOS = MILLISECONDS.toNanos(1_500);
 
-  private final Layout.Source source;
-  private final Outbox outbox;
-  private Health health = Health.HEARD;
-  private int warmthPercent = 100;
-  private int openAttempts;
-  private int parkedAttempts;
-  private boolean owesReply;
-  private long quietSinceNanos;
-  private boolean pinged;
-  private long pingedNanos;
-  private long usedNanos;
-  private long latestAnswered = -1;
-  private double latencyNanos;
-  private long latencyAtNanos;
-  private ShardSet declined = ShardSet.EMPTY;
+  /** A peer that has declined work or sat on it comes last for this long. */
+  private static final long AVOID_NANOS = MILLISECONDS.toNanos(500);
+
+  private static final long MAX_AVOID_NANOS = MILLISECONDS.toNanos(4_000);
+
+  /**
+   * A job that needs this long on average is too long for one thread: the dearest need 20 times.
+   */
+  static final long LONG_JOB_NANOS = MILLISECONDS.toNanos(3);
+
+  private static final long RECENT_NANOS = MILLISECONDS.toNanos(250);
+
+  private final NodeId node;
+  private final Level level;
+  private final Outbox outbox = new Outbox();
+  private final List<Call> calls = new ArrayList<>();
+  private long heardNanos;
+  private long sentNanos;
+  private long probedNanos;
+  private boolean everHeard;
+  private boolean owesCancel;
+
+  // Whether a probe has had no sign of life since, and when the first such was sent.
+  private boolean unanswered;
+  private long unansweredNanos;
+
+  // What it has in its queue, as of the last review.
+  private long queueNanos;
+  private int queuedShards;
+
+  // How long its latest call waited for a first ranking, and when that came.
+  private long timedCall;
+  private long timedNanos;
+  private long waitedNanos;
+
+  private long shardNanos;
+  private boolean sitting;
+  private long satNanos;
   private long declinedNanos;
-  private long declineMemoryNanos;
+  private long declinedForNanos;
 
-  Peer(Layout.Source source, long nowNanos) {
-    this.source = source;
-    this.outbox = new Outbox(source.target());
-    quietSinceNanos = nowNanos;
-    usedNanos = nowNanos;
-    latencyAtNanos = nowNanos;
+  Peer(NodeId node, Level level) {
+    this.node = node;
+    this.level = level;
   }
 
-  Target target() {
-    return source.target();
+  NodeId node() {
+    return node;
   }
 
-  String rack() {
-    return source.rack();
+  Level level() {
+    return level;
   }
 
   Outbox outbox() {
     return outbox;
   }
 
-  Health health() {
-    return health;
+  /** The calls that are still awaited, oldest first. */
+  List<Call> calls() {
+    return calls;
   }
 
-  /** Whether nothing suggests that it has stopped. */
-  boolean isHeard() {
-    return health == Health.HEARD;
-  }
-
-  void setHealth(Health health) {
-    this.health = health;
-  }
-
-  /** Whether the peer should be sending something. */
-  boolean isAwaited() {
-    return owesReply || openAttempts > 0;
-  }
-
-  /** Whether all that it owes is known to take long. */
-  boolean owesOnlyParked() {
-    return !owesReply && openAttempts == parkedAttempts;
-  }
-
-  /** How long it has sent nothing, not counting time before it was awaited. */
-  long quietNanos(long nowNanos) {
-    return nowNanos - quietSinceNanos;
-  }
-
-  boolean isPinged() {
-    return pinged;
-  }
-
-  long sincePingNanos(long nowNanos) {
-    return nowNanos - pingedNanos;
-  }
-
-  long unusedNanos(long nowNanos) {
-    return nowNanos - usedNanos;
-  }
-
-  ShardSet declinedOfLate(long nowNanos) {
-    return nowNanos - declinedNanos < declineMemoryNanos ? declined : ShardSet.EMPTY;
-  }
-
-  /**
-   * The peer's claim to the next batch, in proportion to that of others. Open attempts count most,
-   * because they are known at once. Latency comes late, but also shows what others have sent.
-   */
-  double weight(long nowNanos) {
-    double delay = 1 + expectedNanos(nowNanos) / LATENCY_GRAIN_NANOS;
-    double backlog = 1 + (openAttempts - parkedAttempts) * 100.0 / warmthPercent;
-    return warmthPercent / (delay * delay * backlog * backlog * backlog * backlog);
-  }
-
-  /** How long its next answer is likely to take. */
-  double expectedNanos(long nowNanos) {
-    double remembered = latencyNanos / (1 + (nowNanos - latencyAtNanos) / LATENCY_HALF_LIFE_NANOS);
-    return isAwaited() ? Math.max(remembered, (double) quietNanos(nowNanos)) : remembered;
-  }
-
-  /** Whether an errand sent now would probably take longer than this. */
-  boolean isSlowerThan(long nanos, long nowNanos) {
-    return !owesOnlyParked() && expectedNanos(nowNanos) > nanos;
-  }
-
-  void considered(long nowNanos) {
-    usedNanos = nowNanos;
-  }
-
-  void attemptOpened(long nowNanos) {
-    await(nowNanos);
-    openAttempts++;
-  }
-
-  void attemptParked() {
-    parkedAttempts++;
-  }
-
-  void attemptClosed(boolean parked) {
-    openAttempts--;
-    parkedAttempts -= parked ? 1 : 0;
-  }
-
-  void pingSent(long nowNanos) {
-    await(nowNanos);
-    pinged = true;
-    pingedNanos = nowNanos;
-  }
-
-  void heard(int warmthPercent, long nowNanos) {
-    this.warmthPercent = warmthPercent;
-    health = Health.HEARD;
-    owesReply = false;
-    pinged = false;
-    quietSinceNanos = nowNanos;
-  }
-
-  void answered(long errand) {
-    latestAnswered = Math.max(latestAnswered, errand);
-  }
-
-  /** Whether the peer has answered this errand or a later one. Ids rise, and queues keep order. */
-  boolean hasReached(long errand) {
-    return latestAnswered >= errand;
-  }
-
-  void answeredIn(long nanos, long nowNanos) {
-    boolean outdated = nowNanos - latencyAtNanos > LATENCY_HALF_LIFE_NANOS;
-    latencyNanos += (nanos - latencyNanos) * (outdated ? 1 : 0.25);
-    latencyAtNanos = nowNanos;
-  }
-
-  void declined(ShardSet shards, long nowNanos) {
-    long sinceNanos = nowNanos - declinedNanos;
-    boolean again = declined.intersects(shards) && sinceNanos < 2 * declineMemoryNanos;
-    declined = declinedOfLate(nowNanos).union(shards);
-    if (sinceNanos >= declineMemoryNanos || declineMemoryNanos == 0) {
-      declineMemoryNanos = DECLINE_MEMORY.clamp(again ? 2.0 * declineMemoryNanos : 0);
+  @Nullable Call call(long id) {
+    for (Call call : calls) {
+      if (call.id() == id) {
+        return call;
+      }
     }
-    declinedNanos = nowNanos;
+    return null;
   }
 
-  private void await(long nowNanos) {
-    if (!isAwaited()) {
-      quietSinceNanos = nowNanos;
+  /** How long work waits there, or -1 if it has had none of late. */
+  long delayNanos(long nowNanos) {
+    boolean recent = timedCall != 0 && nowNanos - timedNanos < RECENT_NANOS;
+    return recent ? Math.max(queueNanos, waitedNanos) : queuedShards > 0 ? queueNanos : -1;
+  }
+
+  /** The processor time that it would need to rank so many shards. */
+  long costNanos(int shards) {
+    return shards * shardNanos;
+  }
+
+  /** Puts the shards in its outbox. */
+  void assign(Gather gather, ShardSet shards, Reason reason) {
+    outbox.add(gather, shards, reason, (int) (LONG_JOB_NANOS / Math.max(1, shardNanos)));
+    queuedShards += shards.size();
+  }
+
+  int queuedShards() {
+    return queuedShards;
+  }
+
+  boolean isLate() {
+    return queueNanos > LATE_NANOS;
+  }
+
+  boolean isSuspect() {
+    return unanswered;
+  }
+
+  boolean isSilent(long nowNanos) {
+    return unanswered && nowNanos - unansweredNanos >= SILENCE_NANOS;
+  }
+
+  boolean isGone(long nowNanos) {
+    return unanswered && nowNanos - unansweredNanos >= GONE_NANOS;
+  }
+
+  boolean isAvoided(long nowNanos) {
+    return (sitting && nowNanos - satNanos < AVOID_NANOS) || hasDeclined(nowNanos);
+  }
+
+  private boolean hasDeclined(long nowNanos) {
+    return declinedForNanos > 0 && nowNanos - declinedNanos < declinedForNanos;
+  }
+
+  void heard(long reportedShardNanos, long nowNanos) {
+    shardNanos = reportedShardNanos;
+    heardNanos = nowNanos;
+    everHeard = true;
+    unanswered = false;
+  }
+
+  /** It has finished a ranking of this call, or of one that is no longer awaited. */
+  void finishedWork(@Nullable Call call, long nowNanos) {
+    if (call != null && call.id() > timedCall) {
+      timedCall = call.id();
+      timedNanos = nowNanos;
+      waitedNanos = nowNanos - call.sentNanos();
     }
-    owesReply = true;
+    // Whatever it seemed to sit on was only slow to come.
+    sitting = false;
+  }
+
+  /** A peer that declines again as soon as it is asked again is left alone for twice as long. */
+  void declined(long nowNanos) {
+    if (!hasDeclined(nowNanos)) {
+      boolean again = declinedForNanos > 0 && nowNanos - declinedNanos < 2 * declinedForNanos;
+      declinedForNanos = again ? Math.min(MAX_AVOID_NANOS, 2 * declinedForNanos) : AVOID_NANOS;
+      declinedNanos = nowNanos;
+    }
+  }
+
+  /** It answers probes, but has finished no ranking for so long that one had to be hedged. */
+  void satOnWork(long nowNanos) {
+    sitting = true;
+    satNanos = nowNanos;
+  }
+
+  /** Forgets the calls that nobody waits for, and measures the queue that the others make. */
+  void review(long nowNanos) {
+    queueNanos = 0;
+    queuedShards = 0;
+    for (var each = calls.iterator(); each.hasNext(); ) {
+      Call call = each.next();
+      boolean wanted = false;
+      boolean unfinished = false;
+      for (Attempt attempt : call.attempts()) {
+        unfinished |= !attempt.pending.isEmpty();
+        if (attempt.isWanted()) {
+          wanted = true;
+          if (attempt.isQueued()) {
+            queueNanos = Math.max(queueNanos, nowNanos - call.sentNanos());
+            queuedShards += attempt.asked.size();
+          }
+        }
+      }
+      if (!wanted) {
+        each.remove();
+        owesCancel |= unfinished;
+      }
+    }
+  }
+
+  /** Whether to ask it for a sign of life, and for the calls that never reached it. */
+  boolean needsProbe(long nowNanos) {
+    if (unanswered) {
+      return nowNanos - probedNanos >= PATIENCE_NANOS;
+    }
+    if (calls.isEmpty()) {
+      return !everHeard || (owesCancel && nowNanos - sentNanos >= PATIENCE_NANOS);
+    }
+    long ageNanos = nowNanos - calls.getFirst().sentNanos();
+    return Math.min(ageNanos, nowNanos - heardNanos) >= LATE_NANOS
+        || Math.min(ageNanos, nowNanos - probedNanos) >= PATIENCE_NANOS;
+  }
+
+  /** Notes a request, which cancels every earlier call that is no longer here. */
+  void sent(Call call, boolean probe, long nowNanos) {
+    if (!call.attempts().isEmpty()) {
+      calls.add(call);
+    }
+    sentNanos = nowNanos;
+    owesCancel = false;
+    if (probe) {
+      probedNanos = nowNanos;
+      unansweredNanos = unanswered ? unansweredNanos : nowNanos;
+      unanswered = true;
+    }
   }
 }

@@ -1,9 +1,17 @@
 /**
- * The asking side of a round, which coordinators and relays share.
+ * The asking side of the query path, which coordinators and relays share. It has one rule:
  *
- * <p>A {@link Gather} is one task on its way to a set of shards, and an attempt is the share of it
- * given to one peer. Shards that no live peer is working on are <em>rerouted</em> at once: that
- * moves load. Shards that are merely late are <em>hedged</em>: that adds load, so it draws on a
- * budget. Whichever answer comes first counts, and the others are cancelled.
+ * <blockquote>
+ *
+ * At each tick, send one message to each copyset, to its next replica that is not late. It carries
+ * the new tasks, and whatever has been declined or is overdue elsewhere.
+ *
+ * </blockquote>
+ *
+ * <p>A {@link Gather} is one task on its way to its shards. It waits in each copyset's {@link
+ * ShardQueue} for the {@link Ticker}, and then becomes an {@link Attempt} in a {@link Call} to a
+ * {@link Peer}. An attempt that is overdue puts its shards back in the queue, within that copyset's
+ * {@link HedgeBudget}. A cell and its relays have the shape of a copyset and its replicas, so the
+ * same rule serves both.
  */
 package quillstone.scatter.dispatch;

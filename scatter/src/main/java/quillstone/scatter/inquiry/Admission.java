@@ -15,20 +15,17 @@ import org.jspecify.annotations.Nullable;
  * is overtaken at once, and so sheds nothing.
  *
  * <p>A query may normally expect to need all of its time. That share falls only while queries are
- * slow <i>and</i> the bulk of their shards are. Stragglers, hedges and second rounds make queries
- * slow too, but refusing others would not speed those up.
+ * slow <i>and</i> some copyset has a queue at every replica. Stragglers, hedges, relays and second
+ * rounds make queries slow too, but refusing others would not speed those up.
  */
 final class Admission {
   /** The least share of its time that a query may expect to need, in lasting overload. */
   private static final double MIN_SHARE = 0.2;
 
-  // The share settles where the average query uses this much of its time, and the bulk of a round
-  // takes this long. Either one lower makes it rise.
+  // The share settles where the average query uses this much of its time, and work waits this long
+  // at the busiest copyset. Either one lower makes it rise.
   private static final double USED_TARGET = 0.42;
-  private static final double BULK_TARGET_NANOS = MILLISECONDS.toNanos(45);
-
-  /** Above this it falls whatever the bulk does: a few overloaded nodes hold up every query. */
-  private static final double USED_LIMIT = 0.62;
+  private static final double QUEUE_TARGET_NANOS = MILLISECONDS.toNanos(25);
 
   /** How fast the share falls at twice the targets. A passing stall hardly moves it. */
   private static final double SHARE_PER_NANO = 1.5 / SECONDS.toNanos(1);
@@ -121,10 +118,9 @@ final class Admission {
     return ticket;
   }
 
-  /** Hears how long rounds have lately taken to cover the bulk of their shards. */
-  void observe(long bulkNanos, long nowNanos) {
-    double queueing = Math.min(bulkNanos / BULK_TARGET_NANOS, meanUsed / USED_TARGET);
-    double pressure = Math.max(queueing, meanUsed / USED_LIMIT);
+  /** Hears how long work waits at the busiest copyset. */
+  void observe(long queueNanos, long nowNanos) {
+    double pressure = Math.min(queueNanos / QUEUE_TARGET_NANOS, meanUsed / USED_TARGET);
     double step = SHARE_PER_NANO * Math.min(nowNanos - observedNanos, MAX_STEP_NANOS);
     share = Math.clamp(share + step * (1 - pressure), MIN_SHARE, 1);
     observedNanos = nowNanos;

@@ -8,6 +8,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,7 +64,8 @@ final class Outcomes {
     repeats.increment();
   }
 
-  void answered(Search search, Answer answer, String laggards, long arrivedNanos, long nowNanos) {
+  void answered(
+      Search search, Answer answer, Supplier<String> laggards, long arrivedNanos, long nowNanos) {
     long tookNanos = nowNanos - arrivedNanos;
     latency.record(tookNanos, NANOSECONDS);
     if (!(answer instanceof Answer.Found(_, Coverage coverage, _))) {
@@ -83,7 +85,7 @@ final class Outcomes {
     SLOW_LOG.info(
         "took {} ms, slow shards [{}], missing shards [{}], {} others since the last line: {}",
         NANOSECONDS.toMillis(tookNanos),
-        brief(laggards),
+        brief(laggards.get()),
         brief(missing),
         unlogged,
         brief(RedactedFailure.LOG_USER_TEXT ? search.query() : QueryShape.of(search.query())));

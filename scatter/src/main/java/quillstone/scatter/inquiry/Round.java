@@ -2,50 +2,83 @@ package quillstone.scatter.inquiry;
 
 import java.util.function.Consumer;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.freshness.Evidence;
 import quillstone.model.runtime.Allowance;
+import quillstone.model.runtime.Loop;
 import quillstone.model.search.Finding;
+import quillstone.model.search.ScoreFloor;
 import quillstone.model.search.Task;
 import quillstone.scatter.dispatch.Gather;
+import quillstone.scatter.message.EncodedTask;
 import quillstone.scatter.message.Part;
 
-/** Joins the parts of one gather, and checks the guesses that it was sent with. */
+/** One gather at the coordinator: it joins the parts, and checks the floors that they had. */
 final class Round implements Gather.Listener {
   private final Task task;
   private final Allowance memory;
-  private final Runnable onStall;
+  private final Gather gather;
   private final Consumer<Round> onEnd;
-  private boolean repeatable;
+  private Runnable onPart = () -> {};
+  private Runnable onStall = () -> {};
+  private Once<Round> late = new Once<>(_ -> {});
   private long heldBytes;
   private Part all;
   private Part exact;
-  private String laggards = "";
 
-  Round(Task task, Allowance memory, Runnable onStall, Consumer<Round> onEnd) {
-    this.memory = memory;
+  Round(
+      Task task,
+      ShardSet shards,
+      Evidence evidence,
+      long cutoffNanos,
+      Allowance memory,
+      Consumer<Round> onEnd) {
     this.task = task;
-    this.onStall = onStall;
+    this.memory = memory;
     this.onEnd = onEnd;
+    gather = new Gather(new EncodedTask(task), shards, evidence, cutoffNanos, this);
     all = Part.none(task);
     exact = all;
   }
 
-  /** Notes that a wrong guess will be followed by another round, which needs time of its own. */
-  void allowRepeat() {
-    repeatable = true;
+  Gather gather() {
+    return gather;
   }
 
-  /** The widest result that no guess has spoilt. */
+  void onPart(Runnable action) {
+    onPart = action;
+  }
+
+  void onStall(Runnable action) {
+    onStall = action;
+  }
+
+  /** Runs the action once: when the round stalls, or is still running after this long. */
+  void onLate(Loop loop, long afterNanos, Consumer<Round> action) {
+    late = new Once<>(action);
+    late.orAfter(loop, afterNanos, this);
+  }
+
+  /** Stops it, and tells nobody. */
+  void cancel() {
+    if (!gather.isOver()) {
+      gather.cancel();
+      release();
+    }
+  }
+
+  /** The shards that have answered. */
+  ShardSet answered() {
+    return all.shards();
+  }
+
+  /** The widest result that no floor has spoilt. */
   Part exact() {
     return exact;
   }
 
-  /** Whether shards answered that {@link #exact} lacks, because they were asked for too little. */
-  boolean guessedWrong() {
+  /** Whether shards answered that {@link #exact} lacks, because their floor was too high. */
+  boolean floorWasTooHigh() {
     return !exact.shards().equals(all.shards());
-  }
-
-  String laggards() {
-    return laggards;
   }
 
   @Override
@@ -57,37 +90,36 @@ final class Round implements Gather.Listener {
       }
       heldBytes += bytes;
     }
-    all = all.plus(part, task).withinTextLimit();
-    // Whatever a short list or a floor left out ranks below every hit that is here.
-    boolean mayLackHits =
-        task instanceof Task.Rank rank
-            && (floor() < Math.max(rank.floor().score(), all.floor())
-                || (all.cut() && all.hits().size() < rank.search().limit()));
-    if (!mayLackHits || all.finding() instanceof Finding.Rejected) {
+    all = all.plus(part, task);
+    if (!part.hits().isEmpty()) {
+      all = all.withinTextLimit();
+    }
+    if (all.isExact(task)) {
       exact = all;
     }
+    onPart.run();
   }
 
   /** Invariant: it rests only on parts that are counted, and those are never taken back. */
   @Override
-  public float floor() {
+  public ScoreFloor floor() {
     return all.bar(task);
   }
 
   @Override
   public void stalled() {
     onStall.run();
+    late.accept(this);
   }
 
   @Override
-  public boolean waitsOn() {
-    return !(repeatable && guessedWrong());
-  }
-
-  @Override
-  public void ended(ShardSet missing, String laggards) {
-    this.laggards = laggards;
-    memory.release(heldBytes);
+  public void ended() {
+    release();
     onEnd.accept(this);
+  }
+
+  private void release() {
+    late.cancel();
+    memory.release(heldBytes);
   }
 }

@@ -17,8 +17,6 @@ import quillstone.model.search.ScoredTerms;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
 import quillstone.scatter.dispatch.Dispatcher;
-import quillstone.scatter.dispatch.Gather;
-import quillstone.scatter.message.Parcel;
 
 /** Gives each query of a batch its statistics: from the cache, or from a survey that they share. */
 final class Surveyor {
@@ -28,7 +26,7 @@ final class Surveyor {
   /** A query that would take a survey past this many terms starts another. */
   private static final int MAX_SHARED_TERMS = 256;
 
-  private record Waiter(Inquiry inquiry, Statistics cached, List<Query.Term> lacking) {}
+  private record Waiter(QueryRun query, Statistics cached, List<Query.Term> lacking) {}
 
   /** One measurement, for queries that have about as much time as each other. */
   private static final class Survey {
@@ -62,28 +60,26 @@ final class Surveyor {
   }
 
   /** Starts each query's ranking, now or once its terms are measured. */
-  void prepare(List<Inquiry> batch, Evidence evidence) {
+  void prepare(List<QueryRun> batch, Evidence evidence) {
     long nowNanos = loop.nanos();
-    ShardSet all = ShardSet.range(0, dispatcher.shardCount());
+    ShardSet all = dispatcher.allShards();
     var surveys = new ArrayList<Survey>();
     var ready = new ArrayList<Waiter>();
-    for (Inquiry inquiry : batch) {
-      Statistics given = inquiry.search().statistics();
+    for (QueryRun query : batch) {
+      Statistics given = query.search().statistics();
       if (given != null) {
-        ready.add(new Waiter(inquiry, given, List.of()));
+        ready.add(new Waiter(query, given, List.of()));
         continue;
       }
-      Set<Query.Term> terms = ScoredTerms.of(inquiry.search());
+      Set<Query.Term> terms = ScoredTerms.of(query.search());
       var toMeasure = new LinkedHashSet<Query.Term>();
       Statistics known =
-          inquiry.wantsFreshStatistics()
-              ? Statistics.NONE
-              : cache.lookUp(terms, toMeasure, nowNanos);
+          query.wantsFreshStatistics() ? Statistics.NONE : cache.lookUp(terms, toMeasure, nowNanos);
       terms.removeAll(known.documentFrequencies().keySet());
       toMeasure.addAll(terms);
-      var waiter = new Waiter(inquiry, known, List.copyOf(terms));
+      var waiter = new Waiter(query, known, List.copyOf(terms));
       if (!toMeasure.isEmpty()) {
-        Survey survey = surveyFor(surveys, toMeasure.size(), inquiry.deadlineNanos() - nowNanos);
+        Survey survey = surveyFor(surveys, toMeasure.size(), query.deadlineNanos() - nowNanos);
         survey.terms.addAll(toMeasure);
         if (!terms.isEmpty()) {
           survey.waiters.add(waiter);
@@ -97,7 +93,7 @@ final class Surveyor {
     surveyed.increment(batch.size() - ready.size());
     // Surveys go first, since their queries have another round to come.
     surveys.forEach(survey -> start(survey, all, evidence, nowNanos));
-    ready.forEach(waiter -> waiter.inquiry.rank(waiter.cached, all, evidence));
+    ready.forEach(waiter -> waiter.query.rank(waiter.cached, all, evidence));
   }
 
   private static Survey surveyFor(List<Survey> surveys, int terms, long remainingNanos) {
@@ -116,8 +112,10 @@ final class Surveyor {
     var round =
         new Round(
             task,
+            all,
+            evidence,
+            nowNanos + (long) (survey.remainingNanos * SURVEY_SHARE),
             memory,
-            () -> survey.waiters.forEach(waiter -> waiter.inquiry.stall()),
             ended -> {
               if (ended.exact().finding() instanceof Finding.Measured(Statistics statistics)
                   && ended.exact().shards().equals(all)) {
@@ -125,10 +123,8 @@ final class Surveyor {
               }
               survey.waiters.forEach(waiter -> resume(waiter, ended, evidence));
             });
-    long cutoffNanos = nowNanos + (long) (survey.remainingNanos * SURVEY_SHARE);
-    dispatcher
-        .departures()
-        .add(new Gather(new Parcel(task), all, evidence, cutoffNanos, false, round));
+    round.onStall(() -> survey.waiters.forEach(waiter -> waiter.query.stall()));
+    dispatcher.submit(round.gather());
   }
 
   /**
@@ -137,14 +133,14 @@ final class Surveyor {
    */
   private void resume(Waiter waiter, Round survey, Evidence evidence) {
     ShardSet covered = survey.exact().shards();
-    waiter.inquiry.noteLaggards(survey);
+    waiter.query.tookPartIn(survey);
     switch (survey.exact().finding()) {
       case Finding.Measured(Statistics measured) -> {
         // Scaled up to the whole collection, a partial survey fits beside cached numbers.
-        double scale = (double) dispatcher.shardCount() / Math.max(1, covered.size());
-        waiter.inquiry.rank(complete(waiter, measured, scale), covered, evidence);
+        double scale = (double) dispatcher.allShards().size() / Math.max(1, covered.size());
+        waiter.query.rank(complete(waiter, measured, scale), covered, evidence);
       }
-      case Finding.Rejected rejection -> waiter.inquiry.reject(rejection);
+      case Finding.Rejected rejection -> waiter.query.reject(rejection);
       case Finding.Ranked _ -> throw new IllegalStateException("a survey was ranked");
     }
   }

@@ -21,14 +21,13 @@ final class TextPolicy {
 
   private final LinkedHashMap<Fetch, Double> bytesPerHit = new LinkedHashMap<>(16, 0.75f, true);
 
-  boolean needsOwnRound(Search search, int leaves) {
+  /** Decides for a ranking in which the leaves together may send this many hits. */
+  boolean needsOwnRound(Search search, double hitsSent) {
     Fetch fetch = search.fetch();
     double bytes =
         (fetch.source() ? bytesPerHit.getOrDefault(fetch, UNKNOWN_BYTES) : 0)
             + fetch.highlights().size() * HIGHLIGHT_BYTES;
-    // With short lists, the leaves together send about this many hits more than are needed.
-    double losers = (leaves - 1) * (4 + 4 * Math.sqrt((double) search.limit() / leaves));
-    return search.limit() > 0 && losers * bytes > ROUND_BYTES;
+    return (hitsSent - search.limit()) * bytes > ROUND_BYTES;
   }
 
   void learn(Fetch fetch, Finding.Ranked ranked) {

@@ -13,16 +13,16 @@ public enum Level {
   @Tag(2)
   LEAF;
 
-  private static final Codec<Request> REQUEST = Codec.of(Request.class);
-  private static final Codec<Reply> REPLY = Codec.of(Reply.class);
+  private static final Codec<ShardRequest> REQUEST = Codec.of(ShardRequest.class);
+  private static final Codec<ShardReply> REPLY = Codec.of(ShardReply.class);
 
   /** How requests reach this level: protocol 40 for a leaf, 41 for a relay. */
-  public Protocol<Request> requests() {
+  public Protocol<ShardRequest> requests() {
     return new Protocol<>(this == LEAF ? 40 : 41, Protocol.Traffic.SEARCH, REQUEST);
   }
 
   /** How replies reach this level: protocol 42 for a coordinator, 43 for a relay. */
-  public Protocol<Reply> replies() {
+  public Protocol<ShardReply> replies() {
     return new Protocol<>(this == COORDINATOR ? 42 : 43, Protocol.Traffic.SEARCH, REPLY);
   }
 }

@@ -1,25 +1,22 @@
 package quillstone.scatter.message;
 
-import java.util.Collections;
 import java.util.List;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Hit;
-import quillstone.model.search.HitOrder;
+import quillstone.model.search.ScoreFloor;
 import quillstone.model.search.Task;
 
 /**
  * What one task found in exactly these shards.
  *
- * @param cut whether the hits stop at a short list's end. They are then the very best of these
- *     shards, but nothing is known of what follows the last.
- * @param floor hits that score below this may be left out, because another part had enough above
- *     it. That part may never be counted, so the coordinator checks.
+ * @param floor the hits after it may be left out. It was a guess, or came from another part that
+ *     may never be counted, so the coordinator checks {@link #isExact}.
  */
-public record Part(ShardSet shards, Finding finding, boolean cut, float floor) {
-  /** A part that leaves out nothing that its task asked for. */
+public record Part(ShardSet shards, Finding finding, ScoreFloor floor) {
+  /** A part that leaves nothing out. */
   public Part(ShardSet shards, Finding finding) {
-    this(shards, finding, false, 0);
+    this(shards, finding, ScoreFloor.NONE);
   }
 
   /** The part that covers no shard. */
@@ -31,15 +28,20 @@ public record Part(ShardSet shards, Finding finding, boolean cut, float floor) {
     return finding instanceof Finding.Ranked ranked ? ranked.hits() : List.of();
   }
 
-  /** The score that a further hit must reach to get into this part's list, or 0. */
-  public float bar(Task task) {
+  /** The floor that a further hit must reach to get into this part's list. */
+  public ScoreFloor bar(Task task) {
     List<Hit> hits = hits();
     return task instanceof Task.Rank rank
             && rank.search().sort().isEmpty()
             && !hits.isEmpty()
             && hits.size() == rank.search().limit()
-        ? hits.getLast().score()
-        : 0;
+        ? ScoreFloor.at(hits.getLast())
+        : ScoreFloor.NONE;
+  }
+
+  /** Whether all that the floor left out ranks below a full list of hits. */
+  public boolean isExact(Task task) {
+    return !floor.isAbove(bar(task)) || finding instanceof Finding.Rejected;
   }
 
   /** Joins two parts of one task. */
@@ -52,22 +54,10 @@ public record Part(ShardSet shards, Finding finding, boolean cut, float floor) {
     if (shards.isEmpty()) {
       return other;
     }
-    var joined =
-        new Part(
-            shards.union(other.shards),
-            Finding.merge(task, finding, other.finding),
-            false,
-            Math.max(floor, other.floor));
-    return task instanceof Task.Rank rank
-        ? joined.knownAfter(this, rank).knownAfter(other, rank)
-        : joined;
-  }
-
-  /** Keeps at most this many hits. A length of 0 keeps all. */
-  public Part shortenedTo(int length) {
-    return length > 0 && finding instanceof Finding.Ranked ranked && hits().size() >= length
-        ? new Part(shards, ranked.withHits(hits().subList(0, length)), true, floor)
-        : this;
+    return new Part(
+        shards.union(other.shards),
+        Finding.merge(task, finding, other.finding),
+        floor.max(other.floor));
   }
 
   /** This part, or a rejection if it carries too much text. */
@@ -75,15 +65,5 @@ public record Part(ShardSet shards, Finding finding, boolean cut, float floor) {
     return finding.textBytes() <= Finding.MAX_TEXT_BYTES
         ? this
         : new Part(shards, Finding.Rejected.TOO_MUCH_TEXT);
-  }
-
-  /** Drops the hits that an unseen hit of a cut list could beat. */
-  private Part knownAfter(Part source, Task.Rank rank) {
-    if (!source.cut) {
-      return this;
-    }
-    var order = new HitOrder(rank.search().sort());
-    int last = Collections.binarySearch(hits(), source.hits().getLast(), order);
-    return shortenedTo(last >= 0 ? last + 1 : hits().size());
   }
 }

@@ -1,6 +1,6 @@
 /**
- * What passes between the levels of the query path. A {@link Request} carries errands down, each
- * one task on some shards. A {@link Reply} carries {@link Part}s up, each exact for the shards that
- * it names, and a {@link Tally} joins parts that share no shard.
+ * What passes between the levels of the query path. A {@link ShardRequest} carries items down, each
+ * one task on some shards. A {@link ShardReply} carries results up, each a {@link Part} that is
+ * merged over exactly the shards that it names.
  */
 package quillstone.scatter.message;

@@ -6,7 +6,7 @@ import static quillstone.testkit.world.Delay.SECONDS;
 import java.util.HashMap;
 import org.junit.jupiter.api.Test;
 import quillstone.model.cluster.NodeId;
-import quillstone.scatter.message.Request;
+import quillstone.scatter.message.ShardRequest;
 
 class BalanceTest {
   @Test
@@ -18,10 +18,10 @@ class BalanceTest {
         .fabric()
         .watch(
             envelope -> {
-              if (envelope.message() instanceof Request request) {
+              if (envelope.message() instanceof ShardRequest request) {
                 request
                     .batches()
-                    .forEach(b -> errands.merge(envelope.to(), b.errands().size(), Integer::sum));
+                    .forEach(b -> errands.merge(envelope.to(), b.items().size(), Integer::sum));
               }
             });
     var _ = new Clients(cluster, 300);

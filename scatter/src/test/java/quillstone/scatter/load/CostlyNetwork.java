@@ -7,8 +7,8 @@ import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 import quillstone.model.runtime.Protocol;
-import quillstone.scatter.message.Reply;
-import quillstone.scatter.message.Request;
+import quillstone.scatter.message.ShardReply;
+import quillstone.scatter.message.ShardRequest;
 
 /** A node's network, on which one thread pays for each message sent and received, in turn. */
 final class CostlyNetwork implements Network {
@@ -64,12 +64,12 @@ final class CostlyNetwork implements Network {
   }
 
   private static int items(Object message) {
-    if (message instanceof Reply reply) {
-      return reply.pieces().size();
+    if (message instanceof ShardReply reply) {
+      return reply.results().size();
     }
     int errands = 0;
-    for (Request.Batch batch : ((Request) message).batches()) {
-      errands += batch.errands().size();
+    for (ShardRequest.Batch batch : ((ShardRequest) message).batches()) {
+      errands += batch.items().size();
     }
     return errands;
   }

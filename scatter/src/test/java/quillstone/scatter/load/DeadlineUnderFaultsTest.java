@@ -5,16 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import quillstone.scatter.Tuning;
 
 /** Simulated time only: the outcome does not depend on the machine that runs it. */
 class DeadlineUnderFaultsTest {
   private static final long SEED = 1;
   private static final Shape FLAT = Shape.of(12, 20);
   private static final double FLAT_GOODPUT = Trial.goodput(FLAT, 2, SEED);
-  private static final Shape RELAYED = Shape.of(48, 160).with(Tuning.DEFAULT.withRelayAbove(0));
+  private static final Shape RELAYED = Shape.of(48, 160).withRelays(true);
   private static final double RELAYED_GOODPUT = Trial.goodput(RELAYED, 2, SEED);
-  private static final Shape CHEAP = Shape.of(48, 50).with(Tuning.DEFAULT.withRelayAbove(0));
+  private static final Shape CHEAP = Shape.of(48, 50).withRelays(true);
   private static final double CHEAP_GOODPUT = Trial.goodput(CHEAP, 2, SEED);
 
   @ParameterizedTest

@@ -6,11 +6,12 @@ import static quillstone.testkit.world.Delay.SECONDS;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import quillstone.scatter.Tuning;
+import quillstone.scatter.ScatterSettings;
 
 /** On small shards a message costs more than a search, so hedges must share their messages. */
 class HedgeCostTest {
-  private static final Shape SMALL_SHARDS = new Shape(15, 10, 15, 4, 300, 2, Tuning.DEFAULT);
+  private static final Shape SMALL_SHARDS =
+      new Shape(15, 10, 15, 4, 300, 2, false, ScatterSettings.DEFAULT);
 
   @Test
   void slowShardsAddLessThanHalfToTheMessages() {
@@ -28,7 +29,8 @@ class HedgeCostTest {
 
   /** Under slow shards, while one of six nodes stalls in every 50 ms. */
   private static long medianNanos(long stallNanos) {
-    var cluster = new ModelCluster(new Shape(6, 3, 6, 2, 300, 1, Tuning.DEFAULT), 1);
+    var cluster =
+        new ModelCluster(new Shape(6, 3, 6, 2, 300, 1, false, ScatterSettings.DEFAULT), 1);
     var clients = new Clients(cluster, 3_000);
     var nodes = List.copyOf(cluster.dataNodes.keySet());
     cluster.dataNodes.values().forEach(node -> node.setSlowShare(0.01));

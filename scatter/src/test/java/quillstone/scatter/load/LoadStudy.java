@@ -1,33 +1,23 @@
 package quillstone.scatter.load;
 
-import static quillstone.testkit.world.Delay.MICROS;
 import static quillstone.testkit.world.Delay.MILLIS;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
-import quillstone.scatter.Tuning;
-import quillstone.scatter.Tuning.Hedging;
-import quillstone.scatter.Tuning.Routing;
-import quillstone.scatter.Tuning.Span;
+import quillstone.scatter.ScatterSettings;
 
 /**
  * Prints tables of simulated runs. It is no part of the build: docs/performance-faults.md gives the
  * command, and the properties that it takes.
  */
 class LoadStudy {
-  private static final long NEVER_NANOS = Long.MAX_VALUE / 4;
-
   private final long seed = Long.getLong("seed", 1);
   private final Shape shape =
       Shape.of(Integer.getInteger("nodes", 999), Long.getLong("shardMicros", 25))
           .withRacks(Integer.getInteger("racks", 10))
-          .with(
-              Tuning.DEFAULT.withRelayAbove(
-                  Integer.getInteger("relayAbove", Tuning.DEFAULT.relayAbove())));
+          .withRelays(Boolean.getBoolean("relays"));
 
   /** Tells the runs of a long study to take less than their standard time. */
   private final int maxSeconds = Integer.getInteger("seconds", Integer.MAX_VALUE);
@@ -48,32 +38,25 @@ class LoadStudy {
   }
 
   @Test
-  void hedging() {
-    var policies = new LinkedHashMap<String, Tuning>();
-    policies.put("no hedging", blind(new Hedging(0, fixed(NEVER_NANOS), false)));
-    policies.put("fixed 10 ms", blind(new Hedging(1e9, fixed(10 * MILLIS), false)));
-    policies.put("fixed 50 ms", blind(new Hedging(1e9, fixed(50 * MILLIS), false)));
-    policies.put("budget alone", blind(Tuning.DEFAULT.hedging()));
-    policies.put("default", Tuning.DEFAULT);
-    compare(policies, List.of(Scenario.SLOW_SHARDS, Scenario.RACK), Trial.LOAD);
-  }
-
-  @Test
   void relays() {
-    var policies = new LinkedHashMap<String, Tuning>();
-    policies.put("flat", Tuning.DEFAULT.withRelayAbove(Integer.MAX_VALUE));
-    policies.put("relays", Tuning.DEFAULT.withRelayAbove(0));
-    compare(policies, List.of(Scenario.NONE), 0.1, Trial.LOAD, 1);
+    for (double load : List.of(0.1, Trial.LOAD, 1.0)) {
+      add("flat", shape.withRelays(false), Scenario.NONE, load);
+      add("relays", shape.withRelays(true), Scenario.NONE, load);
+    }
+    print();
   }
 
   @Test
-  void windows() {
-    var policies = new LinkedHashMap<String, Tuning>();
-    for (long micros : List.of(0, 1_000, 3_000, 10_000, 30_000)) {
-      policies.put(micros / 1_000 + " ms", windowed(fixed(micros * MICROS)));
+  void ticks() {
+    ScatterSettings usual = ScatterSettings.DEFAULT;
+    for (double load : List.of(Trial.LOAD, 1.0)) {
+      for (long millis : List.of(0, 1, 3, 10, 30)) {
+        var settings =
+            new ScatterSettings(millis * MILLIS, usual.cellLeaves(), usual.pilotLeaves());
+        add(millis == 0 ? "automatic" : millis + " ms", shape.with(settings), Scenario.NONE, load);
+      }
     }
-    policies.put("default", Tuning.DEFAULT);
-    compare(policies, List.of(Scenario.NONE), Trial.LOAD, 1);
+    print();
   }
 
   @Test
@@ -85,26 +68,6 @@ class LoadStudy {
             shape.withCopysetsPerNode(copysets),
             scenario,
             Trial.LOAD);
-      }
-    }
-    print();
-  }
-
-  /** Routes with no regard to silence or load. */
-  private static Tuning blind(Hedging hedging) {
-    Tuning usual = Tuning.DEFAULT;
-    return new Tuning(usual.window(), hedging, new Routing(NEVER_NANOS, false), usual.relayAbove());
-  }
-
-  private static Tuning windowed(Tuning.Span window) {
-    Tuning usual = Tuning.DEFAULT;
-    return new Tuning(window, usual.hedging(), usual.routing(), usual.relayAbove());
-  }
-
-  private void compare(Map<String, Tuning> policies, List<Scenario> scenarios, double... loads) {
-    for (Scenario scenario : scenarios) {
-      for (double load : loads) {
-        policies.forEach((name, tuning) -> add(name, shape.with(tuning), scenario, load));
       }
     }
     print();
@@ -125,9 +88,5 @@ class LoadStudy {
     System.out.printf(
         "%d nodes, goodput %.0f%n| fault | policy %s%n", shape.nodes(), goodput, Trial.HEADER);
     rows.parallelStream().map(Supplier::get).forEachOrdered(System.out::println);
-  }
-
-  private static Span fixed(long nanos) {
-    return new Span(nanos, nanos);
   }
 }

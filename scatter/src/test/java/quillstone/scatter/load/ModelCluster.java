@@ -74,7 +74,7 @@ final class ModelCluster {
     dataNodes.put(id, node);
     networks.add(network);
     SearchLeaf.start(boot.loop(), network, node, node, meters);
-    SearchRelay.start(boot.loop(), network, () -> map, shape.tuning(), meters);
+    SearchRelay.start(boot.loop(), network, () -> map, shape.settings(), meters);
   }
 
   private void startCoordinator(NodeId id, Boot boot) {
@@ -89,6 +89,6 @@ final class ModelCluster {
     coordinators.put(
         id,
         SearchCoordinator.start(
-            boot.loop(), network, () -> map, oneRoundTrip, shape.tuning(), meters));
+            boot.loop(), network, () -> map, oneRoundTrip, shape.settings(), meters));
   }
 }

@@ -7,7 +7,7 @@ import quillstone.model.cluster.ShardMap;
 import quillstone.model.schema.Archive;
 import quillstone.model.schema.Mapping;
 import quillstone.scatter.Maps;
-import quillstone.scatter.Tuning;
+import quillstone.scatter.ScatterSettings;
 
 /**
  * A cluster to simulate. It always has 1,000 shards of 3 replicas.
@@ -21,7 +21,8 @@ record Shape(
     int cores,
     long shardNanos,
     int copysetsPerNode,
-    Tuning tuning) {
+    boolean relayed,
+    ScatterSettings settings) {
   static final int SHARDS = 1_000;
 
   /** Two cores a node, and ten racks once there are enough nodes. */
@@ -34,26 +35,35 @@ record Shape(
         2,
         shardMicros * MICROS,
         Founding.AUTOMATIC,
-        Tuning.DEFAULT);
+        false,
+        ScatterSettings.DEFAULT);
   }
 
-  Shape with(Tuning other) {
-    return new Shape(nodes, racks, coordinators, cores, shardNanos, copysetsPerNode, other);
+  Shape with(ScatterSettings other) {
+    return new Shape(
+        nodes, racks, coordinators, cores, shardNanos, copysetsPerNode, relayed, other);
+  }
+
+  /** Every data node is a relay too, or none is. */
+  Shape withRelays(boolean on) {
+    return new Shape(nodes, racks, coordinators, cores, shardNanos, copysetsPerNode, on, settings);
   }
 
   Shape withCopysetsPerNode(int count) {
-    return new Shape(nodes, racks, coordinators, cores, shardNanos, count, tuning);
+    return new Shape(nodes, racks, coordinators, cores, shardNanos, count, relayed, settings);
   }
 
   Shape withRacks(int count) {
-    return new Shape(nodes, count, coordinators, cores, shardNanos, copysetsPerNode, tuning);
+    return new Shape(
+        nodes, count, coordinators, cores, shardNanos, copysetsPerNode, relayed, settings);
   }
 
   ShardMap map() {
     var founding =
         new Founding(
             new Archive("archive", SHARDS, Mapping.DEFAULT), nodes, copysetsPerNode, false);
-    return Maps.of(nodes, racks, coordinators, SHARDS, founding.copysetsPerNode());
+    return Maps.of(
+        nodes, racks, coordinators, SHARDS, founding.copysetsPerNode(), Maps.dataRoles(relayed));
   }
 
   /** Queries a second if the processors did nothing but search shards. */

@@ -10,7 +10,7 @@ import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.replication.ReplicationSettings;
-import quillstone.scatter.Tuning;
+import quillstone.scatter.ScatterSettings;
 import quillstone.simulation.Dice;
 
 /**
@@ -24,7 +24,7 @@ public record Shape(
     int shards,
     ReplicationSettings replication,
     ControlSettings control,
-    Tuning tuning) {
+    ScatterSettings scatter) {
 
   /** The fewest data nodes over which a search guesses its floor. */
   private static final int WIDE_NODES = 60;
@@ -37,7 +37,7 @@ public record Shape(
         shards,
         ReplicationSettings.DEFAULT,
         ControlSettings.DEFAULT,
-        Tuning.DEFAULT);
+        ScatterSettings.DEFAULT);
   }
 
   /**
@@ -49,33 +49,34 @@ public record Shape(
   public static Shape random(Dice dice, boolean mustKeepUp) {
     int dataNodes = dice.oneOf(3, 3, 3, 4, 4, 4, 5, 6);
     return new Shape(
-        members(dataNodes, dice.oneIn(4)),
-        dice.oneOf(3, dataNodes),
-        dice.oneOf(1, 1, 1, 2, 2, 3, 6),
-        new ReplicationSettings(
-            /* batchBytes= */ dice.oneOf(50, 1 << 20),
-            /* pageSize= */ mustKeepUp ? 2048 : dice.oneOf(1, 2, 2048),
-            /* lingerNanos= */ dice.oneOf(0L, 4 * MILLIS),
-            /* graceNanos= */ dice.oneOf(0L, 2 * MILLIS, 12 * MILLIS),
-            /* coordinatorBytes= */ dice.oneIn(20) ? 2_000 : 1L << 28,
-            /* windowBytes= */ dataNodes == 4 ? 1_000 : 1 << 20,
-            /* evidenceNanos= */ dice.oneOf(2 * MILLIS, 25 * MILLIS),
-            /* clockSlots= */ dice.oneOf(1, 16),
-            /* intakeBytes= */ dice.oneIn(20) ? 500 : 1L << 25,
-            /* recentChanges= */ dice.oneOf(1, 4, 64),
-            /* historyBytes= */ mustKeepUp ? 1L << 26 : dice.oneOf(200L, 2_000L, 1L << 26),
-            /* checkpointBytes= */ dice.oneOf(200L, 1_000L, 1L << 28),
-            /* checkpointNanos= */ dice.oneOf(100 * MILLIS, 60 * SECONDS),
-            /* followNanos= */ dice.oneOf(20 * MILLIS, 100 * MILLIS, 500 * MILLIS),
-            /* reportNanos= */ dice.oneOf(100 * MILLIS, 2 * SECONDS),
-            /* moveBytesPerSecond= */ dice.oneOf(5_000L, 1L << 25)),
-        new ControlSettings(
-            /* heartbeatNanos= */ dice.oneOf(100 * MILLIS, 250 * MILLIS),
-            /* retryNanos= */ dice.oneOf(30 * MILLIS, 100 * MILLIS),
-            /* silenceNanos= */ 600 * MILLIS,
-            /* repairAfterNanos= */ dice.oneOf(600 * MILLIS, 600 * SECONDS),
-            /* shardsPerMove= */ dice.oneOf(1, 32)),
-        Tuning.DEFAULT.withRelayAbove(dice.oneIn(4) ? 1 : Tuning.DEFAULT.relayAbove()));
+            members(dataNodes, dice.oneIn(4)),
+            dice.oneOf(3, dataNodes),
+            dice.oneOf(1, 1, 1, 2, 2, 3, 6),
+            new ReplicationSettings(
+                /* batchBytes= */ dice.oneOf(50, 1 << 20),
+                /* pageSize= */ mustKeepUp ? 2048 : dice.oneOf(1, 2, 2048),
+                /* lingerNanos= */ dice.oneOf(0L, 4 * MILLIS),
+                /* graceNanos= */ dice.oneOf(0L, 2 * MILLIS, 12 * MILLIS),
+                /* coordinatorBytes= */ dice.oneIn(20) ? 2_000 : 1L << 28,
+                /* windowBytes= */ dataNodes == 4 ? 1_000 : 1 << 20,
+                /* evidenceNanos= */ dice.oneOf(2 * MILLIS, 25 * MILLIS),
+                /* clockSlots= */ dice.oneOf(1, 16),
+                /* intakeBytes= */ dice.oneIn(20) ? 500 : 1L << 25,
+                /* recentChanges= */ dice.oneOf(1, 4, 64),
+                /* historyBytes= */ mustKeepUp ? 1L << 26 : dice.oneOf(200L, 2_000L, 1L << 26),
+                /* checkpointBytes= */ dice.oneOf(200L, 1_000L, 1L << 28),
+                /* checkpointNanos= */ dice.oneOf(100 * MILLIS, 60 * SECONDS),
+                /* followNanos= */ dice.oneOf(20 * MILLIS, 100 * MILLIS, 500 * MILLIS),
+                /* reportNanos= */ dice.oneOf(100 * MILLIS, 2 * SECONDS),
+                /* moveBytesPerSecond= */ dice.oneOf(5_000L, 1L << 25)),
+            new ControlSettings(
+                /* heartbeatNanos= */ dice.oneOf(100 * MILLIS, 250 * MILLIS),
+                /* retryNanos= */ dice.oneOf(30 * MILLIS, 100 * MILLIS),
+                /* silenceNanos= */ 600 * MILLIS,
+                /* repairAfterNanos= */ dice.oneOf(600 * MILLIS, 600 * SECONDS),
+                /* shardsPerMove= */ dice.oneOf(1, 32)),
+            ScatterSettings.DEFAULT)
+        .withRelaysIf(dice.oneIn(4), 1);
   }
 
   /** The same limits over many nodes, each with one replica or three. */
@@ -84,14 +85,26 @@ public record Shape(
     for (int i = 0; i < WIDE_NODES; i++) {
       all.add(member("n" + i, Role.DATA));
     }
-    int relayAbove = dice.oneOf(1, Tuning.DEFAULT.relayAbove());
-    return new Shape(
-        all,
-        WIDE_NODES,
-        dice.oneOf(20, 60),
-        replication,
-        control,
-        tuning.withRelayAbove(relayAbove));
+    boolean relayed = dice.oneOf(true, false);
+    return new Shape(all, WIDE_NODES, dice.oneOf(20, 60), replication, control, scatter)
+        .withRelaysIf(relayed, 5);
+  }
+
+  /** Makes every data node a relay too, with cells of this many leaves. */
+  private Shape withRelaysIf(boolean relayed, int cellLeaves) {
+    if (!relayed) {
+      return this;
+    }
+    var all = new ArrayList<Member>();
+    for (Member member : members) {
+      var roles = new ArrayList<>(member.roles());
+      if (member.has(Role.DATA)) {
+        roles.add(Role.RELAY);
+      }
+      all.add(member(member.id().name(), roles.toArray(Role[]::new)));
+    }
+    var cells = new ScatterSettings(scatter.tickNanos(), cellLeaves, scatter.pilotLeaves());
+    return new Shape(all, founders, shards, replication, control, cells);
   }
 
   public List<NodeId> withRole(Role role) {
@@ -108,7 +121,10 @@ public record Shape(
     }
     for (int i = 0; i < dataNodes; i++) {
       String name = Character.toString('a' + i);
-      members.add(mixedRoles && i < 3 ? member(name, Role.values()) : member(name, Role.DATA));
+      members.add(
+          mixedRoles && i < 3
+              ? member(name, Role.DATA, Role.COORDINATOR, Role.CONTROLLER)
+              : member(name, Role.DATA));
     }
     return members;
   }

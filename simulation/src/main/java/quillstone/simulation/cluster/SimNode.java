@@ -140,11 +140,13 @@ public final class SimNode {
           Replica.start(
               loop, boot.network(), boot.disk(), store, control, shape.replication(), meters);
       SearchLeaf.start(loop, boot.network(), replica, searcher, meters);
-      SearchRelay.start(boot.newLoop(), boot.network(), maps, shape.tuning(), meters);
       data = new Data(replica, loop, store, searcher);
       if (cluster.isAudited()) {
         control.watch(loop, _ -> cluster.examiner().audit(this));
       }
+    }
+    if (member.has(Role.RELAY)) {
+      SearchRelay.start(boot.newLoop(), boot.network(), maps, shape.scatter(), meters);
     }
     if (member.has(Role.COORDINATOR)) {
       var evidence = new MarkReader(control, shape.replication(), meters);
@@ -155,7 +157,7 @@ public final class SimNode {
                       boot.newLoop(), boot.network(), control, shape.replication(), meters),
                   control),
               SearchCoordinator.start(
-                  boot.newLoop(), boot.network(), maps, evidence, shape.tuning(), meters),
+                  boot.newLoop(), boot.network(), maps, evidence, shape.scatter(), meters),
               evidence);
     }
     cluster.serving(this);

@@ -23,7 +23,7 @@ import quillstone.model.search.Fetch;
 import quillstone.model.search.Query;
 import quillstone.model.search.Search;
 import quillstone.replication.ReplicationSettings;
-import quillstone.scatter.Tuning;
+import quillstone.scatter.ScatterSettings;
 import quillstone.simulation.Convalescence;
 import quillstone.simulation.client.Client;
 import quillstone.simulation.cluster.Shape;
@@ -78,7 +78,7 @@ public final class PauseStudy {
                 SHARDS,
                 byMarks ? usual : usual.withEvidenceNanos(1),
                 ControlSettings.DEFAULT,
-                Tuning.DEFAULT));
+                ScatterSettings.DEFAULT));
   }
 
   public static void main(String[] arguments) {

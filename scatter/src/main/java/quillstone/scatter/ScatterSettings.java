@@ -1,0 +1,46 @@
+package quillstone.scatter;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * The settings of the query path. None affects what an answer may contain.
+ *
+ * @param tickNanos the time between a busy node's messages to one copyset, or {@link #AUTOMATIC}
+ * @param cellLeaves the most data nodes that one relay should send a query to
+ * @param pilotLeaves a query that reaches this many data nodes first guesses a floor from a sample
+ */
+public record ScatterSettings(long tickNanos, int cellLeaves, int pilotLeaves) {
+  /** A tick that grows with the cluster, from 1 to 10 ms. */
+  public static final long AUTOMATIC = 0;
+
+  /** A hundred peers at 100 ticks a second are about all the messages that one machine takes. */
+  public static final ScatterSettings DEFAULT = new ScatterSettings(AUTOMATIC, 100, 20);
+
+  /** Three or four are barely enough at 25,000 queries a second, and one may be away. */
+  private static final int RELAYS_PER_CELL = 5;
+
+  private static final long MAX_TICK_NANOS = MILLISECONDS.toNanos(50);
+
+  public ScatterSettings {
+    if (tickNanos < 0 || tickNanos > MAX_TICK_NANOS) {
+      throw new IllegalArgumentException("a tick must be from 0 to 50 ms");
+    }
+    if (cellLeaves < 1) {
+      throw new IllegalArgumentException("a cell needs at least 1 data node");
+    }
+    if (pilotLeaves < 1) {
+      throw new IllegalArgumentException("a pilot needs at least 1 data node");
+    }
+  }
+
+  /** The relays that so many data nodes need: none while they are one cell. */
+  public int relaysFor(int dataNodes) {
+    int cells = cells(Math.ceilDiv(dataNodes, 3));
+    return cells > 1 ? RELAYS_PER_CELL * cells : 0;
+  }
+
+  /** The cells of a cluster in which a query reaches this many data nodes. */
+  public int cells(int leaves) {
+    return Math.ceilDiv(leaves, cellLeaves);
+  }
+}

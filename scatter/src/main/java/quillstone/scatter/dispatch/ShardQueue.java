@@ -1,0 +1,194 @@
+package quillstone.scatter.dispatch;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.freshness.Evidence;
+import quillstone.scatter.message.Level;
+
+/** The work that waits for one copyset's replicas, or one cell's relays, and who gets it next. */
+final class ShardQueue {
+  /** Some of a gather's shards, all in one queue. */
+  record Entry(Gather gather, ShardSet shards, Reason reason, boolean hasWaited) {}
+
+  /** Hears what becomes of each entry. */
+  interface Outcome {
+    void assigned(Entry entry, Peer peer);
+
+    /** No peer can be asked. Returns whether the entry is to stay. */
+    boolean stranded(Entry entry, ShardQueue queue);
+  }
+
+  // What counts against a peer. One that has failed a gather's shards once is about as bad as two
+  // that are late, and better than one that is likely to be behind or stopped.
+  private static final int BUSY = 1;
+  private static final int FAILED = 2;
+  private static final int DOUBTFUL = 5;
+
+  /**
+   * A message that holds this much work is full, and the next replica gets one too. A task that
+   * needs more is cut up among them, since the dearest cost 20 times the mean.
+   */
+  private static final long FULL_NANOS = MILLISECONDS.toNanos(4);
+
+  /**
+   * What a message and a task cost a node that gets none otherwise, in backlog that is worth it.
+   */
+  private static final long MESSAGE_NANOS = MILLISECONDS.toNanos(2);
+
+  private final ShardSet shards;
+  private final List<Peer> peers;
+  private final HedgeBudget budget;
+  private List<Entry> waiting = new ArrayList<>();
+  private int turn;
+
+  ShardQueue(ShardSet shards, List<Peer> peers, int firstTurn) {
+    this.shards = shards;
+    this.peers = peers;
+    this.budget = new HedgeBudget(shards.size());
+    this.turn = firstTurn;
+  }
+
+  ShardSet shards() {
+    return shards;
+  }
+
+  List<Peer> peers() {
+    return peers;
+  }
+
+  boolean isRelayed() {
+    return peers.getFirst().level() == Level.RELAY;
+  }
+
+  boolean isEmpty() {
+    return waiting.isEmpty();
+  }
+
+  void add(Gather gather, ShardSet wanted, Reason reason) {
+    long costNanos = Long.MAX_VALUE;
+    for (Peer peer : peers) {
+      costNanos = Math.min(costNanos, peer.costNanos(wanted.size()));
+    }
+    if (costNanos < Peer.LONG_JOB_NANOS) {
+      waiting.add(new Entry(gather, wanted, reason, false));
+    } else {
+      wanted.cut(peers.size()).forEach(part -> waiting.add(new Entry(gather, part, reason, false)));
+    }
+  }
+
+  List<Entry> takeAll() {
+    List<Entry> entries = waiting;
+    waiting = new ArrayList<>();
+    return entries;
+  }
+
+  /** Whether a hedge could start at once, and the budget allows it. Then it is charged. */
+  boolean tryHedge(ShardSet wanted, boolean evenIfAllAreLate, long nowNanos) {
+    boolean room = evenIfAllAreLate;
+    for (Peer peer : peers) {
+      room |= !peer.isLate() && !peer.isSilent(nowNanos);
+    }
+    return room && budget.trySpend(wanted.size());
+  }
+
+  /** How long new work would wait at the best peer that is fit to take it, or 0 if none is. */
+  long queueNanos(long nowNanos) {
+    long least = Long.MAX_VALUE;
+    for (Peer peer : peers) {
+      long delayNanos = peer.delayNanos(nowNanos);
+      if (delayNanos >= 0 && !peer.isSilent(nowNanos)) {
+        least = Math.min(least, delayNanos);
+      }
+    }
+    return least == Long.MAX_VALUE ? 0 : least;
+  }
+
+  /** Whether some peer is worth waiting for, though none can be asked now. */
+  boolean mayRecover(Entry entry, long nowNanos) {
+    return peers.stream()
+        .anyMatch(
+            peer ->
+                !peer.isGone(nowNanos)
+                    && !entry.gather.isRefusedForGoodBy(peer, entry.shards, nowNanos));
+  }
+
+  /**
+   * Gives all that waits to one peer, until its message is full. An entry which that peer has
+   * failed waits one tick for a better one, and only then costs a message of its own.
+   */
+  void drain(Outcome outcome, long nowNanos) {
+    List<Entry> entries = takeAll();
+    entries.removeIf(entry -> !entry.gather.wants(entry.shards));
+    // New tasks choose the peer, so that a hedge's constraints do not bind them.
+    entries.sort(Comparator.comparing(entry -> entry.reason != Reason.FIRST));
+    Peer target = null;
+    for (Entry entry : entries) {
+      Peer peer = target;
+      if (entry.reason != Reason.FIRST) {
+        ShardSet left = entry.shards.intersect(entry.gather.missing());
+        entry = new Entry(entry.gather, left, entry.reason, entry.hasWaited);
+      }
+      if (peer == null
+          || (entry.reason != Reason.FIRST && entry.gather.failures(peer, entry.shards) > 0)) {
+        peer = choose(entry, nowNanos);
+      }
+      if (peer == null) {
+        if (outcome.stranded(entry, this)) {
+          waiting.add(entry);
+        }
+      } else if (target != null && peer.outbox().isEmpty() && !entry.hasWaited) {
+        waiting.add(new Entry(entry.gather, entry.shards, entry.reason, true));
+      } else {
+        budget.earn(entry.reason == Reason.FIRST ? entry.shards.size() : 0);
+        outcome.assigned(entry, peer);
+        if (target == null) {
+          target = peer;
+          turn = peers.indexOf(peer) + 1;
+        }
+        target = isFull(target) ? null : target;
+      }
+    }
+  }
+
+  private boolean isFull(Peer peer) {
+    return peer.costNanos(peer.outbox().shardCount()) * peers.size() >= FULL_NANOS;
+  }
+
+  /** Its queue, and the cost of a message if it would get none otherwise. */
+  private long backlogNanos(Peer peer) {
+    boolean shares = !peer.outbox().isEmpty() && !isFull(peer);
+    return peer.costNanos(peer.queuedShards()) + peer.queuedShards() + (shares ? 0 : MESSAGE_NANOS);
+  }
+
+  /** The peer with least against it, then with the least backlog, and then the next in turn. */
+  private @Nullable Peer choose(Entry entry, long nowNanos) {
+    Evidence evidence = entry.gather.evidence();
+    Peer best = null;
+    long least = Long.MAX_VALUE;
+    for (int i = 0; i < peers.size(); i++) {
+      Peer peer = peers.get((turn + i) % peers.size());
+      if (peer.isSilent(nowNanos) || entry.gather.isRefusedBy(peer, entry.shards, nowNanos)) {
+        continue;
+      }
+      boolean doubtful =
+          peer.isAvoided(nowNanos)
+              || (!isRelayed() && evidence.doubts(peer.node()).intersects(entry.shards));
+      long against =
+          (doubtful ? DOUBTFUL : 0)
+              + (peer.isSuspect() ? DOUBTFUL - 1 : 0)
+              + (peer.isLate() || isFull(peer) ? BUSY : 0)
+              + FAILED * (long) entry.gather.failures(peer, entry.shards);
+      long rank = (against << 40) + backlogNanos(peer);
+      if (rank < least) {
+        least = rank;
+        best = peer;
+      }
+    }
+    return best;
+  }
+}

@@ -1,0 +1,168 @@
+package quillstone.scatter.dispatch;
+
+import static java.util.Objects.requireNonNull;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardMap;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.runtime.Loop;
+import quillstone.scatter.ScatterSettings;
+import quillstone.scatter.dispatch.ShardQueue.Entry;
+import quillstone.scatter.message.Level;
+
+/** Puts shards in their queues, and empties those into the peers' outboxes at each tick. */
+final class ShardRouter {
+  private static final int SAMPLES = 20;
+
+  private record Address(NodeId node, Level level) {}
+
+  private final NodeId self;
+  private final Level level;
+  private final Loop loop;
+  private final Supplier<ShardMap> maps;
+  private final ScatterSettings settings;
+  private final Map<Address, Peer> byAddress = new LinkedHashMap<>();
+  private final Map<Reason, Counter> asked = new EnumMap<>(Reason.class);
+  private List<Peer> peers = List.of();
+  private List<ShardSet> samples = List.of();
+  private @Nullable Topology topology;
+  private long revision;
+
+  ShardRouter(
+      NodeId self,
+      Level level,
+      Loop loop,
+      Supplier<ShardMap> maps,
+      ScatterSettings settings,
+      MeterRegistry meters) {
+    this.self = self;
+    this.level = level;
+    this.loop = loop;
+    this.maps = maps;
+    this.settings = settings;
+    for (Reason reason : Reason.values()) {
+      asked.put(
+          reason,
+          meters.counter(
+              "quillstone.search.shards.asked", "by", tag(level), "reason", tag(reason)));
+    }
+  }
+
+  /** The topology as of the last tick. */
+  Topology topology() {
+    return topology == null ? adopt(maps.get()) : topology;
+  }
+
+  List<Peer> peers() {
+    return peers;
+  }
+
+  List<ShardSet> samples() {
+    return samples;
+  }
+
+  @Nullable Peer find(NodeId node, Level peerLevel) {
+    return byAddress.get(new Address(node, peerLevel));
+  }
+
+  void enqueue(Gather gather, ShardSet shards, Reason reason, boolean byRelays) {
+    ShardSet unplaced =
+        topology().divide(shards, byRelays, (queue, part) -> queue.add(gather, part, reason));
+    if (!unplaced.isEmpty()) {
+      loop.execute(gather::end); // The cluster has not placed its shards yet.
+    }
+  }
+
+  boolean hasWaiting() {
+    return topology().queues().stream().anyMatch(queue -> !queue.isEmpty());
+  }
+
+  /** The longest wait at any copyset. */
+  long queueNanos(long nowNanos) {
+    long longest = 0;
+    for (ShardQueue queue : topology().queues()) {
+      longest = Math.max(longest, queue.isRelayed() ? 0 : queue.queueNanos(nowNanos));
+    }
+    return longest;
+  }
+
+  /** Takes up the latest shard map, if it has changed. */
+  void refresh() {
+    ShardMap map = maps.get();
+    Topology old = topology();
+    if (map.revision() == revision) {
+      return;
+    }
+    revision = map.revision();
+    if (!old.fits(map)) {
+      adopt(map);
+      for (ShardQueue queue : old.queues()) {
+        for (Entry entry : queue.takeAll()) {
+          enqueue(entry.gather(), entry.shards(), entry.reason(), queue.isRelayed());
+        }
+      }
+    }
+  }
+
+  void assign(long tick, long nowNanos) {
+    var outcome =
+        new ShardQueue.Outcome() {
+          @Override
+          public void assigned(Entry entry, Peer peer) {
+            requireNonNull(asked.get(entry.reason())).increment(entry.shards().size());
+            peer.assign(entry.gather(), entry.shards(), entry.reason());
+          }
+
+          @Override
+          public boolean stranded(Entry entry, ShardQueue queue) {
+            if (queue.isRelayed()) {
+              enqueue(entry.gather(), entry.shards(), entry.reason(), false);
+              return false;
+            }
+            entry.gather().strand(entry.shards(), queue.mayRecover(entry, nowNanos), tick);
+            return true;
+          }
+        };
+    topology().shuffle(loop.random());
+    for (ShardQueue queue : topology().queues()) {
+      if (!queue.isEmpty()) {
+        queue.drain(outcome, nowNanos);
+      }
+    }
+  }
+
+  private Topology adopt(ShardMap map) {
+    var known = new LinkedHashMap<>(byAddress);
+    // A node that has lost its seats is kept until the next change, for the answers that it owes.
+    byAddress.values().removeIf(peer -> peer.calls().isEmpty());
+    var next =
+        new Topology(
+            map,
+            self,
+            level,
+            settings,
+            (node, peerLevel) ->
+                byAddress.computeIfAbsent(
+                    new Address(node, peerLevel),
+                    address -> known.getOrDefault(address, new Peer(node, peerLevel))),
+            loop.random());
+    topology = next;
+    revision = map.revision();
+    peers = List.copyOf(byAddress.values());
+    samples = next.samples(Math.ceilDiv(Math.max(1, map.shardCount()), SAMPLES));
+    return next;
+  }
+
+  private static String tag(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,191 @@
+package quillstone.scatter.dispatch;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.Member;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.Role;
+import quillstone.model.cluster.ShardMap;
+import quillstone.model.cluster.ShardMap.Copyset;
+import quillstone.model.cluster.ShardSet;
+import quillstone.scatter.ScatterSettings;
+import quillstone.scatter.message.Level;
+
+/**
+ * The queues that one placement of the shards needs: one for each copyset, and at a coordinator
+ * with relays one for each cell.
+ *
+ * <p>A cell is a run of copysets in the order of their first shards. Any relay can ask any node, so
+ * no move of a replica can join two cells.
+ */
+final class Topology {
+  /**
+   * An asker then sends about 3,000 requests a second, and more once ticks are at their longest.
+   */
+  private static final long TICK_NANOS_PER_PEER = MICROSECONDS.toNanos(300);
+
+  /** A leaf then gets about 500 requests a second. */
+  private static final long TICK_NANOS_PER_COORDINATOR = MICROSECONDS.toNanos(650);
+
+  private static final long MIN_TICK_NANOS = MILLISECONDS.toNanos(1);
+  private static final long MAX_TICK_NANOS = MILLISECONDS.toNanos(10);
+
+  /** With fewer, a stopped rack and one pause could leave a cell none. */
+  private static final int MIN_RELAYS_PER_CELL = 3;
+
+  /** A coordinator keeps to so many in a cell, so that each sees enough to know its leaves. */
+  private static final int RELAYS_PER_COORDINATOR = 4;
+
+  private final ShardMap map;
+  private final ShardSet allShards;
+  private final Tier copysets;
+  private final Tier cells;
+  private final List<ShardQueue> queues = new ArrayList<>();
+  private final int leaves;
+  private final long tickNanos;
+
+  /** Queues that hold each shard at most once. */
+  private static final class Tier {
+    final List<ShardQueue> queues = new ArrayList<>();
+    final @Nullable ShardQueue[] byShard;
+
+    Tier(int shardCount) {
+      byShard = new ShardQueue[shardCount];
+    }
+
+    void add(ShardQueue queue) {
+      queues.add(queue);
+      queue.shards().forEach(shard -> byShard[shard] = queue);
+    }
+  }
+
+  Topology(
+      ShardMap map,
+      NodeId self,
+      Level level,
+      ScatterSettings settings,
+      BiFunction<NodeId, Level, Peer> peers,
+      RandomGenerator random) {
+    this.map = map;
+    allShards = map.allShards();
+    copysets = new Tier(map.shardCount());
+    cells = new Tier(map.shardCount());
+    List<Copyset> sorted =
+        map.copysets().stream()
+            .sorted(Comparator.comparingInt(set -> set.shards().next(0)))
+            .toList();
+    for (Copyset copyset : sorted) {
+      List<Peer> replicas = copyset.nodes().stream().map(n -> peers.apply(n, Level.LEAF)).toList();
+      copysets.add(new ShardQueue(copyset.shards(), replicas, random.nextInt(replicas.size())));
+    }
+    long nodes = sorted.stream().flatMap(set -> set.nodes().stream()).distinct().count();
+    leaves = (int) Math.ceilDiv(nodes, 3);
+    List<NodeId> relays = level == Level.COORDINATOR ? withRole(map, Role.RELAY) : List.of();
+    List<NodeId> coordinators = withRole(map, Role.COORDINATOR);
+    int count =
+        Math.min(
+            Math.min(sorted.size(), settings.cells(leaves)),
+            Math.max(Math.min(1, relays.size()), relays.size() / MIN_RELAYS_PER_CELL));
+    for (int cell = 0; cell < count; cell++) {
+      var offered = new ArrayList<>(share(relays, cell, count));
+      Collections.rotate(offered, -coordinators.indexOf(self) * RELAYS_PER_COORDINATOR);
+      List<Peer> own =
+          offered.stream()
+              .limit(RELAYS_PER_COORDINATOR)
+              .map(relay -> peers.apply(relay, Level.RELAY))
+              .toList();
+      ShardSet shards = ShardSet.unionOf(share(sorted, cell, count), Copyset::shards);
+      cells.add(new ShardQueue(shards, own, random.nextInt(own.size())));
+    }
+    queues.addAll(cells.queues);
+    queues.addAll(copysets.queues);
+    long sparingNanos =
+        Math.max(
+            TICK_NANOS_PER_PEER * (count > 0 ? count : leaves),
+            TICK_NANOS_PER_COORDINATOR * coordinators.size());
+    tickNanos =
+        settings.tickNanos() != ScatterSettings.AUTOMATIC
+            ? settings.tickNanos()
+            : Math.clamp(sparingNanos, MIN_TICK_NANOS, MAX_TICK_NANOS);
+  }
+
+  /** Whether the other map needs the same queues, as it does after a restart or a mark. */
+  boolean fits(ShardMap other) {
+    return map.copysets().equals(other.copysets()) && map.members().equals(other.members());
+  }
+
+  ShardSet allShards() {
+    return allShards;
+  }
+
+  /** About how many data nodes a query over all shards reaches. */
+  int leaves() {
+    return leaves;
+  }
+
+  long tickNanos() {
+    return tickNanos;
+  }
+
+  boolean hasRelays() {
+    return !cells.queues.isEmpty();
+  }
+
+  /** The queues of the cells, and then those of the copysets. */
+  List<ShardQueue> queues() {
+    return queues;
+  }
+
+  /** In any fixed order, the same nodes would always be the ones that get a message anyway. */
+  void shuffle(RandomGenerator random) {
+    Collections.shuffle(queues.subList(cells.queues.size(), queues.size()), random);
+  }
+
+  /** Cuts the shards into runs of whole copysets, each with about this many or more. */
+  List<ShardSet> samples(int shardsEach) {
+    List<ShardQueue> all = copysets.queues;
+    int count = Math.min(all.size(), Math.max(1, map.shardCount() / shardsEach));
+    return IntStream.range(0, count)
+        .mapToObj(i -> ShardSet.unionOf(share(all, i, count), ShardQueue::shards))
+        .toList();
+  }
+
+  /** Hands each queue's part of the shards to the action, and returns those that have no queue. */
+  ShardSet divide(ShardSet shards, boolean byRelays, BiConsumer<ShardQueue, ShardSet> action) {
+    Tier tier = byRelays && hasRelays() ? cells : copysets;
+    if (shards.equals(allShards) && !tier.queues.isEmpty()) {
+      tier.queues.forEach(queue -> action.accept(queue, queue.shards()));
+      return ShardSet.EMPTY;
+    }
+    ShardSet left = shards;
+    for (int shard = left.next(0); shard >= 0; shard = left.next(shard + 1)) {
+      ShardQueue queue = shard < tier.byShard.length ? tier.byShard[shard] : null;
+      if (queue != null) {
+        ShardSet held = queue.shards();
+        action.accept(queue, left.containsAll(held) ? held : held.intersect(left));
+        left = left.minus(held);
+      }
+    }
+    return left;
+  }
+
+  private static <T> List<T> share(List<T> all, int index, int count) {
+    return all.subList(all.size() * index / count, all.size() * (index + 1) / count);
+  }
+
+  /** In an order in which any run spans many racks. */
+  private static List<NodeId> withRole(ShardMap map, Role role) {
+    List<Member> members = map.members().stream().filter(member -> member.has(role)).toList();
+    return Member.acrossRacks(members, Member::rack).stream().map(Member::id).toList();
+  }
+}

@@ -1,0 +1,183 @@
+package quillstone.scatter.inquiry;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.freshness.Evidence;
+import quillstone.model.runtime.Allowance;
+import quillstone.model.runtime.Loop;
+import quillstone.model.search.Fetch;
+import quillstone.model.search.Hit;
+import quillstone.model.search.ScoreFloor;
+import quillstone.model.search.Search;
+import quillstone.model.search.Statistics;
+import quillstone.model.search.Task;
+import quillstone.scatter.dispatch.Dispatcher;
+import quillstone.scatter.message.Part;
+
+/**
+ * Guesses a ranking's floor: from the last answer to the same query, or by a <i>pilot</i> that
+ * ranks a sample of the shards. Most leaves hold none of the best hits, and with a floor they need
+ * not find, fetch and send their own.
+ *
+ * <p>{@link Round} notices a floor that was too high. So the sample may be late or partial, two
+ * queries may be mistaken for each other, and no answer depends on either.
+ */
+final class FloorGuesser {
+  /**
+   * A floor, and about how many hits reach it.
+   *
+   * @param hits the most that all leaves together may send
+   */
+  record Guess(ScoreFloor floor, double hits) {}
+
+  /** A pilot's floor is too high at most this often. */
+  private static final double MISS_SHARE = 0.0025;
+
+  /** Longer lists are rare, and their floors low. */
+  private static final int MAX_PILOT_LIMIT = 200;
+
+  /** A query with less time left goes without a pilot. */
+  private static final long MIN_REMAINING_NANOS = MILLISECONDS.toNanos(120);
+
+  /** The pilot has this long, after its tick. */
+  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(20);
+
+  /** It does not wait for slow shards once this share of its sample has answered. */
+  private static final double ENOUGH_SHARE = 0.6;
+
+  /** Leaves room for statistics that have moved, and for a few hits that have gone. */
+  private static final float REPEAT_MARGIN = 0.97f;
+
+  /** 2 MB in all. They hold hashes, and no text of any query. */
+  private static final int REMEMBERED = 1 << 18;
+
+  private final Loop loop;
+  private final Allowance memory;
+  private final Dispatcher dispatcher;
+  private final int pilotLeaves;
+  private final int[] hashes = new int[REMEMBERED];
+  private final float[] lastScores = new float[REMEMBERED];
+
+  FloorGuesser(Loop loop, Allowance memory, Dispatcher dispatcher, int pilotLeaves) {
+    this.loop = loop;
+    this.memory = memory;
+    this.dispatcher = dispatcher;
+    this.pilotLeaves = pilotLeaves;
+  }
+
+  /** What the leaves send when there is no floor. */
+  Guess none(Search search) {
+    return new Guess(ScoreFloor.NONE, (double) dispatcher.leaves() * search.limit());
+  }
+
+  void guess(
+      Search search,
+      Statistics statistics,
+      Evidence evidence,
+      long deadlineNanos,
+      Consumer<Guess> then) {
+    if (!search.sort().isEmpty() || search.limit() == 0) {
+      then.accept(none(search));
+      return;
+    }
+    int hash = hash(search);
+    if (hashes[slot(hash)] == hash && lastScores[slot(hash)] > 0) {
+      then.accept(new Guess(ScoreFloor.of(lastScores[slot(hash)]), 1.5 * search.limit()));
+    } else if (dispatcher.leaves() >= pilotLeaves
+        && search.limit() <= MAX_PILOT_LIMIT
+        && deadlineNanos - loop.nanos() >= MIN_REMAINING_NANOS) {
+      pilot(search, statistics, evidence, then);
+    } else {
+      then.accept(none(search));
+    }
+  }
+
+  /** Hears the best hits of a search, in case it comes again. */
+  void remember(Search search, List<Hit> hits) {
+    if (search.sort().isEmpty() && search.limit() > 0) {
+      // Only a floor with an id cuts ties, and a pilot finds one.
+      boolean useful = hits.size() == search.limit() && !endsInTie(hits);
+      int hash = hash(search);
+      hashes[slot(hash)] = hash;
+      lastScores[slot(hash)] = useful ? REPEAT_MARGIN * hits.getLast().score() : 0;
+    }
+  }
+
+  private void pilot(
+      Search search, Statistics statistics, Evidence evidence, Consumer<Guess> then) {
+    ShardSet sample = dispatcher.sample();
+    int length = safeRank(search.limit(), sample);
+    if (length >= search.limit()) {
+      then.accept(none(search));
+      return;
+    }
+    var trial =
+        new Search(search.query(), length, List.of(), search.after(), 0, List.of(), Fetch.NOTHING);
+    var round =
+        new Round(
+            new Task.Rank(trial, statistics, ScoreFloor.NONE),
+            sample,
+            evidence,
+            loop.nanos() + dispatcher.tickNanos() + PATIENCE_NANOS,
+            memory,
+            ended -> then.accept(guessFrom(ended.exact(), search)));
+    round.onStall(round.gather()::end);
+    round.onPart(
+        () -> {
+          if (round.answered().size() >= ENOUGH_SHARE * sample.size()) {
+            round.gather().end();
+          }
+        });
+    dispatcher.submitDirectly(round.gather());
+  }
+
+  private Guess guessFrom(Part sampled, Search search) {
+    int rank = safeRank(search.limit(), sampled.shards());
+    if (sampled.hits().size() < rank) {
+      return none(search);
+    }
+    List<Hit> best = sampled.hits().subList(0, rank);
+    // An id is a quarter of a query's bytes, so it is sent only where ties are likely.
+    Hit last = best.getLast();
+    ScoreFloor floor = endsInTie(best) ? ScoreFloor.at(last) : ScoreFloor.of(last.score());
+    return new Guess(floor, rank / share(sampled.shards()));
+  }
+
+  /**
+   * The first rank in a sample at which a hit is very unlikely to be among the best {@code limit}
+   * of all. Ids are hashed to shards, so the number of those that the sample holds is binomial.
+   */
+  private int safeRank(int limit, ShardSet sample) {
+    double share = Math.min(0.5, share(sample));
+    int draws = limit - 1;
+    double exactly = StrictMath.pow(1 - share, draws);
+    double more = 1 - exactly;
+    int held = 0;
+    while (more > MISS_SHARE && held < draws) {
+      exactly *= (draws - held) * share / ((held + 1) * (1 - share));
+      more -= exactly;
+      held++;
+    }
+    return share < 0.5 ? held + 1 : limit;
+  }
+
+  private double share(ShardSet sample) {
+    return (double) sample.size() / Math.max(1, dispatcher.allShards().size());
+  }
+
+  private static boolean endsInTie(List<Hit> hits) {
+    return hits.size() > 1 && hits.getLast().score() == hits.get(hits.size() - 2).score();
+  }
+
+  private static int hash(Search search) {
+    return Objects.hash(search.query(), search.after(), search.limit());
+  }
+
+  private static int slot(int hash) {
+    return Math.floorMod(hash ^ (hash >>> 14), REMEMBERED);
+  }
+}

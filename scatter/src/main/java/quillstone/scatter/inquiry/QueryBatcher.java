@@ -1,0 +1,100 @@
+package quillstone.scatter.inquiry;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import quillstone.model.freshness.Evidence;
+import quillstone.model.freshness.EvidenceSource;
+import quillstone.model.runtime.Allowance;
+import quillstone.model.runtime.Loop;
+import quillstone.model.search.Answer;
+import quillstone.model.search.Search;
+import quillstone.scatter.ScatterSettings;
+import quillstone.scatter.dispatch.Dispatcher;
+
+/**
+ * Admits queries, and gathers the evidence for those that arrive between two ticks. Owned by the
+ * coordinator's loop.
+ */
+public final class QueryBatcher {
+  private static final Answer OVERLOADED =
+      new Answer.Overloaded("more searches are waiting than the cluster can finish in time");
+
+  private final Loop loop;
+  private final Dispatcher dispatcher;
+  private final EvidenceSource evidenceSource;
+  private final Admission admission;
+  private final Surveyor surveyor;
+  private final QueryRun.Context context;
+  private List<QueryRun> batch = new ArrayList<>();
+
+  public QueryBatcher(
+      Loop loop,
+      Dispatcher dispatcher,
+      EvidenceSource evidenceSource,
+      ScatterSettings settings,
+      MeterRegistry meters) {
+    this.loop = loop;
+    this.dispatcher = dispatcher;
+    this.evidenceSource = evidenceSource;
+    this.admission = new Admission(loop.nanos());
+    var memory = Allowance.shareOfHeap();
+    this.surveyor = new Surveyor(loop, memory, dispatcher, meters);
+    this.context =
+        new QueryRun.Context(
+            loop,
+            memory,
+            dispatcher,
+            new FloorGuesser(loop, memory, dispatcher, settings.pilotLeaves()),
+            new TextPolicy(),
+            new Outcomes(meters));
+    loop.execute(() -> dispatcher.beforeEachTick(this::closeBatch));
+  }
+
+  public void receive(
+      Search search,
+      boolean freshStatistics,
+      long arrivedNanos,
+      long deadlineNanos,
+      CompletableFuture<Answer> answer) {
+    long nowNanos = loop.nanos();
+    admission.observe(dispatcher.queueNanos(), nowNanos);
+    Admission.Ticket ticket = admission.admit(arrivedNanos, deadlineNanos, nowNanos);
+    if (ticket == null) {
+      context.outcomes().shed();
+      answer.complete(OVERLOADED);
+      return;
+    }
+    batch.add(new QueryRun(context, search, freshStatistics, ticket, answer));
+    dispatcher.requestTick(deadlineNanos - nowNanos);
+  }
+
+  /** The tick waits a little for the evidence, so that the batch need not wait for the next. */
+  private void closeBatch(Runnable tick) {
+    if (batch.isEmpty()) {
+      tick.run();
+      return;
+    }
+    List<QueryRun> queries = batch;
+    batch = new ArrayList<>();
+    long nowNanos = loop.nanos();
+    long soonestNanos = Long.MAX_VALUE;
+    for (QueryRun query : queries) {
+      soonestNanos = Math.clamp(query.deadlineNanos() - nowNanos, 0, soonestNanos);
+    }
+    var ticking = new Once<Boolean>(_ -> tick.run());
+    ticking.orAfter(loop, Math.min(dispatcher.tickNanos(), soonestNanos) / 2, false);
+    var sending =
+        new Once<Evidence>(
+            evidence -> {
+              surveyor.prepare(queries, evidence);
+              ticking.accept(true);
+            });
+    // Asking a peer is always a valid proof, so a query with little time need not wait for marks.
+    sending.orAfter(loop, soonestNanos / 2, new Evidence.ByPeer());
+    // Invariant: the evidence is gathered after every query of the batch has arrived. Older
+    // evidence could lack the mark of a write that was acknowledged before one of them.
+    loop.when(evidenceSource.gather(), sending, _ -> sending.accept(new Evidence.ByPeer()));
+  }
+}

@@ -1,0 +1,232 @@
+package quillstone.scatter.inquiry;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.freshness.Evidence;
+import quillstone.model.runtime.Allowance;
+import quillstone.model.runtime.Loop;
+import quillstone.model.search.Answer;
+import quillstone.model.search.Coverage;
+import quillstone.model.search.Finding;
+import quillstone.model.search.ScoreFloor;
+import quillstone.model.search.Search;
+import quillstone.model.search.Statistics;
+import quillstone.model.search.Task;
+import quillstone.scatter.dispatch.Dispatcher;
+import quillstone.scatter.inquiry.FloorGuesser.Guess;
+import quillstone.scatter.message.Part;
+
+/**
+ * One admitted query, from the moment that its statistics are known to its answer.
+ *
+ * <p>A round with a floor, or without text, is no answer until it is complete or followed by
+ * another. So that a late shard costs only its own hits, such a round gets a <i>backup</i> once it
+ * stalls or has used half of its time: a round over the shards that are not late. Both run to the
+ * deadline, and the widest answer wins.
+ */
+final class QueryRun {
+  /** What all of a coordinator's queries share. */
+  record Context(
+      Loop loop,
+      Allowance memory,
+      Dispatcher dispatcher,
+      FloorGuesser floors,
+      TextPolicy text,
+      Outcomes outcomes) {}
+
+  private final Context context;
+  private final Search search;
+  private final boolean freshStatistics;
+  private final Admission.Ticket ticket;
+  private final CompletableFuture<Answer> answer;
+  private final List<Round> rounds = new ArrayList<>(2);
+  private Evidence evidence = new Evidence.ByPeer();
+  private Statistics statistics = Statistics.NONE;
+  private ShardSet shards = ShardSet.EMPTY;
+  private int running;
+  private Part widest;
+
+  QueryRun(
+      Context context,
+      Search search,
+      boolean freshStatistics,
+      Admission.Ticket ticket,
+      CompletableFuture<Answer> answer) {
+    this.context = context;
+    this.search = search;
+    this.freshStatistics = freshStatistics;
+    this.ticket = ticket;
+    this.answer = answer;
+    widest = Part.none(task(search, ScoreFloor.NONE));
+  }
+
+  Search search() {
+    return search;
+  }
+
+  boolean wantsFreshStatistics() {
+    return freshStatistics;
+  }
+
+  long deadlineNanos() {
+    return ticket.deadlineNanos();
+  }
+
+  /** The query waits for shards that are down, and no longer adds to the cluster's load. */
+  void stall() {
+    ticket.release(context.loop.nanos());
+  }
+
+  /** Notes a round that it shared with other queries, for the log. */
+  void tookPartIn(Round round) {
+    rounds.add(round);
+  }
+
+  /** Ranks these shards. They are all of them, unless the statistics come from only these. */
+  void rank(Statistics statistics, ShardSet shards, Evidence evidence) {
+    this.statistics = statistics;
+    this.shards = shards;
+    this.evidence = evidence;
+    context.floors.guess(
+        search, statistics, evidence, deadlineNanos(), guess -> rankWith(guess, shards));
+  }
+
+  void reject(Finding.Rejected rejection) {
+    offer(new Part(ShardSet.EMPTY, rejection));
+  }
+
+  private void rankWith(Guess guess, ShardSet over) {
+    boolean textLater = context.text.needsOwnRound(search, guess.hits());
+    Consumer<Part> use = textLater ? this::fetchText : this::offer;
+    Task.Rank task = task(textLater ? TextRound.ranking(search) : search, guess.floor());
+    if (!textLater && guess.floor().equals(ScoreFloor.NONE)) {
+      rankPlainly(over);
+      return;
+    }
+    scatter(
+        task,
+        over,
+        late -> {
+          if (!late.floorWasTooHigh()) {
+            use.accept(late.exact());
+          } else if (2 * late.answered().size() >= over.size()) {
+            // With fewer than half, the query is costly, and a second ranking could not finish.
+            rankAgain(late.answered());
+          }
+        },
+        ended -> {
+          if (ended.floorWasTooHigh()) {
+            rankAgain(ended.answered());
+          }
+          if (!textLater || !ended.floorWasTooHigh()) {
+            use.accept(ended.exact());
+          }
+        });
+  }
+
+  private void rankAgain(ShardSet over) {
+    context.outcomes.repeated();
+    rankWith(context.floors.none(search), over);
+  }
+
+  /** Ranks with no floor and with text, so that whatever has answered at any time is an answer. */
+  private void rankPlainly(ShardSet over) {
+    Round round = open(task(search, ScoreFloor.NONE), over, ended -> offer(ended.exact()));
+    context.dispatcher.submit(round.gather());
+  }
+
+  private void fetchText(Part ranked) {
+    if (ranked.hits().isEmpty()) {
+      offer(ranked);
+      return;
+    }
+    var text = new TextRound(search, ranked);
+    scatter(
+        task(text.search(), ScoreFloor.NONE),
+        text.shards(),
+        late -> rankPlainly(ranked.shards().minus(late.gather().missing())),
+        ended -> {
+          Part whole = text.join(ended.exact());
+          if (whole != null) {
+            offer(whole);
+          } else {
+            context.outcomes.repeated();
+            rankPlainly(ranked.shards().minus(ended.gather().missing()));
+          }
+        });
+  }
+
+  /** Starts a round that needs a backup if it is late. */
+  private void scatter(Task task, ShardSet over, Consumer<Round> onLate, Consumer<Round> onEnd) {
+    Round round = open(task, over, onEnd);
+    round.onLate(context.loop, (deadlineNanos() - context.loop.nanos()) / 2, onLate);
+    context.dispatcher.submit(round.gather());
+  }
+
+  private Round open(Task task, ShardSet over, Consumer<Round> onEnd) {
+    running++;
+    var round =
+        new Round(
+            task,
+            over,
+            evidence,
+            deadlineNanos(),
+            context.memory,
+            ended -> {
+              onEnd.accept(ended);
+              if (--running == 0) {
+                finish();
+              }
+            });
+    round.onStall(this::stall);
+    rounds.add(round);
+    return round;
+  }
+
+  private Task.Rank task(Search wanted, ScoreFloor floor) {
+    return new Task.Rank(wanted, statistics, floor);
+  }
+
+  private void offer(Part part) {
+    boolean rejected = part.finding() instanceof Finding.Rejected;
+    if (rejected || part.shards().size() > widest.shards().size()) {
+      widest = part;
+    }
+    if (rejected || widest.shards().equals(shards)) {
+      finish();
+    }
+  }
+
+  private void finish() {
+    if (answer.isDone()) {
+      return;
+    }
+    rounds.forEach(Round::cancel);
+    long nowNanos = context.loop.nanos();
+    ticket.release(nowNanos);
+    Answer result =
+        switch (widest.finding()) {
+          case Finding.Ranked ranked -> {
+            context.text.learn(search.fetch(), ranked);
+            context.floors.remember(search, ranked.hits());
+            int shardCount = context.dispatcher.allShards().size();
+            yield new Answer.Found(ranked, new Coverage(shardCount, widest.shards()), statistics);
+          }
+          case Finding.Rejected(String reason) -> new Answer.Rejected(reason);
+          case Finding.Measured _ -> throw new IllegalStateException("a ranking was measured");
+        };
+    context.outcomes.answered(search, result, this::laggards, ticket.arrivedNanos(), nowNanos);
+    answer.complete(result);
+  }
+
+  private String laggards() {
+    return rounds.reversed().stream()
+        .map(round -> round.gather().laggards())
+        .filter(text -> !text.isEmpty())
+        .findFirst()
+        .orElse("");
+  }
+}

@@ -1,0 +1,130 @@
+package quillstone.scatter.serve;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.runtime.Loop;
+import quillstone.model.search.Finding;
+import quillstone.scatter.message.ShardReply.Result;
+import quillstone.scatter.message.ShardRequest.Item;
+
+/**
+ * The jobs of one call. Their results go back together as soon as all are finished, and otherwise
+ * after lingering a little for company. Owned by the server's loop, but any thread may {@link
+ * #post}.
+ */
+final class ReplyBatcher {
+  private static final long MIN_LINGER_NANOS = MICROSECONDS.toNanos(1_500);
+  private static final long MAX_LINGER_NANOS = MILLISECONDS.toNanos(8);
+
+  private final Loop loop;
+  private final Consumer<List<Result>> send;
+  private final Runnable onClose;
+  private final long arrivedNanos;
+  private final List<ShardJob> jobs = new ArrayList<>();
+  private final Queue<Runnable> posted = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger unpostedShards = new AtomicInteger();
+
+  /** Whether the loop will soon look at what was posted, without being woken for it. */
+  private final AtomicBoolean expected = new AtomicBoolean();
+
+  private Loop.Timer linger = () -> {};
+  private boolean closed;
+
+  ReplyBatcher(Loop loop, Consumer<List<Result>> send, Runnable onClose) {
+    this.loop = loop;
+    this.send = send;
+    this.onClose = onClose;
+    arrivedNanos = loop.nanos();
+  }
+
+  /** Every job must be added before any starts. */
+  ShardJob add(Item item, ShardSet usualShards) {
+    var job = new ShardJob(jobs.size(), item, usualShards, arrivedNanos, this);
+    jobs.add(job);
+    unpostedShards.addAndGet(job.shards().size());
+    return job;
+  }
+
+  /**
+   * Runs a report on some shards on the loop. Waking the loop costs as much as a small search, so
+   * only the first and the last report of a reply do, and those that are urgent.
+   */
+  void post(int shards, boolean urgent, Runnable report) {
+    posted.add(report);
+    if (unpostedShards.addAndGet(-shards) == 0 || urgent) {
+      loop.execute(this::reply);
+    } else if (!expected.getAndSet(true)) {
+      loop.execute(this::startLingering);
+    }
+  }
+
+  void cancel() {
+    close();
+    jobs.forEach(ShardJob::cancel);
+    posted.clear();
+  }
+
+  /** In proportion to the wait so far: it adds little to it, and a long call takes few replies. */
+  private void startLingering() {
+    if (!closed) {
+      long nanos =
+          Math.clamp((loop.nanos() - arrivedNanos) / 4, MIN_LINGER_NANOS, MAX_LINGER_NANOS);
+      linger.cancel();
+      linger = loop.schedule(nanos, this::reply);
+    }
+  }
+
+  private void reply() {
+    if (closed) {
+      return;
+    }
+    linger.cancel();
+    expected.set(false);
+    // Read before the queue is emptied, so that no report can be left in it.
+    boolean finished = unpostedShards.get() == 0;
+    var results = new ArrayList<Result>(posted.size());
+    if (!posted.isEmpty()) {
+      for (Runnable report = posted.poll(); report != null; report = posted.poll()) {
+        report.run();
+      }
+      jobs.forEach(job -> job.takeResults(results));
+    }
+    sendWithinTextLimit(results);
+    if (finished) {
+      close();
+    }
+  }
+
+  private void sendWithinTextLimit(List<Result> results) {
+    int first = 0;
+    long bytes = 0;
+    for (int i = 0; i < results.size(); i++) {
+      Finding finding = results.get(i).finding();
+      long more = finding == null ? 0 : finding.textBytes();
+      if (bytes + more > Finding.MAX_TEXT_BYTES) {
+        send.accept(results.subList(first, i));
+        first = i;
+        bytes = 0;
+      }
+      bytes += more;
+    }
+    if (first < results.size()) {
+      send.accept(results.subList(first, results.size()));
+    }
+  }
+
+  private void close() {
+    closed = true;
+    linger.cancel();
+    onClose.run();
+  }
+}

@@ -1,0 +1,117 @@
+package quillstone.scatter.serve;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.freshness.Evidence;
+import quillstone.model.runtime.Loop;
+import quillstone.model.runtime.Network;
+import quillstone.scatter.message.Level;
+import quillstone.scatter.message.ShardReply;
+import quillstone.scatter.message.ShardRequest;
+
+/** Takes one level's requests on a node. Owned by its loop. */
+public final class RequestServer {
+  /** What runs the jobs. */
+  public interface Worker {
+    void work(Evidence evidence, List<ShardJob> jobs);
+
+    /** The processor time that this node has lately needed to rank one shard. */
+    default long shardNanos() {
+      return 0;
+    }
+
+    /** How long work waits at the nodes that this one asks in turn. */
+    default long queueNanos() {
+      return 0;
+    }
+  }
+
+  /** Past this many open jobs, new ones are declined. It is far more than can be in time. */
+  private static final int MAX_OPEN_JOBS = 50_000;
+
+  private static final long[] NONE = {};
+
+  private record Asker(NodeId node, Level level) {}
+
+  private final Level level;
+  private final Loop loop;
+  private final Worker worker;
+  private final Network.Port<ShardReply> coordinators;
+  private final Network.Port<ShardReply> relays;
+  private final Map<Asker, NavigableMap<Long, ReplyBatcher>> open = new HashMap<>();
+  private int openJobs;
+
+  private RequestServer(Level level, Loop loop, Network network, Worker worker) {
+    this.level = level;
+    this.loop = loop;
+    this.worker = worker;
+    this.coordinators = network.port(Level.COORDINATOR.replies());
+    this.relays = network.port(Level.RELAY.replies());
+  }
+
+  public static void start(Level level, Loop loop, Network network, Worker worker) {
+    var server = new RequestServer(level, loop, network, worker);
+    network.listen(level.requests(), loop, server::receive);
+  }
+
+  private void receive(NodeId from, ShardRequest request) {
+    var asker = new Asker(from, request.from());
+    NavigableMap<Long, ReplyBatcher> calls = open.computeIfAbsent(asker, _ -> new TreeMap<>());
+    for (var call : List.copyOf(calls.headMap(request.id()).keySet())) {
+      ReplyBatcher batcher = calls.get(call);
+      if (batcher != null && Arrays.binarySearch(request.awaited(), call) < 0) {
+        batcher.cancel();
+      }
+    }
+    if (request.probe()) {
+      long[] unknown =
+          Arrays.stream(request.awaited()).filter(id -> !calls.containsKey(id)).toArray();
+      reply(asker, 0, List.of(), unknown);
+    }
+    if (!request.batches().isEmpty() && !calls.containsKey(request.id())) {
+      accept(asker, request, calls);
+    }
+  }
+
+  private void accept(Asker asker, ShardRequest request, Map<Long, ReplyBatcher> calls) {
+    long id = request.id();
+    int size = request.batches().stream().mapToInt(batch -> batch.items().size()).sum();
+    var batcher =
+        new ReplyBatcher(
+            loop,
+            results -> reply(asker, id, results, NONE),
+            () -> {
+              calls.remove(id);
+              openJobs -= size;
+            });
+    calls.put(id, batcher);
+    openJobs += size;
+    var batches = new ArrayList<List<ShardJob>>();
+    for (ShardRequest.Batch batch : request.batches()) {
+      batches.add(batch.items().stream().map(item -> batcher.add(item, request.shards())).toList());
+    }
+    for (int i = 0; i < batches.size(); i++) {
+      if (openJobs > MAX_OPEN_JOBS) {
+        batches.get(i).forEach(job -> job.decline(job.shards()));
+      } else {
+        worker.work(request.batches().get(i).evidence(), batches.get(i));
+      }
+    }
+  }
+
+  private void reply(Asker to, long call, List<ShardReply.Result> results, long[] unknown) {
+    long queueMicros = NANOSECONDS.toMicros(worker.queueNanos());
+    (to.level == Level.RELAY ? relays : coordinators)
+        .send(
+            to.node,
+            new ShardReply(level, call, results, unknown, worker.shardNanos(), queueMicros));
+  }
+}

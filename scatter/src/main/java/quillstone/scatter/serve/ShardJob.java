@@ -1,0 +1,114 @@
+package quillstone.scatter.serve;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.search.ScoreFloor;
+import quillstone.model.search.Task;
+import quillstone.scatter.message.EncodedTask;
+import quillstone.scatter.message.Part;
+import quillstone.scatter.message.ShardReply.Result;
+import quillstone.scatter.message.ShardRequest.Item;
+
+/**
+ * An item of a request, at the node that runs it. Each of its shards must be answered or declined
+ * once. Any thread may call its public methods, but for {@link #onCancel}.
+ */
+public final class ShardJob {
+  private static final EncodedTask NOTHING = new EncodedTask(new Task.Measure(List.of()));
+
+  private final int index;
+  private final ShardSet shards;
+  private final ScoreFloor floor;
+  private final long cutoffNanos;
+  private final ReplyBatcher batcher;
+  private volatile EncodedTask task;
+  private volatile boolean cancelled;
+
+  // Owned by the server's loop.
+  private Runnable onCancel = () -> {};
+  private @Nullable Part unsent;
+  private ShardSet unsentDeclines = ShardSet.EMPTY;
+
+  ShardJob(int index, Item item, ShardSet usualShards, long nowNanos, ReplyBatcher batcher) {
+    this.index = index;
+    this.task = item.task();
+    this.shards = requireNonNullElse(item.shards(), usualShards);
+    this.floor =
+        requireNonNullElse(
+            item.floor(), task.task() instanceof Task.Rank rank ? rank.floor() : ScoreFloor.NONE);
+    this.cutoffNanos = nowNanos + MICROSECONDS.toNanos(item.remainingMicros());
+    this.batcher = batcher;
+  }
+
+  /** The task as its coordinator made it. Once the job is cancelled, it is some other. */
+  public EncodedTask task() {
+    return task;
+  }
+
+  public ShardSet shards() {
+    return shards;
+  }
+
+  /** The task's own floor, or a higher one that the asker has found since. */
+  public ScoreFloor floor() {
+    return floor;
+  }
+
+  public long cutoffNanos() {
+    return cutoffNanos;
+  }
+
+  public boolean isCancelled() {
+    return cancelled;
+  }
+
+  public void onCancel(Runnable action) {
+    onCancel = action;
+  }
+
+  public void answer(Part part) {
+    if (!cancelled && !part.shards().isEmpty()) {
+      batcher.post(
+          part.shards().size(),
+          false,
+          () -> unsent = unsent == null ? part : unsent.plus(part, task.task()));
+    }
+  }
+
+  /** A decline is urgent, since its shards must start again elsewhere. */
+  public void decline(ShardSet declined) {
+    if (!cancelled && !declined.isEmpty()) {
+      batcher.post(declined.size(), true, () -> unsentDeclines = unsentDeclines.union(declined));
+    }
+  }
+
+  void cancel() {
+    cancelled = true;
+    // A slow search may hold this job for seconds yet, and the collector would copy its query.
+    task = NOTHING;
+    unsent = null;
+    onCancel.run();
+  }
+
+  /** Moves all that has not been sent to the list. */
+  void takeResults(List<Result> results) {
+    if (unsent != null) {
+      Part part = unsent.withinTextLimit();
+      ScoreFloor raised = part.floor().isAbove(floor) ? part.floor() : null;
+      results.add(new Result(index, unlessAll(part.shards()), part.finding(), raised));
+      unsent = null;
+    }
+    if (!unsentDeclines.isEmpty()) {
+      results.add(new Result(index, unlessAll(unsentDeclines), null, null));
+      unsentDeclines = ShardSet.EMPTY;
+    }
+  }
+
+  private @Nullable ShardSet unlessAll(ShardSet some) {
+    return some.equals(shards) ? null : some;
+  }
+}
