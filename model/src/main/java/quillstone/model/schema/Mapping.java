@@ -92,6 +92,15 @@ public record Mapping(
         || disabled.stream().anyMatch(path -> (name + ".").startsWith(path + "."));
   }
 
+  /** The field's place in the mapping, or -1. */
+  public int numberOf(String name) {
+    int number = fields.size() - 1;
+    while (number >= 0 && !fields.get(number).name().equals(name)) {
+      number--;
+    }
+    return number;
+  }
+
   public @Nullable Field field(String name) {
     for (Field field : fields) {
       if (field.name().equals(name)) {

@@ -4,6 +4,8 @@ import quillstone.model.wire.Tag;
 
 /** A count of all matching documents by value. A document counts once in each of its buckets. */
 public sealed interface Facet {
+  String field();
+
   /** One bucket for each value of a keyword, date or number field. */
   @Tag(1)
   record ByValue(String field) implements Facet {}

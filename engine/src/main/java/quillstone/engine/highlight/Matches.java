@@ -1,0 +1,119 @@
+package quillstone.engine.highlight;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import quillstone.engine.highlight.SoughtTerms.Phrase;
+import quillstone.model.search.Query;
+
+/** The words of one text that a query matches. It is given the text's terms in order. */
+final class Matches {
+  /** A term of the text that is marked, or may yet be as part of a phrase. */
+  static final class Word {
+    final int start;
+    final int end;
+    private final int position;
+    private int clause = SoughtTerms.NO_CLAUSE;
+
+    private Word(int start, int end, int position) {
+      this.start = start;
+      this.end = end;
+      this.position = position;
+    }
+
+    int clause() {
+      return clause;
+    }
+  }
+
+  private final SoughtTerms sought;
+  private final List<Word> words = new ArrayList<>();
+  private final Map<String, List<Word>> phraseWords = new HashMap<>();
+  private final int[] counts;
+
+  /** Up to here, a word may complete a phrase. */
+  private long lastOpenPosition = -1;
+
+  Matches(SoughtTerms sought) {
+    this.sought = sought;
+    counts = new int[sought.clauses()];
+  }
+
+  /** The marked words, in the order of the text. */
+  List<Word> marked() {
+    var marked = new ArrayList<>(words);
+    marked.removeIf(word -> word.clause == SoughtTerms.NO_CLAUSE);
+    return marked;
+  }
+
+  /** How often the clause has matched. */
+  int count(int clause) {
+    return counts[clause];
+  }
+
+  /** Whether a phrase may have begun that reaches this far, so that no word may be left out. */
+  boolean awaits(int position) {
+    return position <= lastOpenPosition;
+  }
+
+  void add(String term, int start, int end, int position) {
+    int clause = sought.clauseOf(term);
+    List<Phrase> phrases = sought.phrasesWith(term);
+    if (clause == SoughtTerms.NO_CLAUSE && phrases.isEmpty()) {
+      return;
+    }
+    var word = new Word(start, end, position);
+    words.add(word);
+    if (clause != SoughtTerms.NO_CLAUSE) {
+      word.clause = clause;
+      counts[clause]++;
+    }
+    if (!phrases.isEmpty()) {
+      phraseWords.computeIfAbsent(term, _ -> new ArrayList<>()).add(word);
+    }
+    for (Phrase phrase : phrases) {
+      lastOpenPosition = Math.max(lastOpenPosition, position + phrase.reach());
+      List<Word> match =
+          phrase.query().slop() == 0
+              ? exactlyUpTo(position, phrase.query())
+              : looselyUpTo(position, phrase);
+      counts[phrase.clause()] += match.isEmpty() ? 0 : 1;
+      match.forEach(each -> each.clause = phrase.clause());
+    }
+  }
+
+  private List<Word> exactlyUpTo(int last, Query.Phrase phrase) {
+    var match = new ArrayList<Word>();
+    for (int i = phrase.terms().size() - 1; i >= 0; i--) {
+      int wanted = last - phrase.positions().getLast() + phrase.positions().get(i);
+      List<Word> seen = phraseWords.getOrDefault(phrase.terms().get(i), List.of());
+      int at = seen.size() - 1;
+      while (at >= 0 && seen.get(at).position > wanted) {
+        at--;
+      }
+      if (at < 0 || seen.get(at).position != wanted) {
+        return List.of();
+      }
+      match.add(seen.get(at));
+    }
+    return match;
+  }
+
+  /** As in Lucene's highlighter, the words of a phrase with slop may stand in any order. */
+  private List<Word> looselyUpTo(int last, Phrase phrase) {
+    var match = new ArrayList<Word>();
+    for (String term : phrase.query().terms()) {
+      List<Word> seen = phraseWords.getOrDefault(term, List.of());
+      int at = seen.size() - 1;
+      while (at >= 0 && match.contains(seen.get(at))) {
+        at--;
+      }
+      if (at < 0 || last - seen.get(at).position > phrase.reach()) {
+        return List.of();
+      }
+      match.add(seen.get(at));
+    }
+    return match;
+  }
+}

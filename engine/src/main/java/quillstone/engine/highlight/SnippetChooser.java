@@ -1,0 +1,118 @@
+package quillstone.engine.highlight;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.TreeMap;
+import quillstone.engine.highlight.Matches.Word;
+import quillstone.engine.highlight.SnippetCutter.Span;
+
+/**
+ * Chooses the snippets of one text. Each match starts a <em>group</em> of those that follow it in
+ * its sentence and fit a snippet. Much as in Lucene, a group scores more for more clauses, for
+ * those that are rare in the text, and for being early.
+ */
+final class SnippetChooser {
+  private static final int MAX_GROUP_WORDS = 16;
+
+  /** The length of a usual sentence. */
+  private static final float PIVOT_CHARS = 87;
+
+  /** What a clause's second word in a group adds, beside its first. */
+  private static final float REPEAT_SHARE = 0.2f;
+
+  private record Group(int first, int last, float score) {}
+
+  private static final Comparator<Group> BEST_FIRST =
+      (a, b) -> a.score != b.score ? Float.compare(b.score, a.score) : a.first - b.first;
+
+  private final int textLength;
+  private final SnippetCutter cutter;
+  private final List<Word> words;
+  private final float[] weights;
+  private final boolean[] joinsPrevious;
+  private final boolean[] shown;
+  private final TreeMap<Integer, Span> chosen = new TreeMap<>();
+
+  SnippetChooser(String text, SnippetCutter cutter, Matches matches, List<Word> words) {
+    this.cutter = cutter;
+    this.words = words;
+    textLength = text.length();
+    weights = new float[words.size()];
+    joinsPrevious = new boolean[words.size()];
+    shown = new boolean[words.size()];
+    for (int i = 0; i < weights.length; i++) {
+      Word word = words.get(i);
+      weights[i] =
+          (float) Math.log1p((1 + textLength / PIVOT_CHARS) / matches.count(word.clause()));
+      joinsPrevious[i] = i > 0 && cutter.joins(words.get(i - 1).end, word.start);
+    }
+  }
+
+  /** In the order of the text. */
+  Collection<Span> choose(int most) {
+    var groups = new PriorityQueue<>(words.size(), BEST_FIRST);
+    for (int i = 0; i < words.size(); i++) {
+      groups.add(groupFrom(i));
+    }
+    while (chosen.size() < most && !groups.isEmpty()) {
+      Group group = groups.remove();
+      if (shown[group.first]) {
+        continue;
+      }
+      Group left = groupFrom(group.first);
+      if (left.last == group.last) {
+        show(group);
+      } else {
+        groups.add(left);
+      }
+    }
+    return chosen.values();
+  }
+
+  private Group groupFrom(int first) {
+    int start = words.get(first).start;
+    int last = first;
+    float score = weights[first];
+    while (last + 1 < Math.min(words.size(), first + MAX_GROUP_WORDS)
+        && joinsPrevious[last + 1]
+        && !shown[last + 1]
+        && words.get(last + 1).end - start <= cutter.maxChars()) {
+      last++;
+      score += repeats(first, last) ? REPEAT_SHARE * weights[last] : weights[last];
+    }
+    return new Group(first, last, score * (1 + 1 / (float) Math.log(PIVOT_CHARS + start)));
+  }
+
+  private boolean repeats(int first, int word) {
+    for (int i = first; i < word; i++) {
+      if (words.get(i).clause() == words.get(word).clause()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void show(Group group) {
+    var matches = new Span(words.get(group.first).start, words.get(group.last).end);
+    Map.Entry<Integer, Span> before = chosen.floorEntry(matches.start());
+    Integer after = chosen.ceilingKey(matches.end());
+    var room =
+        new Span(before == null ? 0 : before.getValue().end(), after == null ? textLength : after);
+    Span cut = cutter.around(matches, room);
+    int start = cut.start();
+    int end = cut.end();
+    // No cut may fall within a match.
+    for (int i = group.first; i >= 0 && words.get(i).end > start; i--) {
+      shown[i] = true;
+      start = Math.min(start, words.get(i).start);
+    }
+    for (int i = group.first; i < shown.length && words.get(i).start < end; i++) {
+      shown[i] = true;
+      end = Math.max(end, words.get(i).end);
+    }
+    chosen.put(start, new Span(start, end));
+  }
+}

@@ -1,0 +1,133 @@
+package quillstone.engine.highlight;
+
+import static quillstone.engine.highlight.MatchFinder.BETWEEN_VALUES;
+
+import quillstone.model.search.Fetch.Highlight;
+
+/**
+ * Cuts a snippet around some matches: whole sentences while they fit, and otherwise whole words,
+ * since a sentence of a filing can run to pages. It reads no further than the snippet can reach.
+ */
+final class SnippetCutter {
+  /** A part of the text. */
+  record Span(int start, int end) {}
+
+  private static final int NONE = -1;
+
+  /** Text with no space this near is cut between any two characters. */
+  private static final int MAX_WORD_CHARS = 24;
+
+  private static final String CLOSERS = "\"')]\u2019\u201D";
+
+  private final String text;
+  private final int maxChars;
+  private final boolean oneSentence;
+
+  /** A length of 0 asks for one sentence. */
+  SnippetCutter(String text, int wantedChars) {
+    this.text = text;
+    oneSentence = wantedChars == 0;
+    maxChars = oneSentence ? Highlight.MAX_FRAGMENT_CHARS : wantedChars;
+  }
+
+  /** Whether one snippet would show a match that ends here and a later one. */
+  boolean joins(int end, int laterStart) {
+    return laterStart - end <= maxChars && firstSentenceEnd(end, laterStart) == NONE;
+  }
+
+  int maxChars() {
+    return maxChars;
+  }
+
+  /** The snippet that holds the matches, and stays within the room. */
+  Span around(Span matches, Span room) {
+    int start = sentenceStart(matches.start, Math.max(room.start, matches.end - maxChars), room);
+    if (start == NONE) {
+      int spare = Math.max(0, maxChars - (matches.end - matches.start));
+      start = wordEdge(matches.start - spare / 2, matches.start);
+    }
+    int limit = Math.clamp((long) start + maxChars, matches.end, room.end);
+    int end = firstSentenceEnd(matches.end, limit);
+    if (end == NONE) {
+      return new Span(start, wordEdge(limit, room.end));
+    }
+    for (int next = end; next != NONE && !oneSentence; next = firstSentenceEnd(end, limit)) {
+      end = next;
+      if (end == limit || text.charAt(end) == BETWEEN_VALUES) {
+        break;
+      }
+    }
+    return new Span(start, end);
+  }
+
+  /** The value of the field that holds this place. */
+  Span valueAround(int offset) {
+    int end = text.indexOf(BETWEEN_VALUES, offset);
+    return new Span(text.lastIndexOf(BETWEEN_VALUES, offset) + 1, end < 0 ? text.length() : end);
+  }
+
+  private int sentenceStart(int before, int earliest, Span room) {
+    for (int at = before - 1; at >= earliest; at--) {
+      int end = sentenceEndAt(at);
+      if (end != NONE) {
+        return text.charAt(at) == BETWEEN_VALUES ? at + 1 : Math.min(end, before);
+      }
+    }
+    return earliest == room.start ? earliest : NONE;
+  }
+
+  private int firstSentenceEnd(int from, int limit) {
+    for (int at = from; at < limit; at++) {
+      int end = sentenceEndAt(at);
+      if (end != NONE) {
+        return Math.min(end, limit);
+      }
+    }
+    return limit == text.length() ? limit : NONE;
+  }
+
+  /** Where the sentence ends that this character closes, if it closes one. */
+  private int sentenceEndAt(int at) {
+    return switch (text.charAt(at)) {
+      case BETWEEN_VALUES -> at;
+      case '\u3002', '\uFF01', '\uFF1F', '\u0964', '\u2029' -> at + 1;
+      case '.' -> followsInitial(at) ? NONE : endIfNewSentenceFollows(at + 1);
+      case '!', '?' -> endIfNewSentenceFollows(at + 1);
+      default -> NONE;
+    };
+  }
+
+  /** As in "Roe v. Wade" and "410 U.S. 113". */
+  private boolean followsInitial(int at) {
+    return at >= 2
+        && Character.isLetter(text.charAt(at - 1))
+        && (text.charAt(at - 2) == ' ' || text.charAt(at - 2) == '.');
+  }
+
+  private int endIfNewSentenceFollows(int from) {
+    int end = from;
+    while (end < text.length() && CLOSERS.indexOf(text.charAt(end)) >= 0) {
+      end++;
+    }
+    int next = end;
+    while (next < text.length() && Character.isWhitespace(text.charAt(next))) {
+      next++;
+    }
+    boolean follows =
+        next == text.length()
+            || (next > end
+                && !Character.isLowerCase(text.charAt(next))
+                && !Character.isDigit(text.charAt(next)));
+    return follows ? end : NONE;
+  }
+
+  /** The first place from here on that is not within a word. */
+  private int wordEdge(int from, int limit) {
+    for (int at = from; at < from + MAX_WORD_CHARS; at++) {
+      if (at == limit || MatchFinder.endsStretch(text.charAt(at))) {
+        return at;
+      }
+    }
+    return Character.isLowSurrogate(text.charAt(from)) ? from + 1 : from;
+  }
+}

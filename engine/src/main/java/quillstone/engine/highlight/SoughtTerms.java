@@ -1,0 +1,150 @@
+package quillstone.engine.highlight;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.WildcardQuery;
+import org.apache.lucene.util.automaton.CharacterRunAutomaton;
+import org.apache.lucene.util.automaton.Operations;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.HitOrder;
+import quillstone.model.search.Query;
+
+/**
+ * What a query looks for in one field, as numbered <em>clauses</em>: terms, patterns and phrases.
+ * What it forbids is never marked.
+ */
+final class SoughtTerms {
+  static final int NO_CLAUSE = -1;
+
+  /** A stem starts like its word, but for its last letters: "possibility" becomes "possibl". */
+  private static final int STEM_CHANGED_LETTERS = 2;
+
+  /** How the words start at which a match of a clause may begin. */
+  record Prefix(String text, int clause) {}
+
+  record Phrase(Query.Phrase query, int clause) {
+    /** The most positions from the first word of a match to its last. */
+    long reach() {
+      return (long) query.slop() + query.positions().getLast() - query.positions().getFirst();
+    }
+  }
+
+  private record Pattern(Predicate<String> fits, int clause) {}
+
+  private final Mapping.Field field;
+  private final Map<String, Integer> terms = new HashMap<>();
+  private final List<Pattern> patterns = new ArrayList<>();
+  private final Map<String, List<Phrase>> phrasesByTerm = new HashMap<>();
+  private final List<Prefix> prefixes = new ArrayList<>();
+  private int clauses;
+
+  SoughtTerms(Mapping.Field field, Query query) {
+    this.field = field;
+    add(query);
+  }
+
+  Mapping.Field field() {
+    return field;
+  }
+
+  int clauses() {
+    return clauses;
+  }
+
+  List<Prefix> prefixes() {
+    return prefixes;
+  }
+
+  /** The clause that marks this term wherever it stands, or {@link #NO_CLAUSE}. */
+  int clauseOf(String term) {
+    Integer clause = terms.get(term);
+    for (int i = 0; clause == null && i < patterns.size(); i++) {
+      clause = patterns.get(i).fits.test(term) ? patterns.get(i).clause : null;
+    }
+    return clause == null ? NO_CLAUSE : clause;
+  }
+
+  List<Phrase> phrasesWith(String term) {
+    return phrasesByTerm.getOrDefault(term, List.of());
+  }
+
+  private void add(Query query) {
+    switch (query) {
+      case Query.Term term when isOfField(term.field()) -> addTerm(term.text());
+      case Query.Terms any when isOfField(any.field()) -> any.texts().forEach(this::addTerm);
+      case Query.Phrase phrase when isOfField(phrase.field()) -> addPhrase(phrase);
+      case Query.Wildcard like when isOfField(like.field()) -> addWildcard(like.pattern());
+      case Query.TermRange range when isOfField(range.field()) ->
+          addPattern(
+              "",
+              term ->
+                  isOrdered(range.from(), term, range.fromIncluded())
+                      && isOrdered(term, range.to(), range.toIncluded()));
+      case Query.Bool bool -> {
+        bool.must().forEach(this::add);
+        bool.should().forEach(this::add);
+        bool.filter().forEach(this::add);
+      }
+      case Query.DisMax best -> best.clauses().forEach(this::add);
+      case Query.Boost(Query inner, _) -> add(inner);
+      case Query.ConstantScore(Query inner) -> add(inner);
+      default -> {} // No words of this field.
+    }
+  }
+
+  private void addTerm(String term) {
+    if (terms.putIfAbsent(term, clauses) == null) {
+      addPrefix(term, clauses++);
+    }
+  }
+
+  private void addPhrase(Query.Phrase query) {
+    var phrase = new Phrase(query, clauses++);
+    for (String term : query.terms().stream().distinct().toList()) {
+      phrasesByTerm.computeIfAbsent(term, _ -> new ArrayList<>()).add(phrase);
+      if (query.slop() > 0 || term.equals(query.terms().getFirst())) {
+        addPrefix(term, phrase.clause);
+      }
+    }
+  }
+
+  private void addWildcard(String pattern) {
+    int literal = 0;
+    while (literal < pattern.length() && "*?\\".indexOf(pattern.charAt(literal)) < 0) {
+      literal++;
+    }
+    String prefix = pattern.substring(0, literal);
+    if (pattern.substring(literal).equals("*")) {
+      addPattern(prefix, term -> term.startsWith(prefix));
+    } else {
+      var automaton =
+          WildcardQuery.toAutomaton(
+              new Term(field.name(), pattern), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT);
+      addPattern(prefix, new CharacterRunAutomaton(automaton)::run);
+    }
+  }
+
+  private void addPattern(String prefix, Predicate<String> fits) {
+    patterns.add(new Pattern(fits, clauses));
+    addPrefix(prefix, clauses++);
+  }
+
+  private void addPrefix(String start, int clause) {
+    int changed = field.analysis() == Mapping.Analysis.ENGLISH ? STEM_CHANGED_LETTERS : 0;
+    int length = Math.max(start.length() - changed, Math.min(1, start.length()));
+    prefixes.add(new Prefix(start.substring(0, length), clause));
+  }
+
+  private boolean isOfField(String name) {
+    return name.equals(field.name());
+  }
+
+  private static boolean isOrdered(@Nullable String low, @Nullable String high, boolean orEqual) {
+    return low == null || high == null || HitOrder.compareText(low, high) < (orEqual ? 1 : 0);
+  }
+}

@@ -1,0 +1,53 @@
+package quillstone.engine.search;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The processor time that one search has for its present turn. By the wall clock, a cheap search
+ * that met a collection or a busy machine would pass for a costly one.
+ */
+final class CpuBudget {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+  /** Reading the processor time is a system call. Most searches end within this, and make none. */
+  private static final long UNMEASURED_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
+
+  private static final int RETRY_FACTOR = 4;
+
+  private long nanos;
+  private long leastNextNanos;
+  private boolean measuring;
+  private long endCpuNanos;
+
+  /** It cannot be spent before this moment. */
+  private long earliestEndNanos;
+
+  void startTurn(long offeredNanos) {
+    nanos = Math.max(offeredNanos, leastNextNanos);
+    leastNextNanos = 0;
+    measuring = false;
+    earliestEndNanos = System.nanoTime() + UNMEASURED_NANOS;
+  }
+
+  /** For work that cannot pause, was cut short and must start again. */
+  void lengthenNextTurn() {
+    leastNextNanos = RETRY_FACTOR * nanos;
+  }
+
+  boolean isSpent() {
+    long now = System.nanoTime();
+    if (now - earliestEndNanos < 0) {
+      return false;
+    }
+    long cpuNanos = THREADS.getCurrentThreadCpuTime();
+    if (!measuring) {
+      measuring = true;
+      endCpuNanos = cpuNanos + nanos - UNMEASURED_NANOS;
+    }
+    long left = endCpuNanos - cpuNanos;
+    earliestEndNanos = now + left;
+    return left <= 0;
+  }
+}

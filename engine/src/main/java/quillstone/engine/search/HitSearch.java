@@ -1,0 +1,156 @@
+package quillstone.engine.search;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import quillstone.engine.match.QueryPlan;
+import quillstone.engine.match.SegmentSearch;
+import quillstone.engine.match.TopScores;
+import quillstone.engine.search.HitCollector.Candidate;
+import quillstone.engine.segment.DocWindow;
+import quillstone.engine.segment.SegmentView;
+import quillstone.engine.store.Snapshot;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.Facet;
+import quillstone.model.search.Finding;
+import quillstone.model.search.Hit;
+import quillstone.model.search.Search;
+import quillstone.model.search.Task;
+
+/**
+ * Finds a search's hits, total and facets in one pass over the segments, and then fetches the hits'
+ * text. While anything is to be counted, each window is first cut down to exactly its matches.
+ * Otherwise only what may be a hit is looked at.
+ */
+final class HitSearch implements SteppedTask {
+  private final Mapping mapping;
+  private final Search search;
+  private final Snapshot snapshot;
+  private final ShardSet shards;
+  private final SearchMemory memory;
+  private final CpuBudget budget;
+  private final BooleanSupplier abandoned;
+  private final QueryPlan plan;
+  private final HitCollector collector;
+  private final List<FacetCounter> facets = new ArrayList<>();
+  private final List<Hit> hits = new ArrayList<>();
+  private final boolean hasFloor;
+
+  private int nextView;
+  private boolean opening;
+  private @Nullable SegmentSearch open;
+  private long total;
+  private boolean countedAll = true;
+  private List<Candidate> candidates = List.of();
+  private @Nullable HitFetcher fetcher;
+
+  HitSearch(
+      SearchContext context,
+      Task.Rank task,
+      Snapshot snapshot,
+      ShardSet shards,
+      SearchMemory memory,
+      CpuBudget budget,
+      BooleanSupplier abandoned) {
+    this.snapshot = snapshot;
+    this.shards = shards;
+    this.memory = memory;
+    this.budget = budget;
+    this.abandoned = abandoned;
+    mapping = context.archive().mapping();
+    search = task.search();
+    hasFloor = task.floor().score() > 0 || task.floor().lastId() != null;
+    memory.add(search.limit() * Finding.ITEM_BYTES);
+    plan =
+        new QueryPlan(
+            context.archive(),
+            search.query(),
+            task.statistics(),
+            () -> abandoned.getAsBoolean() || (opening && budget.isSpent()));
+    collector =
+        search.sort().isEmpty() || search.limit() == 0
+            ? new ScoreCollector(new TopScores(search.limit(), task.floor()))
+            : new SortCollector(mapping, search);
+    for (Facet facet : search.facets()) {
+      facets.add(new FacetCounter(mapping, facet, memory));
+    }
+  }
+
+  @Override
+  public @Nullable Finding step() {
+    if (open != null) {
+      open = searchNextWindow(open) ? open : null;
+    } else if (nextView < snapshot.views().size()) {
+      openNextView();
+    } else if (!fetchSome()) {
+      return finding();
+    }
+    return null;
+  }
+
+  /** Expanding a pattern cannot pause. If it outlasts the turn, it starts again in a longer one. */
+  private void openNextView() {
+    SegmentView view = snapshot.views().get(nextView);
+    opening = true;
+    try {
+      open = new SegmentSearch(plan, view, shards);
+    } catch (CancellationException _) {
+      budget.lengthenNextTurn();
+      return;
+    } finally {
+      opening = false;
+    }
+    nextView++;
+    collector.startSegment(view.segment());
+    for (FacetCounter facet : facets) {
+      facet.startSegment(view.segment());
+    }
+  }
+
+  private boolean searchNextWindow(SegmentSearch segment) {
+    if (facets.isEmpty() && (search.countUpTo() == 0 || total > search.countUpTo())) {
+      countedAll = false;
+      return collector.collectNextWindow(segment);
+    }
+    if (!segment.nextWindow()) {
+      return false;
+    }
+    DocWindow matches = segment.retainMatches();
+    int count = matches.count();
+    if (count > 0) {
+      total += count;
+      for (FacetCounter facet : facets) {
+        facet.count(matches);
+      }
+      collector.collectMatches(segment);
+    }
+    return true;
+  }
+
+  /** Unpacking a long filing takes milliseconds, and a title no time. False once all are done. */
+  private boolean fetchSome() {
+    if (fetcher == null) {
+      candidates = collector.hits();
+      fetcher = new HitFetcher(mapping, search, snapshot, memory, abandoned);
+    }
+    while (hits.size() < candidates.size()) {
+      hits.add(fetcher.fetch(candidates.get(hits.size())));
+      if (fetcher.readBody()) {
+        break;
+      }
+    }
+    return hits.size() < candidates.size();
+  }
+
+  private Finding finding() {
+    boolean hitsAreAll = hits.size() < search.limit() && !hasFloor && search.after() == null;
+    return new Finding.Ranked(
+        hits,
+        Math.max(total, hits.size()),
+        countedAll || hitsAreAll,
+        facets.stream().map(FacetCounter::counts).toList());
+  }
+}

@@ -1,0 +1,117 @@
+package quillstone.engine.search;
+
+import java.util.concurrent.CancellationException;
+import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quillstone.engine.store.Snapshot;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.search.Finding;
+import quillstone.model.search.Task;
+import quillstone.model.store.ShardSearcher.Job;
+
+/**
+ * One job on its held shards, in one snapshot. It answers or declines them all together: the bar
+ * that one shard sets hides the hits of the others, so no part of its finding stands alone.
+ */
+final class JobExecution implements ScheduledWork {
+  private static final Logger LOG = LoggerFactory.getLogger(JobExecution.class);
+
+  private final SearchContext context;
+  private final Job job;
+  private final ShardSet shards;
+  private final Snapshot snapshot;
+  private final SearchMemory memory;
+  private final SearchKind kind;
+  private final CpuBudget budget = new CpuBudget();
+  private @Nullable SteppedTask task;
+  private long spentNanos;
+
+  /** Closes the snapshot when it is over. */
+  JobExecution(SearchContext context, Job job, ShardSet shards, Snapshot snapshot) {
+    this.context = context;
+    this.job = job;
+    this.shards = shards;
+    this.snapshot = snapshot;
+    memory = new SearchMemory(context.memory());
+    kind = SearchKind.of(job.task(), shards.size(), job.remainingNanos());
+  }
+
+  @Override
+  public SearchKind kind() {
+    return kind;
+  }
+
+  @Override
+  public long remainingNanos() {
+    return job.remainingNanos();
+  }
+
+  @Override
+  public Progress runFor(long nanos) {
+    Finding finding = null;
+    spentNanos -= System.nanoTime();
+    try {
+      context.source().awaitDisk();
+      budget.startTurn(nanos);
+      while (finding == null && !job.abandoned()) {
+        finding = task().step();
+        if (finding == null && budget.isSpent()) {
+          return Progress.UNFINISHED;
+        }
+      }
+    } catch (TooMuchWorkException e) {
+      finding = new Finding.Rejected(String.valueOf(e.getMessage()));
+    } catch (TooComplexToDeterminizeException _) {
+      finding = new Finding.Rejected("a wildcard pattern is too complex");
+    } catch (CancellationException _) {
+      // Abandoned in the middle of a step, or left no memory.
+    } catch (RuntimeException | Error e) {
+      LOG.warn("A search of shards {} failed", shards, e);
+      context.source().suspect(shards);
+    } finally {
+      spentNanos += System.nanoTime();
+    }
+    finish(finding);
+    return finding == null ? Progress.DROPPED : Progress.ANSWERED;
+  }
+
+  @Override
+  public void giveUp() {
+    finish(null);
+  }
+
+  @Override
+  public void refuse() {
+    finish(Finding.Rejected.BUSY);
+  }
+
+  private SteppedTask task() {
+    if (task == null) {
+      task =
+          switch (job.task()) {
+            case Task.Rank rank ->
+                new HitSearch(context, rank, snapshot, shards, memory, budget, job::abandoned);
+            case Task.Measure measure ->
+                new TermSurvey(context.archive(), measure.terms(), snapshot, shards);
+          };
+    }
+    return task;
+  }
+
+  private void finish(@Nullable Finding finding) {
+    snapshot.close();
+    memory.close();
+    try {
+      if (finding == null) {
+        job.decline(shards);
+      } else {
+        job.spent(shards, spentNanos);
+        job.answer(shards, finding);
+      }
+    } catch (RuntimeException e) {
+      LOG.error("The caller could not take the result of a search", e);
+    }
+  }
+}

@@ -1,0 +1,224 @@
+package quillstone.engine.search;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import quillstone.engine.search.ScheduledWork.Progress;
+
+/**
+ * Runs searches in order of arrival, each for as long as an ordinary one could need. One that needs
+ * more is <i>costly</i>: it goes on in short turns from the {@link CostlyBacklog}, mostly while no
+ * other search waits, and on at most a bounded number of cores. A fraction of a core is kept to by
+ * pausing between turns.
+ */
+final class SearchScheduler implements AutoCloseable {
+  /** Far more than a node can answer within a deadline. Later searches are declined. */
+  private static final int MAX_WAITING = 20_000;
+
+  private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /** The backlog gets a turn this often however many others wait: 5% of one thread. */
+  private static final long MAX_NEGLECT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+  /**
+   * Waking a thread costs a virtual machine as much as a small search. So one is woken only if each
+   * of those that run has this much work ahead of it, or they have all been long at one search.
+   */
+  private static final long WORTH_WAKING_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
+  /** A turn that was long by the clock mostly waited for the processor, and earns no more. */
+  private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
+
+  private static final long MIN_FIRST_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final long MAX_FIRST_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
+  private static final int FIRST_TURN_IN_MEANS = 10;
+  private static final int SEARCHES_IN_MEAN = 64;
+
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Condition workCame = lock.newCondition();
+  private final ArrivalQueue fresh = new ArrivalQueue();
+  private final CostlyBacklog backlog = new CostlyBacklog();
+  private final int maxCostlyRunning;
+  private final double pausePerTurn;
+  private final ExecutorService workers;
+  private final Counter demoted;
+  private final Counter shed;
+  private final Counter refused;
+  private int freshRunning;
+  private long startedNanos;
+  private int costlyRunning;
+  private long nextCostlyNanos = System.nanoTime();
+  private long batches;
+  private long meanNanos = MIN_FIRST_TURN_NANOS / FIRST_TURN_IN_MEANS;
+  private boolean closed;
+
+  SearchScheduler(int threads, double costlyCores, MeterRegistry meters) {
+    maxCostlyRunning = Math.max(1, (int) costlyCores);
+    pausePerTurn = Math.max(0, 1 / costlyCores - 1);
+    demoted = meters.counter("quillstone.engine.searches.costly");
+    shed = meters.counter("quillstone.engine.searches.costly.shed");
+    refused = meters.counter("quillstone.engine.searches.refused");
+    workers =
+        Executors.newThreadPerTaskExecutor(
+            Thread.ofPlatform().name("index-search-", 1).daemon().factory());
+    for (int i = 0; i < threads; i++) {
+      workers.execute(this::serve);
+    }
+  }
+
+  /** Wakes at most one thread. Each that finds much work behind its own wakes the next. */
+  void submit(List<? extends ScheduledWork> batch) {
+    lock.lock();
+    try {
+      if (!closed && fresh.size() + backlog.size() < MAX_WAITING) {
+        batches++;
+        batch.forEach(fresh::add);
+        if (freshRunning == 0
+            || needsHelp()
+            || System.nanoTime() - startedNanos > WORTH_WAKING_NANOS) {
+          workCame.signal();
+        }
+        return;
+      }
+    } finally {
+      lock.unlock();
+    }
+    refused.increment(batch.size());
+    batch.forEach(ScheduledWork::giveUp);
+  }
+
+  @Override
+  public void close() {
+    lock.lock();
+    try {
+      closed = true;
+      workCame.signalAll();
+    } finally {
+      lock.unlock();
+    }
+    workers.close();
+    while (!fresh.isEmpty()) {
+      fresh.remove().giveUp();
+    }
+    backlog.close();
+  }
+
+  private void serve() {
+    lock.lock();
+    try {
+      while (!closed) {
+        boolean costlyWaits = backlog.hasWaiting() && costlyRunning < maxCostlyRunning;
+        long dueForNanos = costlyWaits ? System.nanoTime() - nextCostlyNanos : -1;
+        if (dueForNanos >= (fresh.isEmpty() ? 0 : MAX_NEGLECT_NANOS)) {
+          runCostly(backlog.next());
+        } else if (!fresh.isEmpty()) {
+          runFresh(fresh.remove());
+        } else if (costlyWaits) {
+          var _ = workCame.awaitNanos(-dueForNanos);
+        } else {
+          workCame.await();
+        }
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private boolean needsHelp() {
+    return fresh.size() * meanNanos > freshRunning * WORTH_WAKING_NANOS;
+  }
+
+  private long firstTurnNanos() {
+    return Math.clamp(FIRST_TURN_IN_MEANS * meanNanos, MIN_FIRST_TURN_NANOS, MAX_FIRST_TURN_NANOS);
+  }
+
+  private void runFresh(ScheduledWork work) {
+    long turnNanos = firstTurnNanos();
+    long countedNanos = turnNanos;
+    if (backlog.suspects(work.kind())) {
+      countedNanos = demote(work, 0) ? turnNanos : meanNanos;
+    } else {
+      long start = System.nanoTime();
+      startedNanos = start;
+      freshRunning++;
+      if (needsHelp()) {
+        workCame.signal();
+      }
+      Progress progress = runUnlocked(work, turnNanos);
+      freshRunning--;
+      switch (progress) {
+        case UNFINISHED -> {
+          var _ = demote(work, turnNanos);
+        }
+        case ANSWERED -> {
+          backlog.noteCheap(work.kind());
+          countedNanos = Math.min(turnNanos, System.nanoTime() - start);
+        }
+        case DROPPED -> countedNanos = meanNanos;
+      }
+    }
+    meanNanos += (countedNanos - meanNanos) / SEARCHES_IN_MEAN;
+  }
+
+  /** Returns whether the backlog took it. */
+  private boolean demote(ScheduledWork work, long ranNanos) {
+    long nowNanos = System.nanoTime();
+    if (backlog.size() == 0 && nowNanos - nextCostlyNanos > 0) {
+      nextCostlyNanos = nowNanos;
+    }
+    if (backlog.offer(work, ranNanos, nowNanos)) {
+      demoted.increment();
+      return true;
+    }
+    refuse(work);
+    return false;
+  }
+
+  private void runCostly(CostlyBacklog.Entry entry) {
+    long start = System.nanoTime();
+    long batchesBefore = batches;
+    Progress progress = Progress.DROPPED;
+    nextCostlyNanos = start;
+    if (backlog.isHopeless(entry)) {
+      refuse(entry.work);
+    } else {
+      costlyRunning++;
+      if (!fresh.isEmpty() || (costlyRunning < maxCostlyRunning && backlog.hasWaiting())) {
+        workCame.signal();
+      }
+      progress = runUnlocked(entry.work, TURN_NANOS);
+      costlyRunning--;
+    }
+    long now = System.nanoTime();
+    if (batches > batchesBefore || !fresh.isEmpty()) {
+      nextCostlyNanos = now + Math.min(MAX_PAUSE_NANOS, (long) ((now - start) * pausePerTurn));
+    }
+    backlog.settle(entry, progress, now - start, firstTurnNanos(), now);
+  }
+
+  private Progress runUnlocked(ScheduledWork work, long nanos) {
+    lock.unlock();
+    try {
+      return work.runFor(nanos);
+    } finally {
+      lock.lock();
+    }
+  }
+
+  private void refuse(ScheduledWork work) {
+    shed.increment();
+    lock.unlock();
+    try {
+      work.refuse();
+    } finally {
+      lock.lock();
+    }
+  }
+}

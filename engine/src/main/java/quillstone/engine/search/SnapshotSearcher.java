@@ -1,0 +1,59 @@
+package quillstone.engine.search;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import quillstone.engine.store.Snapshot;
+import quillstone.engine.store.SnapshotSource;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.runtime.Allowance;
+import quillstone.model.schema.Archive;
+import quillstone.model.store.ShardSearcher;
+
+/** Searches the latest snapshot of a store, on threads of its own. */
+public final class SnapshotSearcher implements ShardSearcher, AutoCloseable {
+  private final SearchContext context;
+  private final SearchScheduler scheduler;
+
+  /**
+   * Starts the threads.
+   *
+   * @param costlyCores how many of the threads costly searches may keep busy while others wait
+   */
+  public SnapshotSearcher(
+      Archive archive,
+      SnapshotSource source,
+      int threads,
+      double costlyCores,
+      MeterRegistry meters) {
+    context = new SearchContext(archive, source, Allowance.shareOfHeap());
+    scheduler = new SearchScheduler(threads, costlyCores, meters);
+  }
+
+  @Override
+  public void search(List<? extends Job> jobs) {
+    var batch = new ArrayList<JobExecution>(jobs.size());
+    // Pinned here, not when a job's turn comes: by then a shard that the caller proved fresh may
+    // have been dropped and created again, empty.
+    try (Snapshot snapshot = context.source().pin()) {
+      ShardSet held = snapshot.held();
+      for (Job job : jobs) {
+        ShardSet shards = job.shards();
+        if (!held.containsAll(shards)) {
+          job.decline(shards.minus(held));
+          shards = shards.intersect(held);
+        }
+        if (!shards.isEmpty()) {
+          batch.add(new JobExecution(context, job, shards, snapshot.pinAgain()));
+        }
+      }
+    }
+    scheduler.submit(batch);
+  }
+
+  /** Waits for the turns that are running, and declines all other jobs. */
+  @Override
+  public void close() {
+    scheduler.close();
+  }
+}

@@ -1,0 +1,10 @@
+package quillstone.engine.search;
+
+import org.jspecify.annotations.Nullable;
+import quillstone.model.search.Finding;
+
+/** A task that is done in steps of about a millisecond or less. One thread runs it at a time. */
+interface SteppedTask {
+  /** Takes the next step. Returns the finding once there is no more to do. */
+  @Nullable Finding step();
+}
