@@ -13,7 +13,6 @@ import static quillstone.simulation.Script.Y;
 import static quillstone.simulation.Script.any;
 import static quillstone.simulation.Script.carrying;
 import static quillstone.simulation.Script.sentBy;
-import static quillstone.simulation.Script.to;
 import static quillstone.testkit.world.Delay.MICROS;
 import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
@@ -97,24 +96,6 @@ class ErasureRulesTest {
     late.lift();
 
     s.world.runFor(SECONDS);
-  }
-
-  @Test
-  void aLatePutIsLookedUpAgainIfAnErasureBeganMeanwhile() {
-    Write put = s.put();
-    Fabric.Rule late = s.fabric.hold(carrying(put).and(to(C)));
-    var _ = s.fabric.drop(carrying(put).and(to(A, B)));
-    var _ = s.send(put);
-    // The look-up is made at once, and its answer takes longer than the whole erasure.
-    var draws = new ArrayList<>(List.of(MICROS, MANY_PASSES));
-    store(C).setLatency(_ -> draws.isEmpty() ? MICROS : draws.removeFirst());
-    late.lift();
-    s.await(draws::isEmpty);
-
-    s.acknowledge(s.takedown());
-    s.await(() -> watch.saysErased(KEY));
-
-    s.world.runFor(MANY_PASSES);
   }
 
   @Test

@@ -63,6 +63,14 @@ class ErasureTest {
           .isEqualTo(receipt.get("erased"));
       assertThat(receipt(api, ids.get(1))).isEqualTo(receipt);
       assertThat(api.put(ids.get(1), "again").status()).isEqualTo(410);
+
+      cluster.awaitGreen("n1");
+      String kept = fileSecret(cluster, ids.get(2));
+      cluster.stop("n4");
+      cluster.set("n4", "roles", "coordinator");
+      takeDownWithout(cluster, "n4", ids.get(2), kept);
+      cluster.start("n4");
+      awaitErased(cluster, ids.get(2), kept);
       clerk.stopAndCheck(api);
     }
   }

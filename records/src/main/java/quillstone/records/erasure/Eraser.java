@@ -178,10 +178,7 @@ public final class Eraser {
     pass(ShardSet.EMPTY);
   }
 
-  /**
-   * Lists only serving copies. One that is recovering may yet be replaced by a peer's files within
-   * the same view. It goes a shard at a time, since writes need the same threads.
-   */
+  /** Lists the copies that serve, a shard at a time, since writes need the same threads. */
   private CompletableFuture<Void> list(ShardSet shards, Map<Integer, OpenTakedowns> found) {
     ShardSet held = copies.store().shards();
     int limit = Math.min(KEYS_PER_REPORT, KEYS_PER_NODE / Math.max(1, held.size()));

@@ -1,0 +1,45 @@
+package quillstone.replication.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+import static quillstone.testkit.world.Delay.MILLIS;
+import static quillstone.testkit.world.Delay.SECONDS;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Change;
+import quillstone.model.document.Key;
+import quillstone.model.document.Stamp;
+import quillstone.model.document.Version;
+import quillstone.testkit.world.Boot;
+import quillstone.testkit.world.Delay;
+import quillstone.testkit.world.World;
+
+class PutScreenTest {
+  private final World world = new World(1);
+  private final Boot node = world.machine("a").start();
+  private final PutScreen screen = new PutScreen(node.loop(), node.store());
+
+  @Test
+  void aPutIsLookedUpAgainIfAnErasureBeganMeanwhile() {
+    Change other = change("other", false);
+    var kept = new CompletableFuture<List<Change>>();
+    node.store().preload(ShardSet.of(0));
+    // The store looks after one second, and answers after two.
+    node.store().setLatency(Delay.fixed(SECONDS));
+    screen.screen(List.of(change("sealed", false), other), kept::complete, () -> fail());
+    world.runFor(1_500 * MILLIS);
+
+    node.store().preload(change("sealed", true));
+    screen.erasureBegins();
+
+    assertThat(world.await(kept)).containsExactly(other);
+  }
+
+  private static Change change(String id, boolean takenDown) {
+    var version = new Version(takenDown, 0, new Stamp(1, 1, 1));
+    return new Change(new Key(0, id), version, new byte[] {'{', '}'});
+  }
+}
