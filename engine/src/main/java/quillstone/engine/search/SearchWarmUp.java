@@ -1,0 +1,85 @@
+package quillstone.engine.search;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.runtime.Allowance;
+import quillstone.model.schema.Archive;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.Finding;
+import quillstone.model.search.ScoredTerms;
+import quillstone.model.search.Search;
+import quillstone.model.search.Task;
+
+/**
+ * Has every kind of search compiled before a client pays for it, by searching a small index of its
+ * own. Until it has been compiled, vector code allocates an object for every operation.
+ */
+public final class SearchWarmUp {
+  private static final Duration LONGEST = Duration.ofSeconds(2);
+  private static final Archive ARCHIVE = new Archive("warm-up", 32, Mapping.DEFAULT);
+
+  /** Enough to meet every kind, however slow the machine is. */
+  private static final int MIN_SEARCHES = 200;
+
+  private static final int MAX_SEARCHES = 20_000;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final WarmUpWorkload workload = new WarmUpWorkload(random);
+  private final WarmUpSnapshot snapshot;
+  private final SearchContext context;
+
+  private SearchWarmUp() throws IOException {
+    snapshot = new WarmUpSnapshot(ARCHIVE, workload::source);
+    context = new SearchContext(ARCHIVE, snapshot, Allowance.shareOfHeap());
+  }
+
+  /** Blocks for about two seconds, and returns how many hits it found. */
+  public static long run() {
+    long deadlineNanos = System.nanoTime() + LONGEST.toNanos();
+    try {
+      var warmUp = new SearchWarmUp();
+      long hits = 0;
+      for (int i = 0;
+          i < MIN_SEARCHES || (i < MAX_SEARCHES && System.nanoTime() - deadlineNanos < 0);
+          i++) {
+        hits += warmUp.searchOnce().hits().size();
+      }
+      return hits;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Hedges come with a floor, and for a few shards that another search has left out. */
+  private Finding.Ranked searchOnce() {
+    ShardSet few = ShardSet.of(random.ints(3, 0, ARCHIVE.shardCount()).toArray());
+    ShardSet shards =
+        switch (random.nextInt(8)) {
+          case 0 -> few;
+          case 1 -> snapshot.held().minus(few);
+          default -> snapshot.held();
+        };
+    Search search = workload.search();
+    var survey = new TermSurvey(ARCHIVE, List.copyOf(ScoredTerms.of(search)), snapshot, shards);
+    float floor = random.nextInt(3) == 0 ? random.nextFloat(8) : 0;
+    var task = new Task.Rank(search, ((Finding.Measured) finish(survey)).statistics(), floor);
+    var budget = new CpuBudget();
+    budget.startTurn(Duration.ofDays(1).toNanos());
+    try (var memory = new SearchMemory(context.memory())) {
+      return (Finding.Ranked)
+          finish(new HitSearch(context, task, snapshot, shards, memory, budget, () -> false));
+    }
+  }
+
+  private static Finding finish(SteppedTask task) {
+    Finding finding = task.step();
+    while (finding == null) {
+      finding = task.step();
+    }
+    return finding;
+  }
+}

@@ -1,0 +1,108 @@
+package quillstone.engine.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.ValueLayout;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import quillstone.engine.analysis.DocumentAnalyzer;
+import quillstone.engine.buffer.WriteBuffer;
+import quillstone.engine.format.DocOrder;
+import quillstone.engine.format.MappedSegment;
+import quillstone.engine.format.SegmentWriter;
+import quillstone.engine.segment.Deletions;
+import quillstone.engine.segment.Segment;
+import quillstone.engine.segment.SegmentView;
+import quillstone.engine.store.Snapshot;
+import quillstone.engine.store.SnapshotSource;
+import quillstone.engine.store.StoredDocument;
+import quillstone.engine.store.Summary;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Key;
+import quillstone.model.document.Version;
+import quillstone.model.schema.Archive;
+import quillstone.model.search.Statistics;
+
+/** A written segment with some deletions and a write buffer, all in memory. */
+final class WarmUpSnapshot implements Snapshot, SnapshotSource {
+  private static final int WRITTEN = 3000;
+  private static final int BUFFERED = 150;
+  private static final int DELETED_ONE_IN = 50;
+  private static final int AVERAGE_LENGTH = 20;
+
+  private record Stored(Version version, byte[] summary, byte[] body) implements StoredDocument {}
+
+  private final Archive archive;
+  private final Map<String, Stored> documents = new HashMap<>();
+  private final List<SegmentView> views;
+
+  WarmUpSnapshot(Archive archive, Supplier<byte[]> sources) throws IOException {
+    this.archive = archive;
+    var bytes = new ByteArrayOutputStream();
+    var order = new DocOrder(List.of(buffer(WRITTEN, sources)), _ -> true);
+    SegmentWriter.write(archive.mapping(), order, bytes);
+    var memory = Arena.ofAuto().allocateFrom(ValueLayout.JAVA_BYTE, bytes.toByteArray());
+    var written = new SegmentView(new MappedSegment(archive.mapping(), memory), Deletions.NONE);
+    for (int doc = 0; doc < WRITTEN; doc += DELETED_ONE_IN) {
+      written = written.without(doc);
+    }
+    views = List.of(written, buffer(BUFFERED, sources));
+  }
+
+  @Override
+  public ShardSet held() {
+    return ShardSet.range(0, archive.shardCount());
+  }
+
+  @Override
+  public List<SegmentView> views() {
+    return views;
+  }
+
+  @Override
+  public StoredDocument document(Segment segment, int doc) {
+    return requireNonNull(documents.get(new String(segment.id(doc), UTF_8)));
+  }
+
+  @Override
+  public Statistics.Field totals(int field, ShardSet shards) {
+    return new Statistics.Field(documents.size(), (long) AVERAGE_LENGTH * documents.size());
+  }
+
+  @Override
+  public Snapshot pin() {
+    return this;
+  }
+
+  @Override
+  public Snapshot pinAgain() {
+    return this;
+  }
+
+  @Override
+  public void suspect(ShardSet shards) {}
+
+  @Override
+  public void awaitDisk() {}
+
+  @Override
+  public void close() {}
+
+  private SegmentView buffer(int count, Supplier<byte[]> sources) throws IOException {
+    var analyzer = new DocumentAnalyzer(archive.mapping());
+    var buffer = new WriteBuffer(archive.mapping(), null);
+    for (int i = 0; i < count; i++) {
+      byte[] source = sources.get();
+      Key key = Key.of("d" + documents.size(), archive.shardCount());
+      documents.put(key.id(), new Stored(Version.NONE, Summary.of(source), source));
+      buffer.add(key, analyzer.analyze(source));
+    }
+    return new SegmentView(buffer.snapshot(), Deletions.NONE);
+  }
+}
