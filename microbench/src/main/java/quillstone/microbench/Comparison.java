@@ -41,7 +41,8 @@ final class Comparison {
           } else if (answer != null && !agree(ours[i], answer, job.task)) {
             throw new IllegalStateException(
                 "%s gives %s, and ours %s, for %s"
-                    .formatted(contenders.get(c).name(), answer, ours[i], job.task.search().query()));
+                    .formatted(
+                        contenders.get(c).name(), answer, ours[i], job.task.search().query()));
           }
         }
       }
@@ -89,7 +90,8 @@ final class Comparison {
         ours.quantile(0.999));
     for (Timings other : timings.subList(1, timings.size())) {
       double mean = other.only(wanted).mean();
-      out.printf(" %8.0f %5.1f", mean, mean / timings.getFirst().only(wanted.and(other::ran)).mean());
+      out.printf(
+          " %8.0f %5.1f", mean, mean / timings.getFirst().only(wanted.and(other::ran)).mean());
     }
     out.println();
   }

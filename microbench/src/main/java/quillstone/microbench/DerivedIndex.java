@@ -21,7 +21,8 @@ final class DerivedIndex implements Contender {
 
   DerivedIndex(Workload workload) {
     var pool = ForkJoinPool.commonPool();
-    var postings = new NodePostings(Mapping.DEFAULT, PostingsSettings.standard(Long.MAX_VALUE), pool);
+    var postings =
+        new NodePostings(Mapping.DEFAULT, PostingsSettings.standard(Long.MAX_VALUE), pool);
     List<StoredDocuments> shards =
         IntStream.range(0, workload.documents())
             .boxed()

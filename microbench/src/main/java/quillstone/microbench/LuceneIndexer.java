@@ -39,7 +39,9 @@ final class LuceneIndexer {
               .setMergeScheduler(new SerialMergeScheduler())
               .setCommitOnClose(false);
       try (var writer = new IndexWriter(directory, config)) {
-        IntStream.range(0, workload.documents()).parallel().forEach(number -> add(writer, workload.source(number)));
+        IntStream.range(0, workload.documents())
+            .parallel()
+            .forEach(number -> add(writer, workload.source(number)));
         writer.forceMerge(1);
         writer.commit();
       }

@@ -138,15 +138,18 @@ public final class RankingBenchmark implements Callable<Integer> {
     Corpus generated = narrow ? StandardCorpus.narrow(seed) : new StandardCorpus(seed);
     Corpus corpus = text.isEmpty() ? generated : TextCorpus.read(text);
     int size = corpus instanceof TextCorpus real ? Math.min(documents, real.size()) : documents;
-    String name = text.isEmpty() ? (narrow ? "narrow-" : "wide-") + seed : "text-" + text.hashCode();
-    return new Workload(corpus, size, shards, Files.createDirectories(folder.resolve(name + "-" + size)));
+    String name =
+        text.isEmpty() ? (narrow ? "narrow-" : "wide-") + seed : "text-" + text.hashCode();
+    return new Workload(
+        corpus, size, shards, Files.createDirectories(folder.resolve(name + "-" + size)));
   }
 
   private Comparison.Job job(
       Mode mode, TextQuery drawn, Statistics statistics, EngineIndex ours, Random random) {
     Query query = LuceneRewrite.of(drawn.analyzed());
     long countUpTo = mode == Mode.COUNT ? Long.MAX_VALUE : 0;
-    var search = new Search(query, TextQuery.TOP, List.of(), null, countUpTo, List.of(), Fetch.NOTHING);
+    var search =
+        new Search(query, TextQuery.TOP, List.of(), null, countUpTo, List.of(), Fetch.NOTHING);
     var task = new Task.Rank(search, statistics, ScoreFloor.NONE);
     ShardSet searched =
         mode == Mode.FEW_SHARDS

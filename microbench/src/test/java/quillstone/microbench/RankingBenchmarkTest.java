@@ -35,11 +35,17 @@ class RankingBenchmarkTest {
   private void assertAgreement(String... corpus) {
     var arguments = new ArrayList<>(List.of(corpus));
     arguments.addAll(
-        List.of("--dir=" + folder, "--shards=9", "--buffered=100", "--queries=400", "--modes=TOP,FLOOR,COUNT"));
+        List.of(
+            "--dir=" + folder,
+            "--shards=9",
+            "--buffered=100",
+            "--queries=400",
+            "--modes=TOP,FLOOR,COUNT"));
     var out = new ByteArrayOutputStream();
     var command = new CommandLine(new RankingBenchmark(new PrintStream(out, true, UTF_8)));
 
     assertThat(command.execute(arguments.toArray(String[]::new))).isZero();
-    assertThat(out.toString(UTF_8)).contains("TOP, with every score equal", "COUNT, with every score equal");
+    assertThat(out.toString(UTF_8))
+        .contains("TOP, with every score equal", "COUNT, with every score equal");
   }
 }

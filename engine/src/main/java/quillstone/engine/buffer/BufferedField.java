@@ -5,7 +5,6 @@ import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.analysis.TermTable;
-import quillstone.engine.buffer.GrowingPostings.Occurrences;
 import quillstone.engine.segment.Column;
 import quillstone.engine.segment.FieldIndex;
 import quillstone.engine.segment.ImpactScale;
@@ -22,7 +21,7 @@ record BufferedField(
     TermTable table,
     PrefixChains prefixes,
     int[][] lists,
-    Occurrences[] occurrences,
+    int[] repeats,
     Column column)
     implements FieldIndex {
   @Override
@@ -38,18 +37,21 @@ record BufferedField(
   @Override
   public @Nullable Postings postings(BytesRef term) {
     int number = table.find(term);
-    return number < 0 ? null : GrowingPostings.of(lists, number, docs, occurrences);
+    return number < 0 ? null : GrowingPostings.of(lists, number, docs, repeats);
   }
 
   @Override
   public TermCursor terms(BytesRef from, @Nullable BytesRef to) {
+    int[] terms = prefixes.candidates(from, to, table.list().size());
     var text = new BytesRef();
-    return new Cursor(
-        Arrays.stream(prefixes.candidates(from, to, table.list().size()))
-            .filter(term -> table.list().textOf(term, text).compareTo(from) >= 0)
-            .filter(term -> to == null || table.list().textOf(term, text).compareTo(to) < 0)
-            .toArray(),
-        this);
+    int kept = 0;
+    for (int term : terms) {
+      table.list().textOf(term, text);
+      if (text.compareTo(from) >= 0 && (to == null || text.compareTo(to) < 0)) {
+        terms[kept++] = term;
+      }
+    }
+    return new Cursor(Arrays.copyOf(terms, kept), this);
   }
 
   @Override
@@ -96,7 +98,7 @@ record BufferedField(
 
     @Override
     public Postings postings() {
-      return GrowingPostings.of(field.lists, terms[at], field.docs, field.occurrences);
+      return GrowingPostings.of(field.lists, terms[at], field.docs, field.repeats);
     }
   }
 }

@@ -8,7 +8,6 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.analysis.AnalyzedDocument;
 import quillstone.engine.analysis.TermTable;
-import quillstone.engine.buffer.GrowingPostings.Occurrences;
 import quillstone.engine.segment.FieldIndex;
 import quillstone.engine.segment.ImpactScale;
 import quillstone.engine.segment.ListPostings;
@@ -23,13 +22,16 @@ final class FieldBuffer {
   private final TermTable terms = new TermTable(0);
   private final PrefixChains prefixes = new PrefixChains();
   private int[][] lists = new int[0][];
-  private Occurrences[] occurrences = new Occurrences[0];
+  private final IntArrayList repeats = new IntArrayList();
   private long postingsBytes;
 
   private final IntArrayList ordinalStarts = IntArrayList.from(0);
   private final IntArrayList ordinals = new IntArrayList();
   private final LongArrayList numbers = new LongArrayList();
   private final LongIntHashMap ordinalsByNumber = new LongIntHashMap();
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
+  private int touched;
 
   FieldBuffer(Mapping.Type type, ImpactScale scale) {
     this.type = type;
@@ -50,7 +52,7 @@ final class FieldBuffer {
     return postingsBytes
         + terms.heapBytes()
         + 8L * (lists.length + lengths.buffer.length)
-        + 4L * ordinals.buffer.length
+        + 4L * (ordinals.buffer.length + repeats.buffer.length)
         + 32L * numbers.size();
   }
 
@@ -65,7 +67,15 @@ final class FieldBuffer {
             numbers.buffer,
             numbers.size());
     return new BufferedField(
-        type, scale, docs, lengths.buffer, table, prefixes.snapshot(), lists, occurrences, column);
+        type,
+        scale,
+        docs,
+        lengths.buffer,
+        table,
+        prefixes.snapshot(),
+        lists,
+        repeats.buffer,
+        column);
   }
 
   private void addTerms(int doc, AnalyzedDocument.Terms field) {
@@ -76,18 +86,22 @@ final class FieldBuffer {
       prefixes.add(term, terms.list().textOf(term, text));
     }
     lists = ArrayUtil.grow(lists, terms.list().size());
+    touched = GrowingPostings.touch(lists, added, known);
     int norm = ImpactScale.norm(type, field.length());
     int[] starts = field.starts();
     for (int i = 0; i < added.length; i++) {
-      int entry = ListPostings.entryOf(doc, scale.impact(starts[i + 1] - starts[i], norm));
-      postingsBytes += GrowingPostings.append(lists, added[i], entry, i);
+      int frequency = starts[i + 1] - starts[i];
+      int position = field.positions()[starts[i]];
+      if (frequency > 1) {
+        position = ~repeats.size();
+        repeats.add(frequency);
+        repeats.add(field.positions(), starts[i], frequency);
+      }
+      int entry = ListPostings.entryOf(doc, scale.impact(frequency, norm));
+      postingsBytes += GrowingPostings.append(lists, added[i], entry, position);
     }
     if (type == Mapping.Type.KEYWORD) {
       ordinals.add(added);
-    } else {
-      occurrences = ArrayUtil.grow(occurrences, doc + 1);
-      occurrences[doc] = new Occurrences(starts, field.positions());
-      postingsBytes += 4L * (starts.length + field.length()) + 64;
     }
   }
 

@@ -10,13 +10,12 @@ import quillstone.engine.segment.Positions;
  * One term's postings in the write buffer, as a snapshot sees them.
  *
  * <p>A term has one array: the count, the highest impact, and then for each posting its entry and
- * the term's number in that document. The writer goes on appending to it, or to a longer copy,
- * while it is read. So the array and its count are stored with release and loaded with acquire.
+ * its position. A posting with several has instead the complement of an index into the field's
+ * <em>repeats</em>, where its frequency and positions stand. The writer goes on appending to it, or
+ * to a longer copy, while it is read. So the array and its count are stored with release and loaded
+ * with acquire.
  */
 final class GrowingPostings extends ListPostings {
-  /** One document's positions, as the analyzer grouped them. */
-  record Occurrences(int[] starts, int[] positions) {}
-
   private static final VarHandle LISTS = MethodHandles.arrayElementVarHandle(int[][].class);
   private static final VarHandle INTS = MethodHandles.arrayElementVarHandle(int[].class);
   private static final int COUNT = 0;
@@ -26,26 +25,35 @@ final class GrowingPostings extends ListPostings {
   private static final int ARRAY_HEADER_BYTES = 16;
 
   private final int[] list;
-  private final Occurrences[] occurrences;
+  private final int[] repeats;
 
-  private GrowingPostings(int[] list, int size, Occurrences[] occurrences) {
+  private GrowingPostings(int[] list, int size, int[] repeats) {
     super(size, list[MAX_IMPACT]);
     this.list = list;
-    this.occurrences = occurrences;
+    this.repeats = repeats;
   }
 
   /** The term's postings in the first so many documents. */
-  static GrowingPostings of(int[][] lists, int term, int docs, Occurrences[] occurrences) {
+  static GrowingPostings of(int[][] lists, int term, int docs, int[] repeats) {
     int[] list = (int[]) LISTS.getAcquire(lists, term);
     int size = (int) INTS.getAcquire(list, COUNT);
     while (docOf(list[slot(size - 1)]) >= docs) {
       size--;
     }
-    return new GrowingPostings(list, size, occurrences);
+    return new GrowingPostings(list, size, repeats);
+  }
+
+  /** Loads the lists of the known terms in a loop so short that the cache misses overlap. */
+  static int touch(int[][] lists, int[] terms, int known) {
+    int touched = 0;
+    for (int i = 0; i < terms.length && known > 0; i++) {
+      touched += lists[Math.min(terms[i], known - 1)][COUNT];
+    }
+    return touched;
   }
 
   /** Returns by how many bytes the heap grew. */
-  static int append(int[][] lists, int term, int entry, int termInDocument) {
+  static int append(int[][] lists, int term, int entry, int position) {
     int[] list = lists[term];
     int count = list == null ? 0 : list[COUNT];
     int grown = 0;
@@ -55,7 +63,7 @@ final class GrowingPostings extends ListPostings {
       grown = count == 0 ? ARRAY_HEADER_BYTES + 4 * list.length : 4 * STRIDE * (count + 1);
     }
     list[slot(count)] = entry;
-    list[slot(count) + 1] = termInDocument;
+    list[slot(count) + 1] = position;
     list[MAX_IMPACT] = Math.max(list[MAX_IMPACT], impactOf(entry));
     INTS.setRelease(list, COUNT, count + 1);
     return grown;
@@ -69,21 +77,17 @@ final class GrowingPostings extends ListPostings {
   @Override
   public Positions positions() {
     return new Positions() {
-      private int[] positions = list;
-      private int start;
+      private int position;
 
       @Override
       public int seek(int rank) {
-        Occurrences document = occurrences[docOf(entry(rank))];
-        int term = list[slot(rank) + 1];
-        positions = document.positions();
-        start = document.starts()[term];
-        return document.starts()[term + 1] - start;
+        position = list[slot(rank) + 1];
+        return position >= 0 ? 1 : repeats[~position];
       }
 
       @Override
       public int at(int index) {
-        return positions[start + index];
+        return position >= 0 ? position : repeats[~position + 1 + index];
       }
     };
   }

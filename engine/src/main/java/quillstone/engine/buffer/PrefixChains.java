@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * One thread adds, and others may read a {@link #snapshot} meanwhile.
  */
 final class PrefixChains {
-  private static final int PREFIX_BYTES = 2;
-  private static final int CHAINS = 1024;
+  private static final int PREFIX_BYTES = 3;
+  private static final int CHAINS = 4096;
 
   // Each entry is a term plus one. It is 0 until it is set, and then never changes.
   private final int[] firsts;
@@ -67,6 +68,6 @@ final class PrefixChains {
   }
 
   private static int chain(BytesRef text) {
-    return Math.floorMod(text.bytes[text.offset] * 32 + text.bytes[text.offset + 1], CHAINS);
+    return StringHelper.murmurhash3_x86_32(text.bytes, text.offset, PREFIX_BYTES, 0) & (CHAINS - 1);
   }
 }

@@ -30,7 +30,7 @@ final class BitmapPostings implements Postings {
     this.term = term;
     this.dense = dense;
     words = Math.ceilDiv(documents, Long.SIZE);
-    bitmap = term.offset();
+    bitmap = term.postingsOffset();
     ranks = bitmap + (long) words * Long.BYTES;
     impacts = ranks + (long) words * Integer.BYTES;
   }
@@ -49,12 +49,6 @@ final class BitmapPostings implements Postings {
   public int rank(int doc) {
     long upToDoc = word(doc >> 6) << ~doc;
     return upToDoc < 0 ? rankOfWord(doc >> 6) + Long.bitCount(upToDoc) - 1 : -1;
-  }
-
-  @Override
-  public int impact(int doc) {
-    int index = dense ? doc : rank(doc);
-    return index < 0 ? 0 : section.getByte(impacts + index);
   }
 
   @Override
@@ -101,18 +95,37 @@ final class BitmapPostings implements Postings {
   }
 
   @Override
-  public void readDocs(int[] docs) {
-    int rank = 0;
-    for (int i = 0; i < words; i++) {
-      for (long rest = word(i); rest != 0; rest &= rest - 1) {
-        docs[rank++] = i * Long.SIZE + Long.numberOfTrailingZeros(rest);
+  public int read(int from, int to, int[] docs, int[] found) {
+    int count = 0;
+    int end = Math.min(words, Math.ceilDiv(to, Long.SIZE));
+    long wanted = -1L << from;
+    for (int i = from >> 6; i < end && count + Long.SIZE <= docs.length; i++, wanted = -1) {
+      count = DocWindow.appendDocs(word(i) & wanted, i, docs, count);
+    }
+    while (count > 0 && docs[count - 1] >= to) {
+      count--;
+    }
+    if (dense || count == 0) {
+      impacts(docs, count, found);
+    } else {
+      long first = impacts + rank(docs[0]);
+      for (int i = 0; i < count; i++) {
+        found[i] = section.getByte(first + i);
       }
+    }
+    return count;
+  }
+
+  @Override
+  public void readDocs(int[] docs) {
+    for (int i = 0, rank = 0; i < words; i++) {
+      rank = DocWindow.appendDocs(word(i), i, docs, rank);
     }
   }
 
   @Override
   public Positions positions() {
-    return new MappedPositions(section, term.offset(), term.size());
+    return new MappedPositions(section, term.positionsEnd(), term.size());
   }
 
   private long word(int index) {

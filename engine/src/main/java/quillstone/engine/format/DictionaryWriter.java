@@ -12,6 +12,9 @@ import quillstone.engine.io.SectionOutput;
 
 /** Gathers a {@link TermDictionary} on the heap, and then writes it. */
 final class DictionaryWriter {
+  /** With one more entry, every offset still fits an int. */
+  private static final int MAX_BYTES = Integer.MAX_VALUE - (1 << 20);
+
   /** It differs in each dictionary, so that terms that collide in one do not in the next. */
   private final int seed = ThreadLocalRandom.current().nextInt();
 
@@ -23,17 +26,20 @@ final class DictionaryWriter {
     return offsets.size();
   }
 
-  /** Takes the terms in order. */
-  void add(BytesRef term, TermEntry entry) throws IOException {
-    offsets.add(Math.toIntExact(entries.size()));
+  /** Takes the terms in order, and returns where to write the {@link TermEntry} of this one. */
+  DataOutput add(BytesRef term) throws IOException {
+    if (entries.size() > MAX_BYTES) {
+      throw new IllegalArgumentException("a field has too many different terms for one segment");
+    }
+    offsets.add((int) entries.size());
     hashes.add(TermDictionary.hash(term, seed));
     entries.writeVInt(term.length);
     entries.writeBytes(term.bytes, term.offset, term.length);
-    entry.write(entries);
+    return entries;
   }
 
   void write(SectionOutput out, DataOutput directory) throws IOException {
-    int offsetBits = BitPacker.widthOf(Math.toIntExact(entries.size()));
+    int offsetBits = BitPacker.widthOf(entries.size());
     int[] slots = new int[size() + size() / 2 + 1];
     for (int term = 0; term < size(); term++) {
       int slot = TermDictionary.home(hashes.get(term), slots.length);

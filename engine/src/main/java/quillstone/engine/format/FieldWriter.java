@@ -90,6 +90,6 @@ final class FieldWriter {
       positions.finishTerm();
       pairs.consider(term, size, occurrences);
     }
-    terms.add(term, postings.write(entries, size));
+    postings.write(entries, size, terms.add(term));
   }
 }

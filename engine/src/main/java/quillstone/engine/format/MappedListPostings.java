@@ -8,11 +8,13 @@ import quillstone.engine.segment.Positions;
 final class MappedListPostings extends ListPostings {
   private final Section section;
   private final long offset;
+  private final long positionsEnd;
 
   MappedListPostings(Section section, TermEntry term) {
     super(term.size(), term.maxImpact());
     this.section = section;
-    offset = term.offset();
+    offset = term.postingsOffset();
+    positionsEnd = term.positionsEnd();
   }
 
   @Override
@@ -22,6 +24,6 @@ final class MappedListPostings extends ListPostings {
 
   @Override
   public Positions positions() {
-    return new MappedPositions(section, offset, size());
+    return new MappedPositions(section, positionsEnd, size());
   }
 }

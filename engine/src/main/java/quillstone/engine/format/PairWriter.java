@@ -84,8 +84,8 @@ final class PairWriter {
       IntArrayList list = lists[pair];
       if (!list.isEmpty()) {
         Arrays.sort(list.buffer, 0, list.size());
-        dictionary.add(
-            key(pair / commonCount, pair % commonCount), out.write(list.buffer, list.size()));
+        out.write(
+            list.buffer, list.size(), dictionary.add(key(pair / commonCount, pair % commonCount)));
       }
     }
     return dictionary;

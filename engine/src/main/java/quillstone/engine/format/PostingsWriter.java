@@ -5,6 +5,7 @@ import static quillstone.engine.segment.ListPostings.impactOf;
 
 import java.io.IOException;
 import java.util.Arrays;
+import org.apache.lucene.store.DataOutput;
 import quillstone.engine.io.SectionOutput;
 import quillstone.engine.segment.DocWindow;
 
@@ -22,22 +23,24 @@ final class PostingsWriter {
     impacts = new byte[present.to()];
   }
 
-  /** Takes the ascending entries of a list. */
-  TermEntry write(int[] entries, int size) throws IOException {
+  /** Takes the ascending entries of a list, and gives the dictionary its {@link TermEntry}. */
+  void write(int[] entries, int size, DataOutput dictionary) throws IOException {
     int maxImpact = 0;
     for (int i = 0; i < size; i++) {
       maxImpact = Math.max(maxImpact, impactOf(entries[i]));
     }
-    var term = new TermEntry(size, maxImpact, out.position());
+    dictionary.writeVInt(size);
+    dictionary.writeByte((byte) maxImpact);
+    dictionary.writeVLong(out.position());
     PostingsLayout layout = PostingsLayout.of(size, documents);
     if (layout == PostingsLayout.LIST) {
+      DataOutput list = size <= TermEntry.MAX_INLINE_POSTINGS ? dictionary : out;
       for (int i = 0; i < size; i++) {
-        out.writeInt(entries[i]);
+        list.writeInt(entries[i]);
       }
     } else {
       writeBitmap(entries, size, layout == PostingsLayout.DENSE);
     }
-    return term;
   }
 
   private void writeBitmap(int[] entries, int size, boolean dense) throws IOException {

@@ -114,7 +114,7 @@ final class RangeBitmaps {
 
     @Override
     public int estimate() {
-      long parts = edgeAtOrAbove(edges, to) - edgeAtOrBelow(edges, from);
+      long parts = (long) edgeAtOrAbove(edges, to) - edgeAtOrBelow(edges, from);
       return from >= to ? 0 : (int) Math.ceilDiv(parts * documents, edges.length - 1);
     }
 

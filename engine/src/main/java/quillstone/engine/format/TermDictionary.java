@@ -106,7 +106,7 @@ final class TermDictionary {
     private final BytesRef from;
     private final @Nullable BytesRef to;
     private final BytesRef term = new BytesRef();
-    private TermEntry entry = new TermEntry(0, 0, 0);
+    private TermEntry entry = new TermEntry(0, 0, 0, 0);
     private int left;
 
     Cursor(int group, BytesRef from, @Nullable BytesRef to) {

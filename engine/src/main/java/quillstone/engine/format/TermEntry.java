@@ -1,30 +1,32 @@
 package quillstone.engine.format;
 
-import java.io.IOException;
-import org.apache.lucene.store.DataOutput;
 import quillstone.engine.io.Section;
 import quillstone.engine.io.SectionInput;
 import quillstone.engine.segment.Postings;
 
 /**
- * What the dictionary knows of a term.
- *
- * @param offset where its postings start, and its positions end
+ * What the dictionary knows of a term: the number of its postings, their highest impact, and where
+ * its positions end. The postings start there too, unless they are so few that they follow in the
+ * dictionary itself. A prefix with hundreds of rare spellings then reads one stretch of memory.
  */
-record TermEntry(int size, int maxImpact, long offset) {
-  static TermEntry read(SectionInput in) {
-    return new TermEntry(in.readVInt(), in.readByte(), in.readVLong());
-  }
+record TermEntry(int size, int maxImpact, long positionsEnd, long postingsOffset) {
+  static final int MAX_INLINE_POSTINGS = 16;
 
-  void write(DataOutput out) throws IOException {
-    out.writeVInt(size);
-    out.writeByte((byte) maxImpact);
-    out.writeVLong(offset);
+  static TermEntry read(SectionInput in) {
+    int size = in.readVInt();
+    int maxImpact = in.readByte();
+    long positionsEnd = in.readVLong();
+    if (size > MAX_INLINE_POSTINGS) {
+      return new TermEntry(size, maxImpact, positionsEnd, positionsEnd);
+    }
+    long inline = in.position();
+    in.skip((long) size * Integer.BYTES);
+    return new TermEntry(size, maxImpact, positionsEnd, inline);
   }
 
   Postings open(Section section, int documents) {
     PostingsLayout layout = PostingsLayout.of(size, documents);
-    section.check(offset, offset + layout.bytes(size, documents));
+    section.check(postingsOffset, postingsOffset + layout.bytes(size, documents));
     return layout == PostingsLayout.LIST
         ? new MappedListPostings(section, this)
         : new BitmapPostings(section, this, documents, layout == PostingsLayout.DENSE);

@@ -1,5 +1,7 @@
 package quillstone.engine.match;
 
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.FieldIndex;
 import quillstone.engine.segment.ImpactScale;
 
@@ -11,6 +13,14 @@ final class Bm25 {
   /** More than rounding can move a density. */
   private static final float MARGIN = 1.000_01f;
 
+  /** Added to a bound by impact, in place of a branch that the processor could not predict. */
+  private static final float[] ABSENCE = new float[ImpactScale.MAX + 1];
+
+  static {
+    ABSENCE[0] = Matcher.NO_MATCH;
+  }
+
+  private final FieldIndex field;
   private final float weight;
   private final float k1;
   private final float b;
@@ -20,6 +30,7 @@ final class Bm25 {
   private final float densityFactor;
 
   Bm25(Weight given, FieldIndex field) {
+    this.field = field;
     weight = given.weight;
     k1 = given.k1;
     b = given.b;
@@ -27,10 +38,9 @@ final class Bm25 {
     densityFactor = MARGIN * Math.max(1, averageLength / field.impactScale().averageLength()) / k1;
   }
 
-  /** The order of operations matters to the last bit. */
-  float score(float frequency, int norm) {
-    float inverseNorm = 1 / (k1 * ((1 - b) + b * ImpactScale.length(norm) / averageLength));
-    return weight - weight / (1 + frequency * inverseNorm);
+  /** The score of a document that has the term or phrase so often, which may be never. */
+  float scoreDoc(int doc, float frequency) {
+    return frequency == 0 ? Matcher.NO_MATCH : score(frequency, field.norm(doc));
   }
 
   /** No posting of this density scores more. */
@@ -40,13 +50,37 @@ final class Bm25 {
 
   /** The bound of a posting with this impact, or of no posting for 0. */
   float boundOfImpact(int impact) {
-    return impact == 0 ? Matcher.NO_MATCH : bound(ImpactScale.maxDensity(impact));
+    return bound(ImpactScale.maxDensity(impact)) + ABSENCE[impact];
   }
 
-  /** Sets the batch's bounds from its impacts. */
+  /** Sets the batch's scores to the bounds of its impacts. */
   void boundImpacts(DocBatch batch) {
     for (int i = 0; i < batch.size; i++) {
-      batch.bounds[i] = boundOfImpact(batch.impacts[i]);
+      batch.scores[i] = boundOfImpact(batch.impacts[i]);
+    }
+  }
+
+  /**
+   * Sets the batch's scores from its impacts and the documents' lengths.
+   *
+   * @param counter gives a document's frequency where those leave it in doubt. With none, the score
+   *     is that of the highest frequency that they allow.
+   */
+  void scoreImpacts(DocBatch batch, @Nullable IntUnaryOperator counter) {
+    batch.setScores(Matcher.NO_MATCH);
+    int present = batch.listPresent();
+    int[] norms = batch.counts;
+    for (int p = 0; p < present; p++) {
+      norms[p] = field.norm(batch.docs[batch.indexes[p]]);
+    }
+    ImpactScale scale = field.impactScale();
+    for (int p = 0; p < present; p++) {
+      int i = batch.indexes[p];
+      int frequency = scale.maxFrequency(batch.impacts[i], norms[p]);
+      if (counter != null && !scale.isMinFrequency(frequency, batch.impacts[i], norms[p])) {
+        frequency = counter.applyAsInt(batch.docs[i]);
+      }
+      batch.scores[i] = score(frequency, norms[p]);
     }
   }
 
@@ -58,5 +92,11 @@ final class Bm25 {
     return need > 0
         ? ImpactScale.impactOf((float) (need / (weight - need) / densityFactor))
         : ImpactScale.MIN;
+  }
+
+  /** The order of operations matters to the last bit. */
+  private float score(float frequency, int norm) {
+    float inverseNorm = 1 / (k1 * ((1 - b) + b * ImpactScale.length(norm) / averageLength));
+    return weight - weight / (1 + frequency * inverseNorm);
   }
 }

@@ -35,7 +35,6 @@ record BooleanClause(List<Clause> required, List<Clause> should, int minimum, Li
     if (nots.isEmpty() && musts.size() + (any == null ? 0 : 1) == 1) {
       return any == null ? musts.getFirst() : any;
     }
-    return new ConjunctionMatcher(
-        musts, any == null ? null : new ConjunctionMatcher.Should(any, minimum > 0), nots);
+    return ConjunctionMatcher.of(musts, any, minimum > 0, nots);
   }
 }

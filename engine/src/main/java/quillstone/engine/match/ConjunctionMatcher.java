@@ -6,61 +6,74 @@ import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.DocWindow;
 
 /** All of some clauses and none of others. A filter is a required clause that scores 0. */
-final class ConjunctionMatcher extends SumMatcher {
-  /**
-   * The should clauses as one. Lucene rounds their sum apart from that of the others.
-   *
-   * @param required whether some of them must match
-   */
-  record Should(Matcher matcher, boolean required) {}
-
-  /** The rarest first. */
+final class ConjunctionMatcher extends Matcher {
+  /** The rarest first. They include the should clauses, as one, if some of those must match. */
   private final Matcher[] required;
 
+  /** Lucene rounds the sum of the should clauses apart from that of the others. */
   private final @Nullable Matcher should;
-  private final @Nullable Matcher optional;
-  private final Matcher[] excluded;
 
-  ConjunctionMatcher(List<Matcher> must, @Nullable Should should, List<Matcher> excluded) {
-    this(must, should, Matchers.rarestFirst(join(must, should, false)), excluded);
-  }
+  private final boolean shouldIsOptional;
+  private final List<Matcher> excluded;
+  private @Nullable SumPruner pruner;
 
   private ConjunctionMatcher(
-      List<Matcher> must, @Nullable Should should, Matcher[] required, List<Matcher> excluded) {
+      Matcher[] required, @Nullable Matcher should, List<Matcher> excluded, float maxScore) {
     super(
-        join(must, should, true),
-        sumOfMaxScores(must) + (should == null ? 0 : should.matcher.maxScore),
+        maxScore,
         required[0].estimate,
         Matchers.allNarrowExactly(List.of(required)) && Matchers.allNarrowExactly(excluded));
     this.required = required;
-    this.should = should == null ? null : should.matcher;
-    optional = should == null || should.required ? null : should.matcher;
-    this.excluded = excluded.toArray(new Matcher[0]);
+    this.should = should;
+    this.excluded = excluded;
+    shouldIsOptional = should != null && !List.of(required).contains(should);
   }
 
-  @Override
-  boolean requires(Matcher clause) {
-    return clause != optional;
+  static Matcher of(
+      List<Matcher> must,
+      @Nullable Matcher should,
+      boolean shouldIsRequired,
+      List<Matcher> excluded) {
+    float maxScore = Matchers.sumOfMaxScores(must) + (should == null ? 0 : should.maxScore);
+    var required = new ArrayList<>(must);
+    if (should != null && shouldIsRequired) {
+      required.add(should);
+    }
+    required.sort((a, b) -> Long.compare(a.estimate, b.estimate));
+    return new ConjunctionMatcher(required.toArray(new Matcher[0]), should, excluded, maxScore);
   }
 
   @Override
   void narrow(DocWindow window, double need) {
-    // Filters go first, because a clause with a need may go on to look at single documents.
-    for (int pass = 0; pass < 2; pass++) {
-      for (Matcher clause : required) {
-        if ((need > 0 && clause.maxScore > 0) == (pass == 1)) {
-          clause.narrow(window, needOf(clause, need));
-          if (window.isEmpty()) {
-            return;
-          }
+    if (narrowByRequired(window, need, null)) {
+      if (should != null && shouldIsOptional && needOf(should, need) > 0) {
+        should.narrow(window, needOf(should, need));
+      }
+      exclude(window, true);
+    }
+  }
+
+  @Override
+  void prune(DocWindow window, double need, int segmentSize) {
+    for (Matcher only : required) {
+      if (only.maxScore == maxScore) {
+        // The others score nothing, or less than a rounding error.
+        if (narrowByRequired(window, 0, only)) {
+          only.prune(window, need, segmentSize);
+          exclude(window, true);
         }
+        return;
       }
     }
-    if (optional != null && needOf(optional, need) > 0) {
-      optional.narrow(window, needOf(optional, need));
+    narrow(window, need);
+    if (pruner == null) {
+      var clauses = new ArrayList<>(List.of(required));
+      if (should != null && shouldIsOptional) {
+        clauses.add(should);
+      }
+      pruner = new SumPruner(clauses);
     }
-    narrowByBounds(window, need);
-    exclude(window, true);
+    pruner.prune(window, need, segmentSize);
   }
 
   @Override
@@ -75,33 +88,45 @@ final class ConjunctionMatcher extends SumMatcher {
   }
 
   @Override
-  float score(int doc) {
-    double sum = 0;
-    float shouldScore = 0;
+  void score(DocBatch batch, Precision precision) {
+    batch.setScores(0);
+    DocBatch own = batch.spare();
     for (Matcher clause : required) {
-      float score = clause.score(doc);
-      if (score == NO_MATCH) {
-        return NO_MATCH;
-      } else if (clause == should) {
-        shouldScore = score;
-      } else {
-        sum += score;
+      if (!clause.equals(should)) {
+        clause.score(own, precision);
+        batch.addScores(own, NO_MATCH);
       }
     }
-    if (isExcluded(doc)) {
-      return NO_MATCH;
+    batch.roundScores();
+    if (should != null) {
+      should.score(own, precision);
+      batch.addScores(own, shouldIsOptional ? 0 : NO_MATCH);
+      batch.roundScores();
     }
-    return (float) sum + (optional == null ? shouldScore : Math.max(0, optional.score(doc)));
+    for (int c = 0; c < excluded.size() && precision.isExact(); c++) {
+      excluded.get(c).score(own, Precision.MATCHES);
+      for (int i = 0; i < batch.size; i++) {
+        batch.scores[i] = own.scores[i] == NO_MATCH ? batch.scores[i] : NO_MATCH;
+      }
+    }
   }
 
-  @Override
-  boolean matches(int doc) {
+  /** What the clause must score if the sum is to meet the need. */
+  private double needOf(Matcher clause, double need) {
+    return need - ((double) maxScore - clause.maxScore);
+  }
+
+  /** False if nothing is left. */
+  private boolean narrowByRequired(DocWindow window, double need, @Nullable Matcher except) {
     for (Matcher clause : required) {
-      if (!clause.matches(doc)) {
-        return false;
+      if (!clause.equals(except)) {
+        clause.narrow(window, needOf(clause, need));
+        if (window.isEmpty()) {
+          return false;
+        }
       }
     }
-    return !isExcluded(doc);
+    return true;
   }
 
   private void exclude(DocWindow window, boolean cheapOnes) {
@@ -112,23 +137,5 @@ final class ConjunctionMatcher extends SumMatcher {
         window.removeAll(unwanted);
       }
     }
-  }
-
-  private boolean isExcluded(int doc) {
-    for (Matcher clause : excluded) {
-      if (clause.matches(doc)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private static List<Matcher> join(List<Matcher> must, @Nullable Should should, boolean always) {
-    if (should == null || !(always || should.required)) {
-      return must;
-    }
-    var all = new ArrayList<>(must);
-    all.add(should.matcher);
-    return all;
   }
 }

@@ -10,18 +10,12 @@ abstract class ConstantMatcher extends Matcher {
     super(score, estimate, narrowsExactly);
   }
 
-  @Override
   abstract boolean matches(int doc);
 
   @Override
-  final float score(int doc) {
-    return matches(doc) ? maxScore : NO_MATCH;
-  }
-
-  @Override
-  void bound(DocBatch batch) {
+  void score(DocBatch batch, Precision precision) {
     for (int i = 0; i < batch.size; i++) {
-      batch.bounds[i] = score(batch.docs[i]);
+      batch.scores[i] = matches(batch.docs[i]) ? maxScore : NO_MATCH;
     }
   }
 
@@ -37,39 +31,6 @@ abstract class ConstantMatcher extends Matcher {
     @Override
     boolean matches(int doc) {
       return true;
-    }
-  }
-
-  /** The matches of another clause. */
-  static final class OfClause extends ConstantMatcher {
-    private final Matcher clause;
-
-    OfClause(Matcher clause, float score) {
-      super(score, clause.estimate, clause.narrowsExactly);
-      this.clause = clause;
-    }
-
-    @Override
-    void narrow(DocWindow window, double need) {
-      clause.narrow(window, 0);
-    }
-
-    @Override
-    void retainMatches(DocWindow window) {
-      clause.retainMatches(window);
-    }
-
-    @Override
-    void bound(DocBatch batch) {
-      clause.bound(batch);
-      for (int i = 0; i < batch.size; i++) {
-        batch.bounds[i] = batch.bounds[i] == NO_MATCH ? NO_MATCH : maxScore;
-      }
-    }
-
-    @Override
-    boolean matches(int doc) {
-      return clause.matches(doc);
     }
   }
 

@@ -1,11 +1,12 @@
 package quillstone.engine.match;
 
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.ToDoubleFunction;
 import quillstone.engine.segment.DocWindow;
 
-/** The best of some clauses, plus the others times a tie breaker from 0 to 1. */
+/**
+ * The best of some clauses, plus the others times a tie breaker from 0 to 1. Each document is found
+ * through its best clause.
+ */
 final class DisMaxMatcher extends Matcher {
   private final Matcher[] clauses;
   private final float tieBreaker;
@@ -13,12 +14,12 @@ final class DisMaxMatcher extends Matcher {
 
   DisMaxMatcher(List<Matcher> clauses, float tieBreaker) {
     super(
-        combine(clauses.toArray(new Matcher[0]), tieBreaker, clause -> clause.maxScore),
+        maxScore(clauses, tieBreaker),
         Matchers.sumOfEstimates(clauses),
         Matchers.allNarrowExactly(clauses));
     this.clauses = clauses.toArray(new Matcher[0]);
     this.tieBreaker = tieBreaker;
-    sumOfMaxScores = SumMatcher.sumOfMaxScores(clauses);
+    sumOfMaxScores = Matchers.sumOfMaxScores(clauses);
   }
 
   @Override
@@ -28,15 +29,31 @@ final class DisMaxMatcher extends Matcher {
     window.retainAll(found);
   }
 
-  /** Each document is found through its best clause. */
   @Override
   void collect(DocWindow among, double need, DocWindow found) {
     for (Matcher clause : clauses) {
-      double own = need - tieBreaker * (sumOfMaxScores - clause.maxScore);
-      if (!(clause.maxScore < own)) {
-        clause.collect(among, own, found);
+      if (clause.maxScore >= needOf(clause, need)) {
+        clause.collect(among, needOf(clause, need), found);
       }
     }
+  }
+
+  @Override
+  void prune(DocWindow window, double need, int segmentSize) {
+    if (tieBreaker > 0) {
+      narrow(window, need);
+      retainScoring(window, Precision.IMPACTS, need);
+      return;
+    }
+    DocWindow found = window.emptySpare();
+    for (Matcher clause : clauses) {
+      if (clause.maxScore >= need) {
+        DocWindow left = found.spareCopyOf(window);
+        clause.prune(left, need, segmentSize);
+        found.addAll(left);
+      }
+    }
+    window.retainAll(found);
   }
 
   @Override
@@ -45,46 +62,40 @@ final class DisMaxMatcher extends Matcher {
   }
 
   @Override
-  void bound(DocBatch batch) {
-    clauses[0].bound(batch);
-    DocBatch others = batch.spare();
-    Arrays.fill(others.bounds, 0, batch.size, 0);
-    for (int c = 1; c < clauses.length; c++) {
-      DocBatch own = others.spare();
-      clauses[c].bound(own);
-      for (int i = 0; i < batch.size; i++) {
-        others.bounds[i] += Math.max(0, Math.min(batch.bounds[i], own.bounds[i]));
-        batch.bounds[i] = Math.max(batch.bounds[i], own.bounds[i]);
-      }
-    }
-    for (int i = 0; i < batch.size; i++) {
-      batch.bounds[i] += tieBreaker * others.bounds[i];
-    }
-  }
-
-  @Override
-  float score(int doc) {
-    return combine(clauses, tieBreaker, clause -> clause.score(doc));
-  }
-
-  @Override
-  boolean matches(int doc) {
+  void listAddends(List<Matcher> addends) {
     for (Matcher clause : clauses) {
-      if (clause.matches(doc)) {
-        return true;
-      }
+      clause.listAddends(addends);
     }
-    return false;
   }
 
-  private static float combine(
-      Matcher[] clauses, float tieBreaker, ToDoubleFunction<Matcher> scores) {
-    double best = NO_MATCH;
+  @Override
+  void score(DocBatch batch, Precision precision) {
+    clauses[0].score(batch, precision);
+    DocBatch others = batch.spare();
+    others.setScores(0);
+    DocBatch own = others.spare();
+    for (int c = 1; c < clauses.length; c++) {
+      clauses[c].score(own, precision);
+      for (int i = 0; i < batch.size; i++) {
+        others.scores[i] += Math.max(0, Math.min(batch.scores[i], own.scores[i]));
+        batch.scores[i] = Math.max(batch.scores[i], own.scores[i]);
+      }
+    }
+    for (int i = 0; i < batch.size && tieBreaker > 0; i++) {
+      batch.scores[i] = (float) (batch.scores[i] + others.scores[i] * tieBreaker);
+    }
+  }
+
+  private double needOf(Matcher best, double need) {
+    return need - tieBreaker * (sumOfMaxScores - best.maxScore);
+  }
+
+  private static float maxScore(List<Matcher> clauses, float tieBreaker) {
+    double best = 0;
     double others = 0;
     for (Matcher clause : clauses) {
-      double score = scores.applyAsDouble(clause);
-      others += Math.max(0, Math.min(best, score));
-      best = Math.max(best, score);
+      others += Math.min(best, clause.maxScore);
+      best = Math.max(best, clause.maxScore);
     }
     return (float) (best + others * tieBreaker);
   }

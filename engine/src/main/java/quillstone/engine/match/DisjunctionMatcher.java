@@ -1,84 +1,103 @@
 package quillstone.engine.match;
 
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.DocWindow;
 
 /** At least so many of some clauses, which is one or more. */
-final class DisjunctionMatcher extends SumMatcher {
+final class DisjunctionMatcher extends Matcher {
+  /** Those that can score most first. */
+  private final Matcher[] clauses;
+
+  /** For each place among those, the most that the clauses from there on can score. */
+  private final double[] remaining;
+
   private final int minimum;
+  private @Nullable SumPruner pruner;
 
   DisjunctionMatcher(List<Matcher> clauses, int minimum) {
     super(
-        clauses,
-        sumOfMaxScores(clauses),
+        Matchers.sumOfMaxScores(clauses),
         Matchers.sumOfEstimates(clauses),
         Matchers.allNarrowExactly(clauses));
     this.minimum = minimum;
+    this.clauses = clauses.toArray(new Matcher[0]);
+    Arrays.sort(this.clauses, (a, b) -> Float.compare(b.maxScore, a.maxScore));
+    remaining = Matchers.remainingScores(this.clauses);
   }
 
-  @Override
-  boolean requires(Matcher clause) {
-    return false;
-  }
-
-  /**
-   * MaxScore. A clause without which the rest fall short of the need is as good as required. If
-   * there is none, each document is found through the first clause that it matches, which must
-   * score what the later ones cannot.
-   */
   @Override
   void narrow(DocWindow window, double need) {
-    int required = 0;
-    while (required < scoring.length && needOf(scoring[required], need) > 0) {
-      scoring[required].narrow(window, needOf(scoring[required], need));
-      required++;
-      if (window.isEmpty()) {
-        return;
-      }
+    if (!narrowByIndispensable(window, need) && (need > 0 || minimum == 1)) {
+      Matchers.retainEssential(clauses, remaining, window, need);
     }
-    if (required == 0 && (need > 0 || minimum == 1)) {
-      DocWindow found = window.emptySpare();
-      for (int i = 0; i < scoring.length && !(remaining[i] < need); i++) {
-        scoring[i].collect(window, need - remaining[i + 1], found);
-      }
-      window.retainAll(found);
+    narrowByCount(window);
+  }
+
+  @Override
+  void collect(DocWindow among, double need, DocWindow found) {
+    if (minimum > 1 || need > remaining[1]) {
+      super.collect(among, need, found);
+    } else {
+      Matchers.collectEssential(clauses, remaining, among, need, found);
     }
-    if (minimum > 1) {
-      narrowByCount(window);
+  }
+
+  @Override
+  void prune(DocWindow window, double need, int segmentSize) {
+    narrowByIndispensable(window, need);
+    narrowByCount(window);
+    if (pruner == null) {
+      pruner = new SumPruner(Arrays.asList(clauses));
     }
-    narrowByBounds(window, need);
+    pruner.prune(window, need, segmentSize);
   }
 
   @Override
   void retainMatches(DocWindow window) {
     if (minimum == 1) {
-      Matchers.retainMatchesOfAny(scoring, window);
+      Matchers.retainMatchesOfAny(clauses, window);
     } else {
       super.retainMatches(window);
     }
   }
 
   @Override
-  float score(int doc) {
-    double sum = 0;
-    int matched = 0;
-    for (Matcher clause : scoring) {
-      float score = clause.score(doc);
-      if (score != NO_MATCH) {
-        sum += score;
-        matched++;
-      }
+  void listAddends(List<Matcher> addends) {
+    for (Matcher clause : clauses) {
+      clause.listAddends(addends);
     }
-    return matched >= minimum ? (float) sum : NO_MATCH;
   }
 
   @Override
-  boolean matches(int doc) {
-    int matched = 0;
-    for (int i = 0; i < scoring.length && matched < minimum; i++) {
-      matched += scoring[i].matches(doc) ? 1 : 0;
+  void score(DocBatch batch, Precision precision) {
+    batch.setScores(0);
+    Arrays.fill(batch.counts, 0, batch.size, clauses.length);
+    for (Matcher clause : clauses) {
+      DocBatch own = batch.spare();
+      clause.score(own, precision);
+      batch.addScores(own, 0);
+      for (int i = 0; i < batch.size; i++) {
+        batch.counts[i] += (int) (Double.doubleToRawLongBits(own.scores[i]) >> 63);
+      }
     }
-    return matched == minimum;
+    for (int i = 0; i < batch.size; i++) {
+      batch.scores[i] = batch.counts[i] < minimum ? NO_MATCH : (float) batch.scores[i];
+    }
+  }
+
+  /** Narrows by each clause without which the others fall short. False if there is none. */
+  private boolean narrowByIndispensable(DocWindow window, double need) {
+    int done = 0;
+    while (done < clauses.length && need > remaining[0] - clauses[done].maxScore) {
+      Matcher clause = clauses[done++];
+      clause.narrow(window, need - (remaining[0] - clause.maxScore));
+      if (window.isEmpty()) {
+        break;
+      }
+    }
+    return done > 0;
   }
 
   /**
@@ -86,6 +105,9 @@ final class DisjunctionMatcher extends SumMatcher {
    * the minimum makes it overflow.
    */
   private void narrowByCount(DocWindow window) {
+    if (minimum == 1) {
+      return;
+    }
     var digits = new DocWindow[Integer.SIZE - Integer.numberOfLeadingZeros(minimum - 1)];
     DocWindow enough = window.emptySpare();
     DocWindow last = enough;
@@ -93,7 +115,7 @@ final class DisjunctionMatcher extends SumMatcher {
       last = (-minimum >> i & 1) == 0 ? last.emptySpare() : last.spareCopyOf(window);
       digits[i] = last;
     }
-    for (Matcher clause : scoring) {
+    for (Matcher clause : clauses) {
       DocWindow carries = last.emptySpare();
       clause.collect(window, 0, carries);
       for (DocWindow digit : digits) {

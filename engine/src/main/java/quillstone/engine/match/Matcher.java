@@ -1,5 +1,6 @@
 package quillstone.engine.match;
 
+import java.util.List;
 import quillstone.engine.segment.DocWindow;
 
 /**
@@ -26,8 +27,11 @@ abstract class Matcher {
     this.narrowsExactly = narrowsExactly;
   }
 
-  /** Removes documents that surely do not match with the need. It reads no positions. */
+  /** Removes documents that surely do not match with the need, 64 at a time. */
   abstract void narrow(DocWindow window, double need);
+
+  /** Sets the score of each document of a batch that is not empty, or {@link #NO_MATCH}. */
+  abstract void score(DocBatch batch, Precision precision);
 
   /**
    * Adds to {@code found} what {@link #narrow} would leave of {@code among}, and perhaps documents
@@ -39,21 +43,47 @@ abstract class Matcher {
     found.addAll(left);
   }
 
+  /**
+   * Like {@link #narrow} with a need above 0, but it goes on to look at single documents' impacts.
+   * It is asked of the outermost clause that adds up scores.
+   */
+  void prune(DocWindow window, double need, int segmentSize) {
+    narrow(window, need);
+  }
+
   /** Removes exactly the documents that do not match. */
   void retainMatches(DocWindow window) {
     narrow(window, 0);
     if (!narrowsExactly) {
-      window.retainIf(this::matches);
+      retainScoring(window, Precision.MATCHES, 0);
     }
   }
 
-  /** Sets the batch's bounds to no less than each document's score. It reads no positions. */
-  abstract void bound(DocBatch batch);
+  /** Lists the smallest clauses whose scores, added up, are no less than this one's. */
+  void listAddends(List<Matcher> addends) {
+    if (maxScore > 0) {
+      addends.add(this);
+    }
+  }
 
-  /** The document's score, or {@link #NO_MATCH}. */
-  abstract float score(int doc);
+  /** Adds a bound on its score to the sum of each document of the window, and perhaps of others. */
+  void accumulate(DocWindow among, ScoreSums sums) {
+    DocWindow found = among.spareCopyOf(among);
+    narrow(found, 0);
+    DocBatch batch = DocBatch.ofThread();
+    for (batch.start(); batch.takeNext(found); ) {
+      score(batch, Precision.IMPACTS);
+      batch.retainFrom(0);
+      sums.add(batch);
+    }
+  }
 
-  boolean matches(int doc) {
-    return score(doc) != NO_MATCH;
+  final void retainScoring(DocWindow window, Precision precision, double least) {
+    DocBatch batch = DocBatch.ofThread();
+    for (batch.start(); batch.takeNext(window); ) {
+      score(batch, precision);
+      batch.retainFrom(least);
+      batch.addTo(window);
+    }
   }
 }

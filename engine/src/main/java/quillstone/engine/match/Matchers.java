@@ -1,12 +1,29 @@
 package quillstone.engine.match;
 
-import java.util.Arrays;
 import java.util.List;
 import quillstone.engine.segment.DocWindow;
 
 /** What the matchers with several clauses have in common. */
 final class Matchers {
   private Matchers() {}
+
+  /** As Lucene adds scores: as doubles, rounded at the end. */
+  static float sumOfMaxScores(List<Matcher> clauses) {
+    double sum = 0;
+    for (Matcher clause : clauses) {
+      sum += clause.maxScore;
+    }
+    return (float) sum;
+  }
+
+  /** For each place among the clauses, and their end, the most that those from there on score. */
+  static double[] remainingScores(Matcher[] clauses) {
+    double[] remaining = new double[clauses.length + 1];
+    for (int i = clauses.length - 1; i >= 0; i--) {
+      remaining[i] = remaining[i + 1] + clauses[i].maxScore;
+    }
+    return remaining;
+  }
 
   static long sumOfEstimates(List<Matcher> clauses) {
     long sum = 0;
@@ -25,10 +42,19 @@ final class Matchers {
     return true;
   }
 
-  static Matcher[] rarestFirst(List<Matcher> clauses) {
-    Matcher[] sorted = clauses.toArray(new Matcher[0]);
-    Arrays.sort(sorted, (a, b) -> Long.compare(a.estimate, b.estimate));
-    return sorted;
+  /** Finds each document by the first clause that it has, which must score what the rest cannot. */
+  static void collectEssential(
+      Matcher[] clauses, double[] remaining, DocWindow among, double need, DocWindow found) {
+    for (int i = 0; i < clauses.length && remaining[i] >= need; i++) {
+      clauses[i].collect(among, need - remaining[i + 1], found);
+    }
+  }
+
+  static void retainEssential(
+      Matcher[] clauses, double[] remaining, DocWindow window, double need) {
+    DocWindow found = window.emptySpare();
+    collectEssential(clauses, remaining, window, need, found);
+    window.retainAll(found);
   }
 
   /** Keeps the documents that some clause matches. Dear clauses see only what cheap ones leave. */

@@ -15,7 +15,6 @@ import quillstone.engine.segment.Postings;
  * common words and its other words, so the lowest of their impacts bounds it.
  */
 final class PhraseMatcher extends Matcher {
-  private final FieldIndex field;
   private final PhraseTerms phrase;
   private final Postings[] words;
 
@@ -25,10 +24,8 @@ final class PhraseMatcher extends Matcher {
   private final Bm25 bm25;
   private @Nullable PhrasePositions positions;
 
-  private PhraseMatcher(
-      FieldIndex field, PhraseTerms phrase, Postings[] words, List<Postings> parts, Bm25 bm25) {
+  private PhraseMatcher(PhraseTerms phrase, Postings[] words, List<Postings> parts, Bm25 bm25) {
     super(bm25.boundOfImpact(maxImpact(parts)), parts.getFirst().size(), parts.size() == 1);
-    this.field = field;
     this.phrase = phrase;
     this.words = words;
     this.parts = parts;
@@ -56,7 +53,7 @@ final class PhraseMatcher extends Matcher {
       inPair = startsPair;
     }
     parts.sort(Comparator.comparingInt(Postings::size));
-    return new PhraseMatcher(field, phrase, words, parts, bm25);
+    return new PhraseMatcher(phrase, words, parts, bm25);
   }
 
   @Override
@@ -68,34 +65,24 @@ final class PhraseMatcher extends Matcher {
   }
 
   @Override
-  void bound(DocBatch batch) {
-    DocBatch other = batch.spare();
-    for (int part = 0; part < parts.size(); part++) {
-      parts.get(part).impacts(batch.docs, batch.size, batch.impacts);
-      bm25.boundImpacts(other);
+  void score(DocBatch batch, Precision precision) {
+    parts.getFirst().impacts(batch.docs, batch.size, batch.impacts);
+    for (int part = 1; part < parts.size() && batch.listPresent() > 0; part++) {
+      parts.get(part).impacts(batch.docs, batch.size, batch.counts);
       for (int i = 0; i < batch.size; i++) {
-        batch.bounds[i] = part == 0 ? other.bounds[i] : Math.min(batch.bounds[i], other.bounds[i]);
+        batch.impacts[i] = Math.min(batch.impacts[i], batch.counts[i]);
       }
     }
-  }
-
-  @Override
-  float score(int doc) {
-    int impact = parts.getFirst().impact(doc);
-    if (impact == 0) {
-      return NO_MATCH;
+    boolean unscored = precision == Precision.MATCHES || maxScore == 0;
+    if (precision == Precision.IMPACTS || (unscored && (narrowsExactly || !precision.isExact()))) {
+      bm25.boundImpacts(batch);
+    } else if (precision == Precision.LENGTHS) {
+      bm25.scoreImpacts(batch, null);
+    } else if (narrowsExactly) {
+      bm25.scoreImpacts(batch, doc -> positions().exactFrequency(doc));
+    } else {
+      positions().score(batch, unscored ? null : bm25);
     }
-    int frequency = narrowsExactly ? field.impactScale().frequency(impact, field.norm(doc)) : 0;
-    if (frequency == 0) {
-      frequency = positions().exactFrequency(doc, Integer.MAX_VALUE);
-    }
-    return frequency == 0 ? NO_MATCH : bm25.score(frequency, field.norm(doc));
-  }
-
-  @Override
-  boolean matches(int doc) {
-    return parts.getFirst().rank(doc) >= 0
-        && (narrowsExactly || positions().exactFrequency(doc, 1) > 0);
   }
 
   private PhrasePositions positions() {

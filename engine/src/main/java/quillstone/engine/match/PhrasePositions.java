@@ -1,6 +1,7 @@
 package quillstone.engine.match;
 
 import java.util.Arrays;
+import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.Positions;
 import quillstone.engine.segment.Postings;
@@ -9,6 +10,9 @@ import quillstone.engine.segment.Postings;
 final class PhrasePositions {
   /** One word of the phrase. Its <em>start</em> is where it would have the phrase begin. */
   private static final class Word {
+    /** A binary search costs about as much as stepping over this many positions. */
+    private static final int SEARCH_COST = 4;
+
     final Postings postings;
     final Positions positions;
     final int offset;
@@ -27,11 +31,10 @@ final class PhrasePositions {
       positions = postings.positions();
     }
 
-    boolean open(int doc) {
-      int rank = postings.rank(doc);
-      frequency = rank < 0 ? 0 : positions.seek(rank);
-      index = -1;
-      return advance();
+    void open(int doc) {
+      frequency = positions.seek(postings.rank(doc));
+      index = 0;
+      start = positions.at(0) - offset;
     }
 
     boolean advance() {
@@ -42,25 +45,47 @@ final class PhrasePositions {
       return true;
     }
 
-    /** Moves to the first start at or after this one, by a binary search. */
-    boolean advanceTo(int wanted) {
-      int high = frequency;
-      while (index < high) {
-        int middle = (index + high) >>> 1;
-        if (positions.at(middle) - offset < wanted) {
-          index = middle + 1;
-        } else {
-          high = middle;
+    /**
+     * Keeps those of some ascending starts that are its own too, and returns how many they are.
+     * Neither way has a branch on the positions, which the processor could not predict.
+     */
+    int retainOwn(int[] starts, int count) {
+      int kept = 0;
+      if (frequency > count * SEARCH_COST) {
+        for (int i = 0; i < count; i++) {
+          int wanted = starts[i] + offset;
+          int low = 0;
+          for (int left = frequency; left > 1; left -= left / 2) {
+            low += (left / 2) & (~(wanted - positions.at(low + left / 2)) >> 31);
+          }
+          starts[kept] = starts[i];
+          kept += positions.at(low) == wanted ? 1 : 0;
         }
+        return kept;
       }
-      index--;
-      return advance();
+      for (int i = 0, own = 0; i < count && own < frequency; ) {
+        int ahead = positions.at(own) - offset - starts[i];
+        int notBehind = ~ahead >>> 31;
+        int notAhead = (ahead - 1) >>> 31;
+        starts[kept] = starts[i];
+        kept += notBehind & notAhead;
+        i += notBehind;
+        own += notAhead;
+      }
+      return kept;
     }
   }
+
+  private static final int TOUCHED_DOCS = 64;
 
   private final Word[] words;
   private final Word[] rarestFirst;
   private final boolean hasRepeats;
+  private final int slop;
+  private int[] starts = new int[8];
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
+  private int touched;
 
   PhrasePositions(PhraseTerms phrase, Postings[] postings) {
     words = new Word[postings.length];
@@ -71,44 +96,66 @@ final class PhrasePositions {
       repeats |= first != i;
     }
     hasRepeats = repeats;
+    slop = phrase.slop();
     rarestFirst = words.clone();
     Arrays.sort(rarestFirst, (a, b) -> Integer.compare(a.postings.size(), b.postings.size()));
   }
 
-  /** How often the exact phrase occurs, counted up to a limit. */
-  int exactFrequency(int doc, int limit) {
-    if (!open(doc)) {
-      return 0;
+  /**
+   * Scores the batch's documents that have an impact, which must hold all the words. With no
+   * scorer, a match gets 0.
+   */
+  void score(DocBatch batch, @Nullable Bm25 bm25) {
+    batch.setScores(Matcher.NO_MATCH);
+    int present = batch.listPresent();
+    for (int p = 0; p < present; p++) {
+      if (p % TOUCHED_DOCS == 0) {
+        touch(batch, p, Math.min(present, p + TOUCHED_DOCS));
+      }
+      int doc = batch.docs[batch.indexes[p]];
+      float frequency = slop == 0 ? exactFrequency(doc) : sloppyFrequency(doc, bm25 == null);
+      if (frequency > 0) {
+        batch.scores[batch.indexes[p]] = bm25 == null ? 0 : bm25.scoreDoc(doc, frequency);
+      }
     }
-    int found = 0;
+  }
+
+  /** Loads the first words' positions in loops that let the processor overlap the cache misses. */
+  private void touch(DocBatch batch, int from, int to) {
+    for (int w = 0; w < 2; w++) {
+      Word word = rarestFirst[w];
+      for (int p = from; p < to; p++) {
+        batch.counts[p - from] = word.postings.rank(batch.docs[batch.indexes[p]]);
+      }
+      touched += word.positions.touch(batch.counts, to - from);
+    }
+  }
+
+  /** How often the exact phrase occurs in a document that has all its words. */
+  int exactFrequency(int doc) {
     Word lead = rarestFirst[0];
-    for (int next = 1; ; ) {
-      if (next == rarestFirst.length) {
-        if (++found == limit || !lead.advance()) {
-          return found;
-        }
-        next = 1;
-      }
-      Word word = rarestFirst[next];
-      if (word.start < lead.start && !word.advanceTo(lead.start)) {
-        return found;
-      }
-      if (word.start == lead.start) {
-        next++;
-      } else if (lead.advanceTo(word.start)) {
-        next = 1;
-      } else {
-        return found;
-      }
+    lead.open(doc);
+    int count = lead.frequency;
+    starts = ArrayUtil.growNoCopy(starts, count);
+    for (int i = 0; i < count; i++) {
+      starts[i] = lead.positions.at(i) - lead.offset;
     }
+    for (int next = 1; next < rarestFirst.length && count > 0; next++) {
+      rarestFirst[next].open(doc);
+      count = rarestFirst[next].retainOwn(starts, count);
+    }
+    return count;
   }
 
   /**
    * Lucene's frequency of a phrase with slop. The word that is furthest behind moves on for as long
    * as it stays so, and the narrowest spread of starts on its way counts if it is within the slop.
    */
-  float sloppyFrequency(int doc, int slop, boolean firstOnly) {
-    if (!open(doc) || !spreadRepeats()) {
+  private float sloppyFrequency(int doc, boolean firstOnly) {
+    for (Word word : words) {
+      word.open(doc);
+    }
+    if (!spreadRepeats()) {
       return 0;
     }
     float frequency = 0;
@@ -123,15 +170,6 @@ final class PhrasePositions {
       frequency += spread <= slop ? 1f / (1f + spread) : 0;
     }
     return frequency;
-  }
-
-  private boolean open(int doc) {
-    for (Word word : rarestFirst) {
-      if (!word.open(doc)) {
-        return false;
-      }
-    }
-    return true;
   }
 
   /** Puts the words that share a term on its first occurrences, in order. */

@@ -82,9 +82,7 @@ public final class QueryPlan {
         term.field(),
         (field, _) -> {
           Postings postings = field.postings(text);
-          return postings == null
-              ? null
-              : new TermMatcher(field, postings, new Bm25(weight, field));
+          return postings == null ? null : new TermMatcher(postings, new Bm25(weight, field));
         });
   }
 
@@ -108,7 +106,7 @@ public final class QueryPlan {
           }
           return phrase.slop() == 0
               ? PhraseMatcher.of(field, phrase, words, new Bm25(weight, field))
-              : new ProximityMatcher(field, phrase, words, new Bm25(weight, field));
+              : new ProximityMatcher(phrase, words, new Bm25(weight, field));
         });
   }
 
@@ -143,7 +141,7 @@ public final class QueryPlan {
   private static Clause constant(Clause unscored, float score) {
     return scope -> {
       Matcher matcher = unscored.bind(scope);
-      return matcher == null || score == 0 ? matcher : new ConstantMatcher.OfClause(matcher, score);
+      return matcher == null || score == 0 ? matcher : new ConstantScoreMatcher(matcher, score);
     };
   }
 

@@ -1,5 +1,7 @@
 package quillstone.engine.match;
 
+import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.Segment;
@@ -21,8 +23,8 @@ public final class SegmentSearch {
   /** A gap between ranges that costs more to carry along than a new window does. */
   private static final int MAX_GAP_DOCS = 2048;
 
-  private static final int FIRST_WINDOW_MATCHES = 128;
-  private static final int WINDOW_GROWTH = 3;
+  private static final int FIRST_SLICE_MATCHES = 64;
+  private static final int SLICE_GROWTH = 3;
 
   private static final ThreadLocal<DocWindow> WINDOWS =
       ThreadLocal.withInitial(() -> new DocWindow(0, DocWindow.MAX_DOCS));
@@ -48,11 +50,6 @@ public final class SegmentSearch {
             : plan.bind(new Clause.Scope(segment, ranges[0], ranges[ranges.length - 1]));
   }
 
-  /** Moves to the next window, which then has its live documents. False if none can match. */
-  public boolean nextWindow() {
-    return nextWindow(DocWindow.MAX_DOCS);
-  }
-
   /** The window. The caller may remove documents from it, and so narrow the other calls. */
   public DocWindow window() {
     return window;
@@ -69,7 +66,16 @@ public final class SegmentSearch {
 
   /** The score of a document that matches. */
   public float score(int doc) {
-    return matcher == null ? Matcher.NO_MATCH : matcher.score(doc);
+    DocBatch batch = DocBatch.ofThread();
+    batch.docs[0] = doc;
+    batch.size = 1;
+    requireNonNull(matcher).score(batch, Precision.EXACT);
+    return (float) batch.scores[0];
+  }
+
+  /** Removes from the window documents that surely do not match with this score or more. */
+  public void narrowToScore(float bar) {
+    narrow(requireNonNull(matcher), window, bar);
   }
 
   /** How many documents match in the windows that are left. */
@@ -83,39 +89,35 @@ public final class SegmentSearch {
 
   /** Ranks one more window. False if nothing was left that could be a hit. */
   public boolean rankNextWindow(TopScores top) {
-    if (matcher == null || matcher.maxScore < top.barScore()) {
-      return false;
+    boolean found = matcher != null && matcher.maxScore >= top.barScore() && nextWindow();
+    if (found) {
+      rankWindow(top);
     }
-    // Nothing is pruned until the bar has risen, so the first windows are short.
-    long docs = FIRST_WINDOW_MATCHES * (segment.size() / Math.max(1, matcher.estimate) + 1);
-    docs = top.hasFloor() ? DocWindow.MAX_DOCS : Math.max(docs, WINDOW_GROWTH * top.searched);
-    if (!nextWindow((int) Math.min(DocWindow.MAX_DOCS, docs))) {
-      return false;
-    }
-    top.searched += window.to() - window.from();
-    rankWindow(top);
-    return true;
+    return found;
   }
 
   /** Offers the window's documents that may be hits, and leaves the window undefined. */
   public void rankWindow(TopScores top) {
-    if (matcher == null || matcher.maxScore < top.barScore()) {
-      return;
-    }
-    matcher.narrow(window, top.barScore() - ROUNDING * matcher.maxScore);
-    segment.retainShards(window, shards);
-    for (int doc = window.next(window.from()); doc >= 0; ) {
-      if (matcher.maxScore == top.barScore() && !top.winsTie(segment, doc)) {
-        // Nothing here can do better than tie, and the ids that follow lose too.
-        doc = window.next(segment.endOfAscendingIds(doc));
-      } else {
-        top.offer(segment, doc, matcher.score(doc));
-        doc = window.next(doc + 1);
-      }
+    int done = 0;
+    while (matcher != null && matcher.maxScore >= top.barScore() && done < window.words()) {
+      // Nothing is pruned until the bar has risen, so a search starts with short slices.
+      long first = FIRST_SLICE_MATCHES * (segment.size() / Math.max(1, matcher.estimate) + 1);
+      long docs =
+          top.hasFloor() ? DocWindow.MAX_DOCS : Math.max(first, SLICE_GROWTH * top.searched);
+      int words = (int) Math.min(window.words() - done, docs / Long.SIZE);
+      rank(matcher, words == window.words() ? window : window.spareSlice(done, words), top);
+      top.searched += (long) words * Long.SIZE;
+      done += words;
     }
   }
 
-  private boolean nextWindow(int maxDocs) {
+  /** Moves to the next window, which then has its live documents. False if none can match. */
+  public boolean nextWindow() {
+    return nextWindow(DocWindow.MAX_DOCS);
+  }
+
+  /** The same with a window of at most so many documents, from 64 to {@link DocWindow#MAX_DOCS}. */
+  public boolean nextWindow(int maxDocs) {
     if (matcher == null || range == ranges.length) {
       return false;
     }
@@ -136,5 +138,33 @@ public final class SegmentSearch {
     range = nextDoc == ranges[last + 1] ? last + 2 : last;
     view.deletions().removeFrom(window);
     return true;
+  }
+
+  private void narrow(Matcher root, DocWindow docs, float bar) {
+    double need = bar - ROUNDING * root.maxScore;
+    if (need > 0) {
+      root.prune(docs, need, segment.size());
+    } else {
+      root.narrow(docs, 0);
+    }
+  }
+
+  private void rank(Matcher root, DocWindow slice, TopScores top) {
+    narrow(root, slice, top.barScore());
+    segment.retainShards(slice, shards);
+    if (root.maxScore == top.barScore()) {
+      top.retainTieWinners(segment, slice);
+    }
+    DocBatch batch = DocBatch.ofThread();
+    for (batch.start(); batch.takeNext(slice); ) {
+      if (!root.narrowsExactly) {
+        root.score(batch, Precision.LENGTHS);
+        top.retainWanted(segment, batch);
+      }
+      if (batch.size > 0) {
+        root.score(batch, Precision.EXACT);
+        top.offer(segment, batch);
+      }
+    }
   }
 }

@@ -2,20 +2,17 @@ package quillstone.engine.match;
 
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.DocWindow;
-import quillstone.engine.segment.FieldIndex;
 import quillstone.engine.segment.Positions;
 import quillstone.engine.segment.Postings;
 
 /** One term. */
 final class TermMatcher extends Matcher {
-  private final FieldIndex field;
   private final Postings postings;
   private final Bm25 bm25;
   private @Nullable Positions positions;
 
-  TermMatcher(FieldIndex field, Postings postings, Bm25 bm25) {
+  TermMatcher(Postings postings, Bm25 bm25) {
     super(bm25.boundOfImpact(postings.maxImpact()), postings.size(), true);
-    this.field = field;
     this.postings = postings;
     this.bm25 = bm25;
   }
@@ -31,29 +28,29 @@ final class TermMatcher extends Matcher {
   }
 
   @Override
-  void bound(DocBatch batch) {
-    postings.impacts(batch.docs, batch.size, batch.impacts);
-    bm25.boundImpacts(batch);
-  }
-
-  @Override
-  float score(int doc) {
-    int impact = postings.impact(doc);
-    if (impact == 0) {
-      return NO_MATCH;
+  void accumulate(DocWindow among, ScoreSums sums) {
+    DocBatch batch = DocBatch.ofThread();
+    int count = postings.read(among.from(), among.to(), batch.docs, batch.impacts);
+    while (count > 0) {
+      for (int i = 0; i < count; i++) {
+        sums.add(batch.docs[i], bm25.boundOfImpact(batch.impacts[i]));
+      }
+      count = postings.read(batch.docs[count - 1] + 1, among.to(), batch.docs, batch.impacts);
     }
-    int norm = field.norm(doc);
-    int frequency = field.impactScale().frequency(impact, norm);
-    return bm25.score(frequency > 0 ? frequency : countPositions(doc), norm);
   }
 
   @Override
-  boolean matches(int doc) {
-    return postings.rank(doc) >= 0;
+  void score(DocBatch batch, Precision precision) {
+    postings.impacts(batch.docs, batch.size, batch.impacts);
+    if (precision == Precision.IMPACTS || precision == Precision.MATCHES || maxScore == 0) {
+      bm25.boundImpacts(batch);
+    } else {
+      bm25.scoreImpacts(batch, this::frequency);
+    }
   }
 
   /** Never needed for a keyword, whose impact always gives the frequency 1. */
-  private int countPositions(int doc) {
+  private int frequency(int doc) {
     if (positions == null) {
       positions = postings.positions();
     }

@@ -24,6 +24,18 @@ public final class DocWindow {
     cover(from, to);
   }
 
+  /**
+   * Appends the documents of one word of a segment's bitmap to so many others, and returns how many
+   * there are then.
+   */
+  public static int appendDocs(long bits, int word, int[] docs, int count) {
+    int end = count;
+    for (long rest = bits; rest != 0; rest &= rest - 1) {
+      docs[end++] = word * Long.SIZE + Long.numberOfTrailingZeros(rest);
+    }
+    return end;
+  }
+
   /** Moves to the stretch that holds these documents. Its bits are then undefined. */
   public void cover(int from, int to) {
     firstWord = from / Long.SIZE;
@@ -45,6 +57,15 @@ public final class DocWindow {
     DocWindow copy = spare();
     System.arraycopy(original.bits, 0, copy.bits, 0, words);
     return copy;
+  }
+
+  /** Like {@link #emptySpare}, over so many words of this window, and with their documents. */
+  public DocWindow spareSlice(int skippedWords, int wordCount) {
+    DocWindow slice = spare();
+    slice.firstWord += skippedWords;
+    slice.words = wordCount;
+    System.arraycopy(bits, skippedWords, slice.bits, 0, wordCount);
+    return slice;
   }
 
   /** Bit i stands for the document {@code from() + i}. Only the first {@link #words} count. */
@@ -82,11 +103,24 @@ public final class DocWindow {
     int first = (from >> 6) - firstWord;
     int last = ((to - 1) >> 6) - firstWord;
     if (first == last) {
-      bits[first] |= -1L << from & -1L >>> -to;
+      bits[first] |= (-1L << from) & (-1L >>> -to);
     } else {
       bits[first] |= -1L << from;
       Arrays.fill(bits, first + 1, last, -1L);
       bits[last] |= -1L >>> -to;
+    }
+  }
+
+  /** Removes the documents from {@code from} up to {@code to}, which must be higher. */
+  public void removeRange(int from, int to) {
+    int first = (from >> 6) - firstWord;
+    int last = ((to - 1) >> 6) - firstWord;
+    if (first == last) {
+      bits[first] &= ~((-1L << from) & (-1L >>> -to));
+    } else {
+      bits[first] &= ~(-1L << from);
+      Arrays.fill(bits, first + 1, last, 0);
+      bits[last] &= ~(-1L >>> -to);
     }
   }
 
@@ -145,7 +179,7 @@ public final class DocWindow {
       return doc + Long.numberOfTrailingZeros(rest);
     }
     word = nextOccupiedWord(word + 1);
-    return word == words ? -1 : (firstWord + word << 6) + Long.numberOfTrailingZeros(bits[word]);
+    return word == words ? -1 : ((firstWord + word) << 6) + Long.numberOfTrailingZeros(bits[word]);
   }
 
   /** The first word at or after this one that has a document, or {@link #words}. */
@@ -153,6 +187,9 @@ public final class DocWindow {
     int at = word;
     while (at < words && bits[at] == 0) {
       at++;
+      while (at + 4 <= words && (bits[at] | bits[at + 1] | bits[at + 2] | bits[at + 3]) == 0) {
+        at += 4;
+      }
     }
     return at;
   }
@@ -160,7 +197,7 @@ public final class DocWindow {
   public void forEach(IntConsumer action) {
     for (int i = 0; i < words; i++) {
       for (long rest = bits[i]; rest != 0; rest &= rest - 1) {
-        action.accept((firstWord + i << 6) + Long.numberOfTrailingZeros(rest));
+        action.accept(((firstWord + i) << 6) + Long.numberOfTrailingZeros(rest));
       }
     }
   }
@@ -169,7 +206,7 @@ public final class DocWindow {
   public void retainIf(IntPredicate keep) {
     for (int i = 0; i < words; i++) {
       for (long rest = bits[i]; rest != 0; rest &= rest - 1) {
-        if (!keep.test((firstWord + i << 6) + Long.numberOfTrailingZeros(rest))) {
+        if (!keep.test(((firstWord + i) << 6) + Long.numberOfTrailingZeros(rest))) {
           bits[i] ^= Long.lowestOneBit(rest);
         }
       }

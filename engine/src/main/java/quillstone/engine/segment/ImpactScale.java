@@ -26,6 +26,7 @@ public final class ImpactScale {
   private static final float MARGIN = 1.000_001f;
 
   private static final float[] LENGTHS = lengths();
+  private static final float[] MAX_DENSITIES = maxDensities();
 
   private final float averageLength;
   private final float[] divisors = new float[LENGTHS.length];
@@ -54,7 +55,7 @@ public final class ImpactScale {
 
   /** More than the density of any posting with this impact. */
   public static float maxDensity(int impact) {
-    return impact == MAX ? Float.POSITIVE_INFINITY : lowestDensity(impact + 1);
+    return MAX_DENSITIES[impact];
   }
 
   public float averageLength() {
@@ -65,16 +66,24 @@ public final class ImpactScale {
     return impactOf(frequency / divisors[norm]);
   }
 
-  /** A posting's frequency, or 0 if several would give this impact. */
-  public int frequency(int impact, int norm) {
-    int most = (int) (maxDensity(impact) * divisors[norm] * MARGIN);
-    boolean alone =
-        most == 1 || (impact > MIN && (most - 1) * MARGIN < lowestDensity(impact) * divisors[norm]);
-    return alone && impact < MAX ? most : 0;
+  /** No posting with this impact has a higher frequency in a document with this norm. */
+  public int maxFrequency(int impact, int norm) {
+    return (int) (maxDensity(impact) * divisors[norm] * MARGIN);
   }
 
-  private static float lowestDensity(int impact) {
-    return Float.intBitsToFloat((impact + BIAS) << DROPPED_BITS);
+  /** Whether no such posting has a lower frequency than this. */
+  public boolean isMinFrequency(int frequency, int impact, int norm) {
+    return (frequency - 1) * MARGIN < MAX_DENSITIES[impact - 1] * divisors[norm];
+  }
+
+  private static float[] maxDensities() {
+    float[] densities = new float[MAX + 1];
+    densities[0] = 1e-20f;
+    for (int impact = MIN; impact < MAX; impact++) {
+      densities[impact] = Float.intBitsToFloat((impact + 1 + BIAS) << DROPPED_BITS);
+    }
+    densities[MAX] = Float.POSITIVE_INFINITY;
+    return densities;
   }
 
   private static float[] lengths() {

@@ -1,13 +1,14 @@
 package quillstone.engine.segment;
 
-import java.util.Arrays;
-
 /** Postings as an ascending list of ints, each with a document above its impact. */
 public abstract class ListPostings implements Postings {
   private static final int IMPACT_BITS = 8;
 
   /** Searching for a document costs as much as stepping over this many entries. */
-  private static final int SEARCH_COST = 8;
+  private static final int SEARCH_COST = 32;
+
+  private static final ThreadLocal<byte[]> IMPACTS_BY_DOC =
+      ThreadLocal.withInitial(() -> new byte[DocWindow.MAX_DOCS]);
 
   private final int size;
   private final int maxImpact;
@@ -51,49 +52,70 @@ public abstract class ListPostings implements Postings {
   }
 
   @Override
-  public final int impact(int doc) {
-    int rank = rank(doc);
-    return rank < 0 ? 0 : impactOf(entry(rank));
-  }
-
-  @Override
   public final void impacts(int[] docs, int count, int[] impacts) {
-    int end = seek(docs[count - 1] + 1);
-    int rank = seek(docs[0]);
-    if (end - rank > count * SEARCH_COST) {
+    int start = seek(docs[0]);
+    int searchFrom = start + count * SEARCH_COST;
+    if (searchFrom < size && docOf(entry(searchFrom)) < docs[count - 1]) {
       for (int i = 0; i < count; i++) {
-        impacts[i] = impact(docs[i]);
+        int rank = rank(docs[i]);
+        impacts[i] = rank < 0 ? 0 : impactOf(entry(rank));
       }
       return;
     }
-    int i = 0;
-    // A merge with no branch on the entries, which the processor could not predict.
-    while (rank < end) {
-      int entry = entry(rank);
-      int ahead = docOf(entry) - docs[i];
-      impacts[i] = ahead == 0 ? impactOf(entry) : 0;
-      i += ~ahead >>> 31;
-      rank += (ahead - 1) >>> 31;
+    // Spreading the postings over a table needs no branch that the processor could not predict.
+    byte[] table = IMPACTS_BY_DOC.get();
+    for (int i = 0; i < count; i++) {
+      table[(char) docs[i]] = 0;
     }
-    Arrays.fill(impacts, i, count, 0);
+    int rank = start;
+    for (int last = entryOf(docs[count - 1], ImpactScale.MAX); rank < size; rank++) {
+      int entry = entry(rank);
+      if (entry > last) {
+        break;
+      }
+      table[(char) docOf(entry)] = (byte) entry;
+    }
+    cursor = rank;
+    for (int i = 0; i < count; i++) {
+      impacts[i] = Byte.toUnsignedInt(table[(char) docs[i]]);
+    }
   }
 
   @Override
   public final void collect(DocWindow among, int minImpact, DocWindow found) {
-    int start = seek(found.from());
-    int end = seek(found.to());
     long[] bits = found.bits();
     int firstWord = found.firstWord();
-    for (int rank = start; rank < end; rank++) {
+    int rank = seek(found.from());
+    for (int end = found.to(); rank < size; rank++) {
       int entry = entry(rank);
-      long passes = (minImpact - 1 - impactOf(entry)) >>> 31;
+      if (docOf(entry) >= end) {
+        break;
+      }
+      long passes = (minImpact - 1L - impactOf(entry)) >>> 63;
       bits[(docOf(entry) >> 6) - firstWord] |= passes << docOf(entry);
     }
+    cursor = rank;
   }
 
   @Override
   public final void addAllTo(DocWindow found) {
     collect(found, ImpactScale.MIN, found);
+  }
+
+  @Override
+  public final int read(int from, int to, int[] docs, int[] impacts) {
+    int start = seek(from);
+    int count = 0;
+    for (int most = Math.min(docs.length, size - start); count < most; count++) {
+      int entry = entry(start + count);
+      if (docOf(entry) >= to) {
+        break;
+      }
+      docs[count] = docOf(entry);
+      impacts[count] = impactOf(entry);
+    }
+    cursor = start + count;
+    return count;
   }
 
   @Override

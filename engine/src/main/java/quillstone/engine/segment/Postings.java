@@ -13,10 +13,7 @@ public interface Postings {
   /** The rank of the document's posting, or a negative number if it has none. */
   int rank(int doc);
 
-  /** The impact of the document's posting, or 0 if it has none. */
-  int impact(int doc);
-
-  /** The {@link #impact} of each of the first so many documents, which ascend. */
+  /** The impacts of the first so many documents, which ascend within a window; 0 for no posting. */
   void impacts(int[] docs, int count, int[] impacts);
 
   /**
@@ -34,6 +31,12 @@ public interface Postings {
     collect(window, minImpact, found);
     window.retainAll(found);
   }
+
+  /**
+   * Reads the postings from one document up to another, or the first of those if the arrays, which
+   * must have room for 64, have too little. Returns how many it read.
+   */
+  int read(int from, int to, int[] docs, int[] impacts);
 
   /** Writes all of its documents, in ascending order. */
   void readDocs(int[] docs);
