@@ -20,8 +20,8 @@ Only the first was built.
 | new shard count or index format | works | no |
 
 Files would restore faster, but need a second way into a replica, outside the quorum. Writes need no
-new rule for takedowns: one goes in first, and the ordinary 410 does the rest. The export of receipts and the
-search for unerased takedowns are the same listing with a filter.
+new rule for takedowns: one goes in first, and the ordinary 410 does the rest. The export of receipts is
+the same listing with a filter.
 
 ## Yielding to clients
 
@@ -46,8 +46,24 @@ before it refuses. An open cluster pays one look at a field.
 
 The manual at first let an operator open the cluster by hand, to give up on a restore. The independent check
 lost 12,288 acknowledged puts that way: copies that had reached one replica came back with it, and won. Only a
-finished restore has settled every id, so giving up now means discarding the cluster. The server takes the
-command's word that it has finished. It could instead wait until all replicas agree, but we did not build that.
+finished restore has settled every id, so giving up now means discarding the cluster. b975c48 took the
+command's word that it had finished.
+
+| how the server could know | verdict |
+| --- | --- |
+| Wait until all replicas agree. | It makes an early end safe for clients, but leaves half an archive that passes for whole, and exports a short list. |
+| The controllers count each shard's bundles, as coordinators settle them. | Chosen, in 0c73b5f. It costs one command for each megabyte, and `--resume` can now skip finished shards. |
+
+## Lists that lack takedowns
+
+A scheduled export against the new, empty cluster replaced the good list with an empty and newer one,
+and the restore then revived a document. Refusing exports during a restore does not cover a cluster
+that was created without `--restoring`, so the files guard themselves too.
+
+- `--out` compares ids, not clusters: a restored cluster has a new identity, and must be able to go on with the old file.
+- A restore wants the backup's cluster or a descendant, since a restored cluster may be lost before its first backup.
+- It also wants the backup's own older takedowns in the list, which is all that can be asked of b975c48's files.
+  Those made while the backup ran are exempt, or an export made during a long backup would be useless.
 
 ## How many shards at once
 

@@ -40,4 +40,4 @@ would never make room. So a merge that wins room back may borrow.
 - Three nodes on one file system each count only their own log. In one such run none could finish its
   fold. Takedowns went on.
 - Erasure needs room for a second copy of a segment. With 12 shards on 200 MB that was more than was
-  left, and it waited. The same holds on a large disk that is down to 5 GiB, for the largest segments.
+  left, and it waited. Puts now [leave that room](erasure.md#a-disk-at-its-reserve).
