@@ -12,10 +12,6 @@
   <dependencies>
     <dependency>
       <groupId>quillstone</groupId>
-      <artifactId>quillstone-postings</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>quillstone</groupId>
       <artifactId>quillstone-engine</artifactId>
     </dependency>
     <dependency>

@@ -86,9 +86,6 @@ public final class RankingBenchmark implements Callable<Integer> {
   @Option(names = "--lucene-queries", description = "How many of them Lucene runs too.")
   private int luceneQueries = 2000;
 
-  @Option(names = "--derived", description = "Times the derived index of the module postings too.")
-  private boolean derived;
-
   @Option(names = "--worst", description = "Lists so many queries that do worst beside Lucene.")
   private int worst = 0;
 
@@ -111,10 +108,7 @@ public final class RankingBenchmark implements Callable<Integer> {
     Workload workload = workload();
     var lucene = new LuceneIndex(workload);
     EngineIndex ours = new EngineIndexer(workload).open(segments, buffered, out);
-    var contenders = new ArrayList<Contender>(List.of(ours, lucene));
-    if (derived) {
-      contenders.add(1, new DerivedIndex(workload));
-    }
+    List<Contender> contenders = List.of(ours, lucene);
     Corpus corpus = workload.corpus();
     var mix = new QueryMix(mixKind, corpus, workload.documents(), seed, Share.ALL, given(corpus));
     var random = new Random(seed);
