@@ -42,16 +42,6 @@ public interface Codec<T> {
   }
 
   static <T> Codec<T> of(BiConsumer<WireWriter, T> writer, Function<WireReader, T> reader) {
-    return new Codec<>() {
-      @Override
-      public void write(WireWriter out, T value) {
-        writer.accept(out, value);
-      }
-
-      @Override
-      public T read(WireReader in) {
-        return reader.apply(in);
-      }
-    };
+    return new FunctionCodec<>(writer, reader);
   }
 }

@@ -8,33 +8,42 @@ import java.lang.reflect.Type;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Finds or builds the codec of a Java type. */
 final class DerivedCodecs {
-  private final Map<Type, Codec<?>> known = new HashMap<>(PlainCodecs.BY_TYPE);
+  /** No lock guards deriving: it runs classes' initializers, which derive codecs themselves. */
+  private static final Map<Type, Codec<?>> FINISHED = new ConcurrentHashMap<>(PlainCodecs.BY_TYPE);
+
+  private final Map<Type, Codec<?>> known = new HashMap<>();
 
   private DerivedCodecs() {}
 
   @SuppressWarnings("unchecked")
   static <T> Codec<T> derive(Class<T> type) {
-    return (Codec<T>) new DerivedCodecs().codecOf(type);
+    var derived = new DerivedCodecs();
+    var codec = (Codec<T>) derived.codecOf(type);
+    FINISHED.putAll(derived.known);
+    return codec;
   }
 
   @SuppressWarnings("unchecked")
   Codec<Object> codecOf(Type type) {
-    if (!known.containsKey(type)) {
+    Codec<?> codec = known.getOrDefault(type, FINISHED.get(type));
+    if (codec == null) {
       // A type that contains itself meets this stand-in while its own codec is being built.
+      var built = new AtomicReference<Codec<Object>>();
       known.put(
           type,
-          Codec.of((out, value) -> built(type).write(out, value), in -> built(type).read(in)));
-      known.put(type, build(type));
+          Codec.of(
+              (out, value) -> requireNonNull(built.get()).write(out, value),
+              in -> requireNonNull(built.get()).read(in)));
+      codec = build(type);
+      built.set((Codec<Object>) codec);
+      known.put(type, codec);
     }
-    return (Codec<Object>) requireNonNull(known.get(type));
-  }
-
-  @SuppressWarnings("unchecked")
-  private Codec<Object> built(Type type) {
-    return (Codec<Object>) requireNonNull(known.get(type));
+    return (Codec<Object>) codec;
   }
 
   private Codec<?> build(Type type) {
@@ -45,7 +54,7 @@ final class DerivedCodecs {
           PlainCodecs.map(
               codecOf(map.getActualTypeArguments()[0]), codecOf(map.getActualTypeArguments()[1]));
       case Class<?> c when c.isEnum() -> new EnumCodec(c);
-      case Class<?> c when c.isRecord() -> new RecordCodec(c, this);
+      case Class<?> c when c.isRecord() -> RecordCodec.derive(c, this);
       case Class<?> c when c.isSealed() -> new SealedCodec(c, this);
       case Class<?> c -> declared(c);
       default -> throw new IllegalArgumentException("no codec for " + type);

@@ -103,8 +103,12 @@ final class PlainCodecs {
               });
         },
         in -> {
+          int count = in.count();
+          if (count == 0) {
+            return Map.of();
+          }
           var entries = new LinkedHashMap<K, V>();
-          for (int left = in.count(); left > 0; left--) {
+          for (int i = 0; i < count; i++) {
             entries.put(key.read(in), value.read(in));
           }
           return Collections.unmodifiableMap(entries);
