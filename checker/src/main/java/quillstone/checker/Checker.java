@@ -44,20 +44,25 @@ public final class Checker {
       @Option(names = "--shards", defaultValue = "60") int shards,
       @Option(names = "--port", description = "The first port. 0 finds free ones.") int port,
       @Option(names = "--heap", defaultValue = "1g") String heap,
+      @Option(
+              names = "--relays",
+              description = "How many nodes are relays too. With any, searches also send a pilot.")
+          int relays,
       @Option(names = "--faults", split = ",", description = "Some of: ${COMPLETION-CANDIDATES}.")
           @Nullable List<Fault> faults,
       @Option(names = "--launcher", defaultValue = "${sys:quillstone.launcher}") Path launcher)
       throws IOException, InterruptedException {
     Path dir = trial.createDir();
     try (var cluster = new LocalCluster(launcher, dir, port)) {
-      cluster.up(nodes, shards, heap);
+      cluster.up(nodes, shards, heap, LocalCluster.relayOptions(relays));
       Trial.Harm harm =
           (workload, history) ->
               new Nemesis(cluster, workload, history, System.out::println, trial.seed)
                   .run(
                       faults == null ? List.of(Fault.values()) : faults,
                       Duration.ofSeconds(trial.seconds));
-      var subject = new Trial.Subject("archive", cluster::coordinators, cluster::folders);
+      var subject =
+          new Trial.Subject("archive", cluster::coordinators, cluster::folders, cluster::logs);
       return trial.run(dir, subject, harm) ? 0 : BROKEN;
     }
   }
@@ -88,14 +93,16 @@ public final class Checker {
             workload.overload(Pressure.SURGE);
           }
         };
-    var subject = new Trial.Subject(collection, () -> coordinators, List::of);
+    var subject = new Trial.Subject(collection, () -> coordinators, List::of, List::of);
     return trial.run(dir, subject, harm) ? 0 : BROKEN;
   }
 
   @Command(description = "Judges a recorded history again.")
   int replay(@Parameters(paramLabel = "FILE") Path file) throws IOException {
     var judge = new Judge(System.out::println);
-    HistoryFile.read(file, judge);
+    if (!HistoryFile.read(file, judge)) {
+      System.out.println("The history was cut off. It is judged up to there.");
+    }
     return judge.conclude() ? 0 : BROKEN;
   }
 }

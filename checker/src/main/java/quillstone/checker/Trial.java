@@ -55,7 +55,10 @@ final class Trial {
    * @param folders its nodes' data, or none if that is out of reach
    */
   record Subject(
-      String collection, Supplier<List<Endpoint>> coordinators, Supplier<List<Path>> folders) {
+      String collection,
+      Supplier<List<Endpoint>> coordinators,
+      Supplier<List<Path>> folders,
+      Supplier<List<Path>> logs) {
     boolean isLocal() {
       return !folders.get().isEmpty();
     }
@@ -128,6 +131,9 @@ final class Trial {
       var found = new BitSet();
       for (Path folder : subject.folders().get()) {
         found.or(remains.search(folder, history));
+      }
+      for (Path log : subject.logs().get()) {
+        Remains.searchLog(log, tag, history);
       }
       System.out.printf("The text of %,d of %,d keys is on disk.%n", found.cardinality(), allKeys);
     }

@@ -46,9 +46,16 @@ public enum Fault {
   TWO_EMPTY_DISKS,
   /** A backup is taken while a node lags, and restored to a new cluster with later takedowns. */
   BACKUP_AND_RESTORE,
+  /** A node is killed, and its namesake in another cluster takes its address. */
+  STRANGER_AT_ADDRESS,
+  /** Three clients send bulks of 8 MB, whose words nearly all differ. */
+  BULK_LOAD,
   /** A node is drained, another is killed meanwhile, and the drain is cancelled. */
   DRAIN,
-  /** A node is killed and then drained, so its replicas are rebuilt. It returns with stale ones. */
+  /**
+   * A node is killed and then drained, so its replicas are rebuilt. Documents on its disk are taken
+   * down. It returns with stale replicas.
+   */
   REBUILD_LOST_NODE,
   /** A node is added, and another lags meanwhile. */
   ADD_NODE,

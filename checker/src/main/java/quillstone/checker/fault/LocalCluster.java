@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
@@ -55,16 +56,23 @@ public final class LocalCluster implements AutoCloseable {
     shell = new Shell(workDir.resolve("commands.log"));
   }
 
-  public void up(int nodes, int shards, String heap, String... options)
+  public void up(int nodes, int shards, String heap, List<String> options)
       throws IOException, InterruptedException {
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     int first = port == 0 ? freePorts(4 * nodes) : port;
     quillstone(
         Stream.concat(
                 Stream.of("cluster", "up", "--faults", "--erase-within-seconds", "20"),
-                Stream.of(options))
+                options.stream())
             .toList(),
         List.of("--nodes", nodes, "--shards", shards, "--port", first, "--heap", heap));
+  }
+
+  /** The options that make a cluster of any size search as a wide one does. */
+  public static List<String> relayOptions(int relays) {
+    return relays == 0
+        ? List.of()
+        : List.of("--relays=" + relays, "--set=cell-leaves=1", "--set=pilot-leaves=1");
   }
 
   /** The first of a run of free ports, below those that the system gives to outgoing sockets. */
@@ -95,6 +103,36 @@ public final class LocalCluster implements AutoCloseable {
     return nodes.stream().map(node -> Path.of(node.data())).toList();
   }
 
+  public List<Path> logs() {
+    return all().stream().map(name -> dir.resolve(name + ".log")).toList();
+  }
+
+  /** A node's setting, such as {@code listen}. */
+  String setting(String name, String key) throws IOException {
+    return settingsOf(name).getProperty(key);
+  }
+
+  /** Changes a setting for the node's next start. */
+  void set(String name, String key, String value) throws IOException {
+    Properties settings = settingsOf(name);
+    settings.setProperty(key, value);
+    try (var file = Files.newBufferedWriter(settingsFile(name))) {
+      settings.store(file, null);
+    }
+  }
+
+  private Properties settingsOf(String name) throws IOException {
+    var settings = new Properties();
+    try (var file = Files.newBufferedReader(settingsFile(name))) {
+      settings.load(file);
+    }
+    return settings;
+  }
+
+  private Path settingsFile(String name) {
+    return dir.resolve(name + ".properties");
+  }
+
   List<Node> nodes() {
     return nodes;
   }
@@ -111,9 +149,13 @@ public final class LocalCluster implements AutoCloseable {
     return nodes.stream().filter(test).map(Node::name).toList();
   }
 
+  Path newFolder(String prefix) throws IOException {
+    return Files.createTempDirectory(dir.getParent(), prefix);
+  }
+
   /** Returns a new folder that holds a backup. */
   Path backUp() throws IOException, InterruptedException {
-    Path folder = Files.createTempDirectory(dir.getParent(), "restore");
+    Path folder = newFolder("restore");
     quillstone(List.of("backup"), List.of(folder.resolve(BACKUP)));
     return folder;
   }
@@ -122,13 +164,13 @@ public final class LocalCluster implements AutoCloseable {
     quillstone(List.of("receipts"), List.of("--out", folder.resolve(TAKEDOWNS)));
   }
 
-  /** Another cluster, not yet started, in a folder that {@link #backUp} gave. */
+  /** Another cluster, not yet started, in a folder that {@link #newFolder} gave. */
   LocalCluster beside(Path folder) {
     return new LocalCluster(launcher, folder, port == 0 ? 0 : port + 4 * nodes.size());
   }
 
-  void upFromBackup(int shards) throws IOException, InterruptedException {
-    up(3, shards, "512m", "--restoring");
+  /** Restores what {@link #backUp} and {@link #exportTakedowns} have put in this one's folder. */
+  void restore() throws IOException, InterruptedException {
     quillstone(
         List.of("restore"),
         List.of(dir.resolveSibling(BACKUP), "--takedowns", dir.resolveSibling(TAKEDOWNS)));

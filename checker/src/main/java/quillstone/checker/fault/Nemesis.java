@@ -1,7 +1,6 @@
 package quillstone.checker.fault;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -16,7 +15,6 @@ import java.util.function.Consumer;
 import quillstone.checker.fault.Status.StuckException;
 import quillstone.checker.history.Event;
 import quillstone.checker.history.Event.Phase;
-import quillstone.checker.load.BackupReader;
 import quillstone.checker.load.Workload;
 import quillstone.checker.load.Workload.Pressure;
 
@@ -158,7 +156,13 @@ public final class Nemesis {
         out.accept("  " + disks.corrupt(c));
         cluster.start(List.of(c));
       }
-      case BACKUP_AND_RESTORE -> backUpAndRestore(c);
+      case BACKUP_AND_RESTORE ->
+          new Restore(cluster, strikes, history).run(c, workload::beforeBackup);
+      case STRANGER_AT_ADDRESS -> new Stranger(cluster, strikes, history).run();
+      case BULK_LOAD -> {
+        strikes.announce(List.of());
+        out.accept("  " + new BulkLoad().run(cluster.coordinators()));
+      }
       case RANDOM_CUTS -> randomCuts();
       case SHORT_PAUSES -> shortPauses();
       case DRAIN -> drain(c, rack, trio.getFirst());
@@ -224,10 +228,13 @@ public final class Nemesis {
   private void rebuild(String node, List<String> rack, String peer)
       throws IOException, InterruptedException, StuckException {
     if (rack.size() > 1) {
+      var receipts = new AbsentHolder(status, node, placement, history);
       strikes.kill(List.of(node));
       cluster.setDraining(peer, node, true);
       status.awaitReplicas(node, held -> held == 0);
+      receipts.takeDown();
       cluster.start(List.of(node));
+      receipts.awaitErasure();
       takeBack(node);
     }
   }
@@ -287,23 +294,6 @@ public final class Nemesis {
     Thread.sleep(8000);
     strike.at(pick(pairs));
     workload.setWriting(true);
-  }
-
-  private void backUpAndRestore(String laggard)
-      throws IOException, InterruptedException, StuckException {
-    strikes.makeStale(laggard);
-    BackupReader reader = workload.beforeBackup();
-    Path folder = cluster.backUp();
-    strikes.hold();
-    reader.beforeExport();
-    cluster.exportTakedowns(folder);
-    cluster.clearFaults(List.of(laggard));
-    try (LocalCluster restored = cluster.beside(folder)) {
-      restored.upFromBackup(placement.size());
-      if (!reader.readFrom(restored.coordinators().getFirst())) {
-        throw new StuckException("A restored cluster does not answer.");
-      }
-    }
   }
 
   private void randomCuts() throws IOException, InterruptedException {

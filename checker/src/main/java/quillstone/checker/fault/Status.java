@@ -77,19 +77,27 @@ public record Status(Supplier<List<Endpoint>> nodes) {
   /** Returns once one bulk is acknowledged that has writes for nearly every shard. */
   void awaitAcknowledgedWrites(int shards) throws InterruptedException, StuckException {
     // A delete of an absent id is a full write.
-    String deletes =
+    awaitBulk(
         IntStream.range(0, 4 * shards)
             .mapToObj("{\"delete\":{\"_id\":\"probe-%d\"}}\n"::formatted)
-            .collect(joining());
-    var bulk = new Endpoint.Call("POST", "/archive/_bulk", deletes);
+            .collect(joining()));
+  }
+
+  /** Sends a bulk until every action in it is acknowledged. */
+  void awaitBulk(String actions) throws InterruptedException, StuckException {
+    var bulk = new Endpoint.Call("POST", "/archive/_bulk", actions);
     awaitEndOf(
         () -> {
           JsonNode items = askAny(bulk).path("items");
-          return !items.isEmpty()
-                  && items.valueStream().allMatch(item -> item.at("/delete/status").asInt() == 404)
+          return !items.isEmpty() && items.valueStream().allMatch(Status::isAcknowledged)
               ? Optional.empty()
               : Optional.of("no bulk is acknowledged whole");
         });
+  }
+
+  static boolean isAcknowledged(JsonNode item) {
+    int status = item.elements().next().path("status").asInt();
+    return status == 200 || status == 201 || (status == 404 && item.has("delete"));
   }
 
   static void awaitEndOf(Supplier<Optional<String>> trouble)
@@ -133,11 +141,12 @@ public record Status(Supplier<List<Endpoint>> nodes) {
         .findFirst();
   }
 
-  private JsonNode getFromAny(String path) {
+  JsonNode getFromAny(String path) {
     return askAny(new Endpoint.Call("GET", path, ""));
   }
 
-  private JsonNode askAny(Endpoint.Call call) {
+  /** The first 200 that a node gives, or a missing node. */
+  JsonNode askAny(Endpoint.Call call) {
     return nodes.get().stream()
         .map(node -> ask(node, call))
         .filter(answer -> !answer.isMissingNode())

@@ -99,7 +99,7 @@ record Strikes(
   }
 
   /** If the fault spares every majority, it lasts until the others have served all shards. */
-  private void holdUntilServed(List<String> struck) throws InterruptedException, StuckException {
+  void holdUntilServed(List<String> struck) throws InterruptedException, StuckException {
     hold();
     if (!placement.isEmpty() && withoutMajority(struck).isEmpty() && sparesControllers(struck)) {
       Status others = cluster.statusWithout(struck);

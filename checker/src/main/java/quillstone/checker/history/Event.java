@@ -81,6 +81,9 @@ public sealed interface Event {
   /** What came back for a request that was wrong on purpose. {@code reason} may be empty. */
   record Mistaken(String mistake, int status, long micros, String reason) implements Event {}
 
+  /** A broken promise that a fault or a search of the logs has found by requests of its own. */
+  record Breach(Promise promise, String evidence) implements Event {}
+
   /** Something that a healed cluster should have done, and did not in all the time it was given. */
   record Stuck(String what) implements Event {}
 }

@@ -1,11 +1,17 @@
 package quillstone.checker.history;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.SequenceWriter;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import java.io.BufferedOutputStream;
+import java.io.BufferedReader;
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -38,11 +44,21 @@ public final class HistoryFile implements Consumer<Event>, Closeable {
             .writeValues(out);
   }
 
-  /** Hands each event of the file to {@code reader}, in order. */
-  public static void read(Path file, Consumer<Event> reader) throws IOException {
-    try (var in = new GZIPInputStream(Files.newInputStream(file), BUFFER_BYTES);
-        var events = JSON.readerFor(Event.class).<Event>readValues(in)) {
-      events.forEachRemaining(reader);
+  /**
+   * Hands each event of the file to {@code reader}, in order. Returns false if the file was cut
+   * off, as when its run was killed.
+   */
+  public static boolean read(Path file, Consumer<Event> reader) throws IOException {
+    ObjectReader events = JSON.readerFor(Event.class);
+    try (var bytes = Files.newInputStream(file);
+        var text = new InputStreamReader(new GZIPInputStream(bytes, BUFFER_BYTES), UTF_8);
+        var lines = new BufferedReader(text)) {
+      for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+        reader.accept(events.readValue(line));
+      }
+      return true;
+    } catch (EOFException cutOff) {
+      return false;
     }
   }
 

@@ -23,9 +23,28 @@ public record Search(
     SECOND_PAGE,
     SNIPPETS,
     FACETS,
+    /** Snippets, a total and facets at once, as a page of results has. */
+    PAGE,
+    NEWEST_FIRST_PAGE,
     COUNT,
     /** Facets, for a query with hundreds of words that no document has. Sent only in floods. */
-    COSTLY
+    COSTLY;
+
+    public boolean isPage() {
+      return this == PAGE || this == NEWEST_FIRST_PAGE;
+    }
+
+    public boolean hasSnippets() {
+      return this == SNIPPETS || isPage();
+    }
+
+    public boolean hasFacets() {
+      return this == FACETS || this == COSTLY || isPage();
+    }
+
+    public boolean hasExactTotal() {
+      return this == IDS || this == COUNT || isPage();
+    }
   }
 
   /** Asks patiently for all of the {@link #WIDE} documents from a key, or nothing. */
@@ -50,8 +69,9 @@ public record Search(
   public long position(int key, long put) {
     long merit =
         switch (shape) {
-          case MATCH, FRESH_STATISTICS, QUERY_STRING, SNIPPETS, FACETS, COSTLY -> Write.weight(put);
-          case NEWEST_FIRST -> Write.year(put);
+          case MATCH, FRESH_STATISTICS, QUERY_STRING, SNIPPETS, FACETS, PAGE, COSTLY ->
+              Write.weight(put);
+          case NEWEST_FIRST, NEWEST_FIRST_PAGE -> Write.year(put);
           case PHRASE, IDS, SECOND_PAGE, COUNT -> 0;
         };
     return key - (merit << Integer.SIZE);

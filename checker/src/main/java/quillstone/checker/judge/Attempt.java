@@ -1,6 +1,7 @@
 package quillstone.checker.judge;
 
 import org.jspecify.annotations.Nullable;
+import quillstone.checker.history.Promise;
 import quillstone.checker.history.Write;
 import quillstone.checker.history.Write.Kind;
 

@@ -4,6 +4,7 @@ import java.util.Set;
 import org.HdrHistogram.Histogram;
 import quillstone.checker.history.Event;
 import quillstone.checker.history.Event.Mistaken;
+import quillstone.checker.history.Promise;
 
 /** Judges the answers to requests that were wrong on purpose. */
 final class BadInput {

@@ -2,6 +2,7 @@ package quillstone.checker.judge;
 
 import java.util.BitSet;
 import java.util.regex.Pattern;
+import quillstone.checker.history.Promise;
 import quillstone.checker.history.Result.Coverage;
 
 /** Checks that all the ways in which an answer states its coverage agree. */

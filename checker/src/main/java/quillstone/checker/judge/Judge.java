@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import quillstone.checker.history.Event;
 import quillstone.checker.history.Event.Answer;
+import quillstone.checker.history.Event.Breach;
 import quillstone.checker.history.Event.Garbled;
 import quillstone.checker.history.Event.Getting;
 import quillstone.checker.history.Event.Got;
@@ -28,6 +29,7 @@ import quillstone.checker.history.Event.Searching;
 import quillstone.checker.history.Event.Stuck;
 import quillstone.checker.history.Event.Writing;
 import quillstone.checker.history.Event.Written;
+import quillstone.checker.history.Promise;
 import quillstone.checker.history.Read;
 import quillstone.checker.history.Result;
 import quillstone.checker.history.Search;
@@ -84,6 +86,7 @@ public final class Judge implements Consumer<Event> {
         badInput.judge(mistaken, violations);
       }
       case Garbled garbled -> report(Promise.WELL_FORMED, garbled);
+      case Breach breach -> report(breach.promise(), breach);
       case Stuck stuck -> report(Promise.PROGRESS, stuck);
     }
   }

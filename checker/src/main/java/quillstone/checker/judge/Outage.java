@@ -2,6 +2,7 @@ package quillstone.checker.judge;
 
 import java.util.BitSet;
 import quillstone.checker.history.Event.Phase;
+import quillstone.checker.history.Promise;
 
 /** Judges the requests that begin and end within one phase, if shards lack a majority in it. */
 final class Outage {

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import quillstone.checker.history.Event.Listed;
+import quillstone.checker.history.Promise;
 import quillstone.checker.history.Receipt;
 import quillstone.checker.history.Write.Kind;
 

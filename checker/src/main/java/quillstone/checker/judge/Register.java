@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import quillstone.checker.history.Promise;
 import quillstone.checker.history.Write;
 import quillstone.checker.history.Write.Kind;
 

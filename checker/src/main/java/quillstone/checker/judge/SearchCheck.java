@@ -3,6 +3,7 @@ package quillstone.checker.judge;
 import java.util.BitSet;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import quillstone.checker.history.Promise;
 import quillstone.checker.history.Result.Bucket;
 import quillstone.checker.history.Result.Hit;
 import quillstone.checker.history.Result.Page;
@@ -24,7 +25,7 @@ record SearchCheck(
     if (search.shape() != Shape.COUNT) {
       checkHits();
     }
-    if (search.shape() == Shape.FACETS || search.shape() == Shape.COSTLY) {
+    if (search.shape().hasFacets()) {
       checkFacets();
     }
     checkTotal();
@@ -71,7 +72,7 @@ record SearchCheck(
     if (put != null) {
       register.checkVersion(put, hit.version());
     }
-    if (search.shape() == Shape.SNIPPETS && hit.snippet() != hit.write()) {
+    if (search.shape().hasSnippets() && hit.snippet() != hit.write()) {
       register.violated(Promise.SNIPPETS, hit + " lacks the snippet of its own version");
     }
   }
@@ -106,6 +107,9 @@ record SearchCheck(
   }
 
   private void checkTotal() {
+    if (search.shape().hasExactTotal() && !page.exact() && !page.coverage().partial()) {
+      violations.add(Promise.COUNTS_AND_FACETS, () -> "the total is only a lower bound");
+    }
     int least = 0;
     int most = 0;
     for (int key = search.firstKey(); search.asksFor(key); key++) {

@@ -5,6 +5,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import quillstone.checker.history.Promise;
 
 /** Counts broken promises, and prints the evidence for the first few of each. */
 final class Violations {

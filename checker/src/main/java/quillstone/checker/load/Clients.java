@@ -156,6 +156,7 @@ public final class Clients {
     try {
       if (status > Event.NOT_SENT) {
         Answers.require(EXPECTED.contains(status), "a valid request got " + status);
+        Answers.require(reply.noStore(), "a cache may keep an answer");
         Answers.require(status <= 404 || !reason(reply).isBlank(), "an error lacks its fields");
         JsonNode body = JSON.readTree(reply.body());
         if (count == 1) {

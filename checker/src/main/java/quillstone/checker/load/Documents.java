@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.regex.Pattern;
 import quillstone.checker.history.Search;
 import quillstone.checker.history.Write;
 
@@ -36,6 +37,11 @@ record Documents(String tag) {
   /** The word that is in every version of the {@code span} documents around a key. */
   String word(int key, int span) {
     return tag + span + "x" + key / span;
+  }
+
+  /** Fits any {@link #word}, {@link #colour} or {@link #label}, and no id. */
+  Pattern words() {
+    return Pattern.compile(tag + "[0-9a-z]");
   }
 
   /** Ends a phrase that the documents around a key have while they are of that colour. */

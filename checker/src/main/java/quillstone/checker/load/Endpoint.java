@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpException;
 import org.apache.hc.core5.http.config.Http1Config;
 import org.apache.hc.core5.http.impl.io.DefaultBHttpClientConnection;
@@ -39,7 +40,7 @@ public final class Endpoint {
   public record Call(String method, String path, String body) {}
 
   /** A response, or {@link Event#NO_REPLY} or {@link Event#NOT_SENT} with no body. */
-  public record Reply(int status, String body) {}
+  public record Reply(int status, String body, boolean noStore) {}
 
   public Endpoint(String url) {
     this.url = URI.create(url);
@@ -70,7 +71,7 @@ public final class Endpoint {
       for (var dead = connection; dead != null; dead = idle.pollFirst()) {
         dead.close(CloseMode.IMMEDIATE);
       }
-      return new Reply(status, "");
+      return new Reply(status, "", /* noStore= */ false);
     } finally {
       inFlight.decrementAndGet();
     }
@@ -113,6 +114,8 @@ public final class Endpoint {
     } else {
       idle.addFirst(connection);
     }
-    return new Reply(response.getCode(), text);
+    Header caching = response.getFirstHeader("Cache-Control");
+    return new Reply(
+        response.getCode(), text, caching != null && caching.getValue().contains("no-store"));
   }
 }

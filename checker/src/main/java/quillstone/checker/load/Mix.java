@@ -25,6 +25,7 @@ public final class Mix {
   private final SplittableRandom random;
   private final int[] externalByKey;
   private final int[] recentKeys = new int[1 << RECENT_BITS];
+  private final Search[] earlier = new Search[256];
   private long written;
 
   public Mix(long seed, int keys) {
@@ -79,8 +80,13 @@ public final class Mix {
     return write(kind, recentKey() / 8 * 8 + (kind == Kind.TAKEDOWN ? 6 : 4));
   }
 
+  /** Some repeat an earlier one exactly, since a cluster may lean on its last answer. */
   private Search search() {
-    return search(chance(60) ? Shape.MATCH : SHAPES.get(nextInt(SHAPES.size())));
+    int slot = nextInt(earlier.length);
+    if (earlier[slot] == null || !chance(15)) {
+      earlier[slot] = search(chance(55) ? Shape.MATCH : SHAPES.get(nextInt(SHAPES.size())));
+    }
+    return earlier[slot];
   }
 
   Search search(Shape shape) {
@@ -93,7 +99,7 @@ public final class Mix {
         chance(25) ? 1 + nextInt(5) : 20,
         // With more time a search gets to its last resort, the replica that is most likely stale.
         chance(5) ? 1500 : 250,
-        shape != Shape.COUNT && chance(3));
+        chance(shape == Shape.COUNT ? 30 : 3));
   }
 
   private int batchSize(int most) {

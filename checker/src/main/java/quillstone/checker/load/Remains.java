@@ -1,6 +1,7 @@
 package quillstone.checker.load;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static quillstone.checker.history.Promise.NO_TEXT_IN_LOGS;
 
 import java.io.File;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import quillstone.checker.history.Event;
+import quillstone.checker.history.Event.Breach;
 
 /**
  * Looks for documents in files, knowing nothing of their formats. Each has a word of random
@@ -38,6 +40,16 @@ public final class Remains {
       all.or(child.isDirectory() ? search(child.toPath(), history) : read(child.toPath(), history));
     }
     return all;
+  }
+
+  /** Records a breach if a log has a word of this run's documents or queries. */
+  public static void searchLog(Path log, String tag, Consumer<Event> history) throws IOException {
+    try (var lines = Files.lines(log, ISO_8859_1)) {
+      lines
+          .filter(new Documents(tag).words().asPredicate())
+          .findFirst()
+          .ifPresent(line -> history.accept(new Breach(NO_TEXT_IN_LOGS, log + " has: " + line)));
+    }
   }
 
   private BitSet read(Path file, Consumer<Event> history) throws IOException {

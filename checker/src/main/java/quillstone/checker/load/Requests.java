@@ -15,6 +15,12 @@ import quillstone.checker.load.Endpoint.Call;
 record Requests(String collection, Documents documents) {
   private static final String ABSENT_WORDS =
       IntStream.range(0, 900).mapToObj(i -> " qabsent" + i).collect(joining());
+  private static final String TOTAL = "\"track_total_hits\":true";
+  private static final String BY_DATE = "\"sort\":[{\"published\":\"desc\"},\"_id\"]";
+  private static final String HIGHLIGHT =
+      "\"highlight\":{\"number_of_fragments\":0,\"fields\":{\"body\":{}}}";
+  private static final String FACET =
+      "\"aggs\":{\"puts\":{\"terms\":{\"field\":\"source\",\"size\":200}}}";
 
   Call writes(List<Write> writes) {
     if (writes.size() > 1) {
@@ -70,8 +76,10 @@ record Requests(String collection, Documents documents) {
     }
     Search search = searches.getFirst();
     if (search.shape() == Shape.COUNT) {
+      // A count is strict by default.
+      String partial = search.strict() ? "" : "allow_partial_search_results=true&";
       return post(
-          "_count?allow_partial_search_results=true&timeout=" + search.timeoutMillis() + "ms",
+          "_count?" + partial + "timeout=" + search.timeoutMillis() + "ms",
           "{\"query\":" + query(search) + "}");
     }
     return post(
@@ -93,13 +101,14 @@ record Requests(String collection, Documents documents) {
         switch (search.shape()) {
           case MATCH, PHRASE, COUNT -> "\"_source\":[\"title\"]";
           case FRESH_STATISTICS, QUERY_STRING -> "\"_source\":true";
-          case IDS -> "\"track_total_hits\":true";
-          case NEWEST_FIRST -> "\"sort\":[{\"published\":\"desc\"},\"_id\"]";
+          case IDS -> TOTAL;
+          case NEWEST_FIRST -> BY_DATE;
           case SECOND_PAGE ->
               "\"sort\":[\"_id\"],\"search_after\":[" + quotedId(search.firstHitKey() - 1) + "]";
-          case SNIPPETS -> "\"highlight\":{\"number_of_fragments\":0,\"fields\":{\"body\":{}}}";
-          case FACETS, COSTLY ->
-              "\"aggs\":{\"puts\":{\"terms\":{\"field\":\"source\",\"size\":200}}}";
+          case SNIPPETS -> HIGHLIGHT;
+          case FACETS, COSTLY -> FACET;
+          case PAGE -> String.join(",", HIGHLIGHT, TOTAL, FACET);
+          case NEWEST_FIRST_PAGE -> String.join(",", HIGHLIGHT, TOTAL, FACET, BY_DATE);
         };
     return "{\"timeout\":\"%dms\",\"size\":%d,\"query\":%s,%s}"
         .formatted(search.timeoutMillis(), search.size(), query(search), options);
@@ -123,7 +132,15 @@ record Requests(String collection, Documents documents) {
         yield filtered("{\"ids\":{\"values\":" + ids + "}}", search);
       }
       case COSTLY -> filtered("{\"match\":{\"body\":\"" + word + ABSENT_WORDS + "\"}}", search);
-      case MATCH, FRESH_STATISTICS, NEWEST_FIRST, SECOND_PAGE, SNIPPETS, FACETS, COUNT ->
+      case MATCH,
+          FRESH_STATISTICS,
+          NEWEST_FIRST,
+          SECOND_PAGE,
+          SNIPPETS,
+          FACETS,
+          PAGE,
+          NEWEST_FIRST_PAGE,
+          COUNT ->
           filtered("{\"match\":{\"body\":\"" + word + "\"}}", search);
     };
   }

@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static quillstone.checker.judge.Story.put;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.checker.history.Event;
 import quillstone.checker.history.HistoryFile;
+import quillstone.checker.history.Promise;
 import quillstone.checker.history.Recorder;
+import quillstone.checker.load.Remains;
 
 class HistoryTest {
   private final Story story = new Story();
@@ -30,10 +34,39 @@ class HistoryTest {
       story.events.forEach(recorder);
     }
     var read = new ArrayList<Event>();
-    HistoryFile.read(dir.resolve("history"), read::add);
+    assertThat(HistoryFile.read(dir.resolve("history"), read::add)).isTrue();
 
     assertThat(read).isEqualTo(story.events);
     assertThat(judge.conclude()).isTrue();
+  }
+
+  @Test
+  void aHistoryThatWasCutOffIsReadUpToThere(@TempDir Path dir) throws IOException {
+    for (int number = 1; number < 2000; number++) {
+      story.write(put(number), 200);
+    }
+    Path path = dir.resolve("history");
+    try (var file = new HistoryFile(path)) {
+      story.events.forEach(file);
+    }
+    byte[] whole = Files.readAllBytes(path);
+
+    for (int length : List.of(0, 5, whole.length / 3, whole.length / 2, whole.length - 1)) {
+      Files.write(path, Arrays.copyOf(whole, length));
+      var read = new ArrayList<Event>();
+      assertThat(HistoryFile.read(path, read::add)).isFalse();
+      assertThat(read).isEqualTo(story.events.subList(0, read.size()));
+      assertThat(read.isEmpty()).isEqualTo(length <= 5);
+    }
+  }
+
+  @Test
+  void aLogMayHaveAnIdButNoWord(@TempDir Path dir) throws IOException {
+    Path log = Files.writeString(dir.resolve("log"), "a put of qtag-200000001 failed\n");
+    Remains.searchLog(log, "qtag", story.events::add);
+    var later = new ArrayList<Event>();
+    Remains.searchLog(Files.writeString(log, "slow: body:qtag8x3\n"), "qtag", later::add);
+    story.breaks(Promise.NO_TEXT_IN_LOGS, () -> story.events.addAll(later));
   }
 
   @Test

@@ -1,14 +1,14 @@
 package quillstone.checker.judge;
 
+import static quillstone.checker.history.Promise.COUNTS_AND_FACETS;
+import static quillstone.checker.history.Promise.EXACT_HITS;
+import static quillstone.checker.history.Promise.FINDS_NEW_VERSION;
+import static quillstone.checker.history.Promise.FRESH_SEARCH;
+import static quillstone.checker.history.Promise.HONEST_COVERAGE;
+import static quillstone.checker.history.Promise.NO_MAJORITY_REFUSES;
+import static quillstone.checker.history.Promise.OTHERS_ANSWER;
+import static quillstone.checker.history.Promise.SNIPPETS;
 import static quillstone.checker.history.Search.ANY_COLOUR;
-import static quillstone.checker.judge.Promise.COUNTS_AND_FACETS;
-import static quillstone.checker.judge.Promise.EXACT_HITS;
-import static quillstone.checker.judge.Promise.FINDS_NEW_VERSION;
-import static quillstone.checker.judge.Promise.FRESH_SEARCH;
-import static quillstone.checker.judge.Promise.HONEST_COVERAGE;
-import static quillstone.checker.judge.Promise.NO_MAJORITY_REFUSES;
-import static quillstone.checker.judge.Promise.OTHERS_ANSWER;
-import static quillstone.checker.judge.Promise.SNIPPETS;
 import static quillstone.checker.judge.Story.COMPLETE;
 import static quillstone.checker.judge.Story.MATCH;
 import static quillstone.checker.judge.Story.WITHOUT_SHARD_0;
@@ -50,6 +50,16 @@ class SearchCheckTest {
     story.write(put(2), 200);
     story.endSearch(overlapping, page(COMPLETE, put(1)));
     story.breaks(FRESH_SEARCH, () -> story.find(put(1)));
+  }
+
+  @Test
+  void aPageOfResultsNeedsAnExactTotal() {
+    Search search = search(Shape.PAGE, ANY_COLOUR, 20);
+    var hits = List.of(new Hit(0, 1, 0, 0, 1));
+    var buckets = List.of(new Bucket(0, 1, 1));
+    story.ask(search, new Page(1, COMPLETE, 1, true, hits, buckets));
+    story.breaks(
+        COUNTS_AND_FACETS, () -> story.ask(search, new Page(1, COMPLETE, 1, false, hits, buckets)));
   }
 
   @Test

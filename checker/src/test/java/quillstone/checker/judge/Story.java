@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import quillstone.checker.history.Event;
 import quillstone.checker.history.Event.Header;
+import quillstone.checker.history.Promise;
 import quillstone.checker.history.Read;
 import quillstone.checker.history.Receipt;
 import quillstone.checker.history.Result;

@@ -1,12 +1,12 @@
 package quillstone.checker.judge;
 
-import static quillstone.checker.judge.Promise.BULK_ORDER;
-import static quillstone.checker.judge.Promise.EXTERNAL_VERSIONS;
-import static quillstone.checker.judge.Promise.LINEARIZABLE_GET;
-import static quillstone.checker.judge.Promise.REFUSAL_HAS_A_CAUSE;
-import static quillstone.checker.judge.Promise.REFUSED_NEVER_WRITTEN;
-import static quillstone.checker.judge.Promise.TAKEDOWN_FOR_EVER;
-import static quillstone.checker.judge.Promise.TIMED_OUT_NEVER_OVERRIDES;
+import static quillstone.checker.history.Promise.BULK_ORDER;
+import static quillstone.checker.history.Promise.EXTERNAL_VERSIONS;
+import static quillstone.checker.history.Promise.LINEARIZABLE_GET;
+import static quillstone.checker.history.Promise.REFUSAL_HAS_A_CAUSE;
+import static quillstone.checker.history.Promise.REFUSED_NEVER_WRITTEN;
+import static quillstone.checker.history.Promise.TAKEDOWN_FOR_EVER;
+import static quillstone.checker.history.Promise.TIMED_OUT_NEVER_OVERRIDES;
 import static quillstone.checker.judge.Story.delete;
 import static quillstone.checker.judge.Story.put;
 import static quillstone.checker.judge.Story.takedown;
@@ -14,6 +14,7 @@ import static quillstone.checker.judge.Story.takedown;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import quillstone.checker.history.Event;
+import quillstone.checker.history.Promise;
 import quillstone.checker.history.Receipt;
 
 /** Each history is allowed up to its last step, which breaks exactly one promise. */

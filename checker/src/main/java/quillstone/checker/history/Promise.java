@@ -1,4 +1,4 @@
-package quillstone.checker.judge;
+package quillstone.checker.history;
 
 /** What a history can break. docs/checker.md gives the wording and source of each. */
 public enum Promise {
@@ -8,6 +8,9 @@ public enum Promise {
   TAKEDOWN_FOR_EVER,
   RECEIPTS,
   ERASURE,
+  NO_TEXT_IN_LOGS,
+  RESTORE_COMES_FIRST,
+  CLUSTERS_STAY_APART,
   REFUSED_NEVER_WRITTEN,
   REFUSAL_HAS_A_CAUSE,
   TIMED_OUT_NEVER_OVERRIDES,
