@@ -38,6 +38,11 @@ public record IndexSettings(
     }
   }
 
+  /** A third of the cores: see {@link quillstone.index.upkeep.Pace#threadsOf}. */
+  int threadsBesideSearches() {
+    return Math.max(1, searchThreads / 3);
+  }
+
   /** Recent changes get a sixth of the heap. */
   public static IndexSettings forMachine(int cores, long heapBytes) {
     return new IndexSettings(

@@ -86,7 +86,7 @@ public final class NodeIndex implements Closeable {
       IOUtils.closeWhileHandlingException(janitor::close, folder, segments);
       throw e;
     }
-    var pace = new Pace(settings.upkeepShare());
+    var pace = new Pace(settings.upkeepShare(), settings.threadsBesideSearches());
     upkeep =
         Upkeep.start(
             archive,
@@ -97,7 +97,7 @@ public final class NodeIndex implements Closeable {
             settings.foldThreads(),
             settings.mergeThreads(),
             meters);
-    store = new SegmentStore(archive, segments, ledger, upkeep, settings.applyThreads());
+    store = new SegmentStore(archive, segments, ledger, upkeep, pace, settings);
     searcher =
         new Searcher(
             archive,

@@ -18,6 +18,7 @@ import quillstone.index.state.Page;
 import quillstone.index.state.Place;
 import quillstone.index.state.Prepared;
 import quillstone.index.state.Snapshot;
+import quillstone.index.upkeep.Pace;
 import quillstone.index.upkeep.Upkeep;
 import quillstone.index.upkeep.Workers;
 import quillstone.model.cluster.ShardSet;
@@ -52,7 +53,9 @@ final class SegmentStore implements ShardStore, AutoCloseable {
   private final DocumentAnalyzer analyzer;
   private final Ledger ledger;
   private final Upkeep upkeep;
+  private final Pace pace;
   private final Workers writers;
+  private final Workers fewWriters;
   private final Workers largeWriter = new Workers("index-apply-large", 1);
   private final Workers remover = new Workers("index-mask", 1);
   private final Workers readers = new Workers("index-read", READ_THREADS);
@@ -62,13 +65,21 @@ final class SegmentStore implements ShardStore, AutoCloseable {
   /** The log is replayed from its last checkpoint, and later commits may have most of that. */
   private volatile boolean replaying = true;
 
-  SegmentStore(Archive archive, Segments segments, Ledger ledger, Upkeep upkeep, int applyThreads) {
+  SegmentStore(
+      Archive archive,
+      Segments segments,
+      Ledger ledger,
+      Upkeep upkeep,
+      Pace pace,
+      IndexSettings settings) {
     this.archive = archive;
     this.segments = segments;
     this.analyzer = new DocumentAnalyzer(archive.mapping());
     this.ledger = ledger;
     this.upkeep = upkeep;
-    this.writers = new Workers("index-apply", applyThreads);
+    this.pace = pace;
+    this.writers = new Workers("index-apply", settings.applyThreads());
+    this.fewWriters = new Workers("index-apply-few", settings.threadsBesideSearches());
   }
 
   @Override
@@ -103,13 +114,14 @@ final class SegmentStore implements ShardStore, AutoCloseable {
   @Override
   public CompletableFuture<Void> apply(List<Change> changes) {
     boolean onlyRemoves = changes.stream().allMatch(change -> change.action() != Action.PUT);
+    Workers usual = pace.threadsOf(writers.threads()) < writers.threads() ? fewWriters : writers;
     var pieces = new ArrayList<CompletableFuture<Void>>();
     for (int from = 0, to = 0; from < changes.size(); from = to) {
       long bytes = 0;
       while (to < Math.min(changes.size(), from + PIECE_CHANGES) && bytes < PIECE_BYTES) {
         bytes += changes.get(to++).body().length;
       }
-      Workers threads = onlyRemoves ? remover : bytes > LARGE_PIECE_BYTES ? largeWriter : writers;
+      Workers threads = onlyRemoves ? remover : bytes > LARGE_PIECE_BYTES ? largeWriter : usual;
       List<Change> piece = List.copyOf(changes.subList(from, to));
       pieces.add(
           watched(
@@ -201,6 +213,7 @@ final class SegmentStore implements ShardStore, AutoCloseable {
   public void close() {
     copier.close();
     writers.close();
+    fewWriters.close();
     largeWriter.close();
     remover.close();
     readers.close();

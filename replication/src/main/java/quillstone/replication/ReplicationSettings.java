@@ -14,7 +14,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  *     Reads have as much again, and so do calls with only deletes and takedowns.
  * @param windowBytes how much of the large calls a coordinator has under way to the same three
  *     nodes
- * @param evidenceNanos how long a batch of queries waits for the controllers
+ * @param evidenceNanos how long a batch of queries waits for controllers that failed to answer last
+ *     time. Others get longer.
  * @param clockSlots the logical clocks of a node, among which ids are spread
  * @param intakeBytes the puts waiting for a node's log and index before it refuses more. Deletes
  *     and takedowns have as much again.

@@ -1,10 +1,16 @@
 package quillstone.system;
 
+import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static quillstone.system.harness.RunningCluster.PATIENCE;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -73,6 +79,43 @@ class HeavyRequestsTest {
     } else {
       assertThat(reply.text()).contains("the response would pass this node's limit");
     }
+  }
+
+  @Test
+  void bulksThatCostManyTimesTheirSizeAreAllTakenAndTakedownsPassThem() {
+    var bulks = new ArrayList<CompletableFuture<Http.Reply>>();
+    for (int client = 0; client < 6; client++) {
+      String bulk = tablesOfNumbers(client, 200);
+      Http node = cluster.http(client < 5 ? "n1" : "n2");
+      bulks.add(supplyAsync(() -> node.post("/archive/_bulk", bulk), Thread::startVirtualThread));
+    }
+    await()
+        .pollInterval(Duration.ofMillis(10))
+        .atMost(PATIENCE)
+        .until(() -> http.metric("quillstone_coordinator_held_bytes") > 20 << 20);
+
+    assertThat(http.takedown("sealed").status()).isEqualTo(200);
+    assertThat(http.metric("quillstone_coordinator_held_bytes"))
+        .as("the puts that were there before it still wait")
+        .isGreaterThan(10 << 20);
+
+    for (var bulk : bulks) {
+      assertThat(bulk.join().json().required("items").findValuesAsText("status"))
+          .hasSize(200)
+          .containsOnly("201");
+    }
+  }
+
+  /** Each document has 40 KB, and 5,000 numbers that no other has. */
+  private static String tablesOfNumbers(int client, int documents) {
+    return each(
+        documents,
+        table -> {
+          int first = 1_000_000 + 5_000 * (client * documents + table);
+          String numbers = each(5_000, cell -> Integer.toString(first + cell), " ");
+          return "{\"index\":{}}\n{\"body\":\"" + numbers + "\"}\n";
+        },
+        "");
   }
 
   private Http.Reply put(String id, String source) {

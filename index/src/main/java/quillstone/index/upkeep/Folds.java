@@ -84,8 +84,8 @@ public final class Folds implements AutoCloseable {
     waiting.removeIf(shard -> shard.frozen().isEmpty() || written.containsKey(shard.number()));
     var running = new CompletableFuture<?>[helpers.threads()];
     for (int i = 0; i < running.length; i++) {
-      double neededUrgency = i == 0 ? 0 : 1 + (i - 1) * URGENCY_PER_HELPER;
-      running[i] = helpers.run(() -> foldEach(waiting, reader, neededUrgency));
+      int helper = i;
+      running[i] = helpers.run(() -> foldEach(waiting, reader, helper));
     }
     CompletableFuture.allOf(running).join();
     ledger.finishFold(written);
@@ -98,10 +98,10 @@ public final class Folds implements AutoCloseable {
     return ledger.fill() / URGENT_FILL;
   }
 
-  private void foldEach(Queue<Shard> waiting, RecentReader reader, double neededUrgency)
-      throws IOException {
+  private void foldEach(Queue<Shard> waiting, RecentReader reader, int helper) throws IOException {
+    double neededUrgency = helper == 0 ? 0 : 1 + (helper - 1) * URGENCY_PER_HELPER;
     while (!waiting.isEmpty()) {
-      if (urgency() < neededUrgency) {
+      if (urgency() < neededUrgency || helper >= pace.threadsOf(helpers.threads())) {
         LockSupport.parkNanos(HELPER_PAUSE.toNanos());
         continue;
       }

@@ -22,18 +22,30 @@ public final class Pace {
 
   private static final ScopedValue<Worker> WORKER = ScopedValue.newInstance();
 
+  /** Threads that were sent away for the sake of searches stay away this long after the last. */
+  private static final long CROWDED_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final double share;
-  private volatile long lastSearchNanos = System.nanoTime() - UNSEARCHED_NANOS;
+  private final int threadsBesideSearches;
+  private volatile long lastSearchNanos = System.nanoTime() - CROWDED_NANOS;
 
   /**
    * @param share how much of its time a paced thread may work, above 0 and up to 1
+   * @param threadsBesideSearches how many threads may fold while searches come, and how many index
    */
-  public Pace(double share) {
+  public Pace(double share, int threadsBesideSearches) {
+    this.threadsBesideSearches = threadsBesideSearches;
     this.share = share;
   }
 
   public void noteSearch() {
     lastSearchNanos = System.nanoTime();
+  }
+
+  /** How many of so many threads may work now. Writes that need more have to wait. */
+  public int threadsOf(int threads) {
+    boolean searched = System.nanoTime() - lastSearchNanos < CROWDED_NANOS;
+    return searched ? Math.min(threads, threadsBesideSearches) : threads;
   }
 
   /**

@@ -24,6 +24,18 @@ public final class RecentIndex {
 
   private static final int ARRAY_OVERHEAD_BYTES = 24;
 
+  /**
+   * Sorting and packing take this much more for each term, in a few large arrays. The budgets allow
+   * for that in prose, which has far fewer terms than one for every four postings, but not in
+   * tables of numbers.
+   */
+  private static final long EXCESS_TERM_BYTES = 150;
+
+  private static final int POSTINGS_PER_USUAL_TERM = 4;
+
+  /** The first documents of any text bring mostly new terms. */
+  private static final int USUAL_TERMS = 50_000;
+
   private final FieldNumbers fields;
   private final TermDictionary terms = new TermDictionary(1024);
   private final RecentField[] byField;
@@ -33,6 +45,7 @@ public final class RecentIndex {
   private short[][] rows = new short[0][];
   private int size;
   private long arrayBytes;
+  private long postingCount;
   private @Nullable RecentReader reader;
 
   public RecentIndex(Mapping mapping) {
@@ -57,6 +70,7 @@ public final class RecentIndex {
       byField[document.terms().fieldOf(local)].addPosting();
     }
     postings.append(size, numbers, document.frequencies(), terms.size());
+    postingCount += numbers.length;
     writer.renumber(cursor.wrap(document.row()), local -> numbers[local]);
     rows = ArrayUtil.grow(rows, size + 1);
     rows[size] = writer.finish();
@@ -73,8 +87,11 @@ public final class RecentIndex {
     return size == MAX_DOCUMENTS || bytesUsed() >= MAX_BYTES;
   }
 
+  /** What it takes, or for unusually many terms, what it will take until it has been written. */
   public synchronized long bytesUsed() {
-    return arrayBytes + terms.bytesUsed() + postings.bytesUsed();
+    long excessTerms =
+        Math.max(0, terms.size() - USUAL_TERMS - postingCount / POSTINGS_PER_USUAL_TERM);
+    return arrayBytes + terms.bytesUsed() + postings.bytesUsed() + EXCESS_TERM_BYTES * excessTerms;
   }
 
   /** Every document added so far, for Lucene's queries. */
