@@ -39,6 +39,10 @@ import quillstone.transport.thread.SocketThreads;
  */
 public final class WarmUp {
   private static final int ROUNDS = 500;
+
+  /** A slow machine takes longer over these, and is not ready sooner for being slow. */
+  private static final int LEAST_ROUNDS = 30;
+
   private static final Duration LONGEST = Duration.ofMillis(1500);
   private static final Archive ARCHIVE = new Archive("warm", 1, Mapping.DEFAULT);
 
@@ -58,6 +62,10 @@ public final class WarmUp {
           {"query":{"bool":{"should":[{"match":{"body":{"query":"due process","operator":"and"}}},
            {"match_phrase":{"body":"due process"}},{"simple_query_string":{"query":"a +b"}}]}}}""",
           """
+          {"size":5,"timeout":"250ms","_source":["title"],
+           "query":{"simple_query_string":{"default_operator":"and","words_in_any_field":true,
+           "query":"sealed court -record \\"due process\\" fil*"}}}""",
+          """
           {"query":{"query_string":{"query":"seal* AND \\"due process\\"~2"}},"sort":["published"],
            "highlight":{"fields":{"body":{}}},"aggs":{"kinds":{"terms":{"field":"kind"}},
            "years":{"date_histogram":{"field":"published","calendar_interval":"year"}}}}""");
@@ -75,7 +83,9 @@ public final class WarmUp {
       server.ready();
       byte[] requests = requests();
       long start = System.nanoTime();
-      for (int i = 0; i < ROUNDS && System.nanoTime() - start < LONGEST.toNanos(); i++) {
+      for (int i = 0;
+          i < LEAST_ROUNDS || (i < ROUNDS && System.nanoTime() - start < LONGEST.toNanos());
+          i++) {
         try (var socket = new Socket(host, server.port())) {
           socket.getOutputStream().write(requests);
           String answers = new String(socket.getInputStream().readAllBytes(), UTF_8);

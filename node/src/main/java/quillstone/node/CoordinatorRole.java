@@ -13,6 +13,7 @@ import quillstone.http.CollectionApi;
 import quillstone.http.search.SearchDefaults;
 import quillstone.http.server.Parameters;
 import quillstone.http.server.Route;
+import quillstone.http.status.StatusApi;
 import quillstone.model.runtime.Loop;
 import quillstone.model.schema.Archive;
 import quillstone.records.api.BackupApi;
@@ -63,7 +64,10 @@ final class CoordinatorRole {
             controllers, documents, () -> controllers.status(STATUS_NANOS), InstantSource.system());
     controllers.reportProblemsFrom(
         Registrar.start(writes, network, means, eraseWithin, metrics)::problems);
+    var readiness = new ReadinessProbe(controllers, documents, searches);
+    Thread.ofPlatform().name("rehearsal").daemon().start(readiness::rehearse);
     return Stream.of(
+            List.of(StatusApi.root(network.self(), readiness::obstacle)),
             CollectionApi.routes(
                 archive,
                 new RestoreGate(documents, controllers),

@@ -29,6 +29,10 @@ public final class RankingWarmUp {
   private static final Duration LONGEST = Duration.ofSeconds(2);
   private static final int DOCUMENTS = 3000;
   private static final int SEARCHES = 20_000;
+
+  /** However slow the machine, so many are needed to load the code of every path. */
+  private static final int LEAST_SEARCHES = 500;
+
   private static final int SHARDS = 32;
   private static final int VOCABULARY = 20_000;
 
@@ -38,7 +42,7 @@ public final class RankingWarmUp {
 
   private RankingWarmUp() {}
 
-  /** Blocks for up to two seconds, and returns how many hits it found. */
+  /** Blocks for about two seconds, and returns how many hits it found. */
   public static long run() {
     var settings = new PostingsSettings(512, 2048, 0, Long.MAX_VALUE, Duration.ZERO);
     try (var postings = new NodePostings(Mapping.DEFAULT, settings, Runnable::run)) {
@@ -58,7 +62,9 @@ public final class RankingWarmUp {
             "title", new Statistics.Field(DOCUMENTS, 5 * DOCUMENTS),
             "body", new Statistics.Field(DOCUMENTS, 50 * DOCUMENTS));
     long hits = 0;
-    for (int i = 0; i < SEARCHES && (i == 0 || System.nanoTime() - deadlineNanos < 0); i++) {
+    for (int i = 0;
+        i < SEARCHES && (i < LEAST_SEARCHES || System.nanoTime() - deadlineNanos < 0);
+        i++) {
       frequencies.clear();
       var search = Search.top(query(), 20, Fetch.NOTHING);
       // Hedges come with a floor, and for a few shards that another search has left out.

@@ -14,6 +14,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 import quillstone.node.Node;
+import quillstone.node.NodeConfig;
+import quillstone.node.StartupChecks;
 
 /** Runs one node until it is told to stop. */
 @Command(name = "node", description = "Runs one node in the foreground.", sortOptions = false)
@@ -38,7 +40,9 @@ public final class NodeCommand implements Callable<Integer> {
     if (file != null) {
       readOptions(file);
     }
-    Node.run(options.config());
+    NodeConfig config = options.config();
+    StartupChecks.run(config);
+    Node.run(config);
     return 0;
   }
 

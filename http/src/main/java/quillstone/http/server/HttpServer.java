@@ -101,7 +101,9 @@ public final class HttpServer implements AutoCloseable {
     return ((InetSocketAddress) listener.localAddress()).getPort();
   }
 
-  /** Adds routes. Any thread may call it, at any time. */
+  /**
+   * Adds routes. One for a fixed path replaces an earlier one. Any thread may call it, at any time.
+   */
   public void serve(List<Route> routes) {
     routes.forEach(routeTable::add);
   }

@@ -8,14 +8,17 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.lucene.util.Version;
 import quillstone.http.input.Names;
 import quillstone.http.server.Access;
+import quillstone.http.server.ApiException;
 import quillstone.http.server.Parameters;
 import quillstone.http.server.Request;
 import quillstone.http.server.Response;
@@ -35,20 +38,17 @@ public final class StatusApi {
   /** These walk every replica or meter, which is too slow for a core's loop or a socket's. */
   private static final Executor OFF_LOOP = Thread::startVirtualThread;
 
-  private final NodeId self;
   private final ClusterStatus status;
 
-  private StatusApi(NodeId self, ClusterStatus status) {
-
-    this.self = self;
+  private StatusApi(ClusterStatus status) {
     this.status = status;
   }
 
   /** All but {@code /} are served before the node is ready, so that it can say why it is not. */
   public static List<Route> routes(NodeId self, ClusterStatus status) {
-    var api = new StatusApi(self, status);
+    var api = new StatusApi(status);
     return List.of(
-        Route.of("GET", "/", Access.PUBLIC, Route.Handler.now(_ -> Response.json(200, api::about))),
+        root(self, () -> CompletableFuture.completedFuture(Optional.empty())),
         Route.of("GET", "/_cluster/health /_cluster/health/{index}", Access.READ, api::health)
             .taking("wait_for_status wait_for_nodes wait_for_active_shards timeout local")
             .taking("cluster_manager_timeout master_timeout")
@@ -59,6 +59,18 @@ public final class StatusApi {
         Route.of("GET", "/_cat/shards /_cat/shards/{index}", Access.READ, api::shards)
             .taking(Table.PARAMETERS)
             .evenBeforeReady());
+  }
+
+  /**
+   * {@code /}, which load balancers ask: a 503 while there is a reason to send no requests here.
+   */
+  public static Route root(NodeId self, Supplier<CompletableFuture<Optional<String>>> obstacle) {
+    Function<Optional<String>, Response> respond =
+        reason ->
+            reason
+                .map(why -> new ApiException(503, "node_not_ready_exception", why).toResponse())
+                .orElseGet(() -> Response.json(200, json -> about(self, json)));
+    return Route.of("GET", "/", Access.PUBLIC, _ -> obstacle.get().thenApply(respond));
   }
 
   /** Serves what the supplier gives, which is in Prometheus's text format. */
@@ -73,7 +85,7 @@ public final class StatusApi {
     return List.of(Route.of("GET", "/metrics", Access.READ, handler).evenBeforeReady());
   }
 
-  private void about(JsonGenerator json) throws IOException {
+  private static void about(NodeId self, JsonGenerator json) throws IOException {
     String release = StatusApi.class.getPackage().getImplementationVersion();
     json.writeStringField("name", self.name());
     json.writeStringField("cluster_name", CLUSTER_NAME);

@@ -1,0 +1,121 @@
+package quillstone.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import quillstone.control.Controllers;
+import quillstone.model.document.Documents;
+import quillstone.model.document.Outcome;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.Answer;
+import quillstone.model.search.Fetch;
+import quillstone.model.search.Query;
+import quillstone.model.search.Search;
+import quillstone.model.search.Searches;
+
+/**
+ * Tells a load balancer whether a coordinator can serve: it has kept the deadline in searches of
+ * its own, and it is in touch with the cluster. Thread-safe.
+ */
+final class ReadinessProbe {
+  private static final long SEARCH_NANOS = MILLISECONDS.toNanos(225);
+
+  /** So many searches in a row must be complete in this time, which leaves room for real work. */
+  private static final int QUICK_SEARCHES = 10;
+
+  private static final long QUICK_NANOS = MILLISECONDS.toNanos(100);
+
+  /** After this the path is warm. What is still missing is missing for every coordinator. */
+  private static final long LONGEST_REHEARSAL_NANOS = SECONDS.toNanos(5);
+
+  /** Each of the two questions gets this long, and an answer is good for as long. */
+  private static final long CONTACT_NANOS = MILLISECONDS.toNanos(400);
+
+  /** Enough that one of them is likely to be on nodes that are up. */
+  private static final List<String> IDS =
+      IntStream.range(0, 16).mapToObj(i -> "ready" + i).toList();
+
+  private final Controllers controllers;
+  private final Documents documents;
+  private final Searches searches;
+  private volatile boolean rehearsed;
+  private CompletableFuture<Boolean> inTouch = completedFuture(false);
+  private long askedNanos = System.nanoTime() - CONTACT_NANOS;
+
+  ReadinessProbe(Controllers controllers, Documents documents, Searches searches) {
+    this.controllers = controllers;
+    this.documents = documents;
+    this.searches = searches;
+  }
+
+  /**
+   * Searches the cluster until that is quick, and blocks meanwhile. This opens the connections and
+   * loads the code of the whole path, here and on the data nodes, at no client's expense.
+   */
+  void rehearse() {
+    Mapping mapping = controllers.state().archive().mapping();
+    long began = System.nanoTime();
+    for (int quick = 0, turn = 0;
+        quick < QUICK_SEARCHES && System.nanoTime() - began < LONGEST_REHEARSAL_NANOS;
+        turn++) {
+      long sent = System.nanoTime();
+      Answer answer = searches.search(search(mapping, turn), false, sent + SEARCH_NANOS).join();
+      boolean complete = answer instanceof Answer.Found found && !found.coverage().partial();
+      quick = complete && System.nanoTime() - sent < QUICK_NANOS ? quick + 1 : 0;
+      LockSupport.parkNanos(complete ? 0 : QUICK_NANOS);
+    }
+    var _ = documents.get(IDS, CONTACT_NANOS).join();
+    rehearsed = true;
+  }
+
+  /** Why the node should get no requests, if that is so. */
+  CompletableFuture<Optional<String>> obstacle() {
+    if (!rehearsed) {
+      return completedFuture(Optional.of("this node is warming up"));
+    }
+    return isInTouch()
+        .thenApply(
+            reached ->
+                reached ? Optional.empty() : Optional.of("this node is cut off from the cluster"));
+  }
+
+  /** Searches go on without the controllers, so a majority of some shard's replicas will do. */
+  private synchronized CompletableFuture<Boolean> isInTouch() {
+    if (inTouch.isDone() && System.nanoTime() - askedNanos >= CONTACT_NANOS) {
+      askedNanos = System.nanoTime();
+      inTouch =
+          controllers
+              .read(CONTACT_NANOS)
+              .thenApply(_ -> true)
+              .exceptionallyCompose(_ -> reachesReplicas());
+    }
+    return inTouch;
+  }
+
+  private CompletableFuture<Boolean> reachesReplicas() {
+    return documents
+        .get(IDS, CONTACT_NANOS)
+        .thenApply(outcomes -> outcomes.stream().anyMatch(Outcome.Found.class::isInstance));
+  }
+
+  /** Its words are new each time and in no document, so it is cheap in an archive of any size. */
+  private static Search search(Mapping mapping, int turn) {
+    var words = new ArrayList<Query>(List.of(new Query.Ids(IDS)));
+    for (Mapping.Field field : mapping.fields()) {
+      if (field.type() == Mapping.Type.TEXT && words.size() <= 2) {
+        words.add(new Query.Term(field.name(), "rehearsal " + turn));
+      }
+    }
+    List<Query> clauses =
+        turn % 2 == 0 || words.size() == 1 ? words : words.subList(1, words.size());
+    return Search.top(
+        new Query.Bool(List.of(), clauses, List.of(), List.of(), 0), 20, Fetch.SOURCE);
+  }
+}
