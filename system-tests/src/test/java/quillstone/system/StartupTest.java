@@ -73,7 +73,8 @@ class StartupTest {
             "--http=127.0.0.1:" + port,
             "--listen=" + listenHost + ":" + (port + 1),
             "--insecure",
-            "--controllers=n1=127.0.0.1:" + (port + 1));
+            "--controllers=a=127.0.0.1:%d,b=127.0.0.1:%d,c=127.0.0.1:%d"
+                .formatted(port + 2, port + 3, port + 4));
     assertThat(result.exitCode()).as(result.output()).isEqualTo(1);
     return result.output();
   }
