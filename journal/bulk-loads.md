@@ -40,7 +40,7 @@ Each cell gives the share of removals and of searches that were in time.
 | E, and a window of 64 KiB | 100%, 100% | 99.97%, 99.76% |
 | E, P, and one thread each to analyze and to fold (T) | 100%, 100% | 100%, 99.99% |
 | The same again, with T only while searches come and E only after an answer | 100%, 100% | 100%, 99.89% |
-| That with searches 2 below full priority | 100%, 99.71% | 99.73%, 99.63% |
+| That with searches 2 below full priority and the usual turns | 100%, 99.71% | 99.73%, 99.63% |
 
 E cut the proofs by a peer from about 300 to 3, and the declined proofs with them. Such a proof needs the peer's whole backlog, so it is slowest just when a busy machine makes the controllers late.
 The rest was want of processor time: priorities cannot help while a low-priority thread holds up a safepoint. T won over the small window because it costs nothing when nobody searches, where a load ran at 13 MB/s against 5.
