@@ -33,6 +33,10 @@ preferred that to trusting a disk that nobody has vouched for. On a cluster made
 node that had been drained and forgotten did still have the text. After the upgrade the receipts named it,
 and all said erased once it had been started.
 
+We first took a purge to be for good. One erasure seed in 40,000 showed otherwise: a node purged its
+disk, and started again on an old one just before a takedown. The controllers now remember what each node has
+purged, and suspect it of that again at each start. They cannot know of an old disk whose node has not started.
+
 ## Late puts
 
 A put that began before the takedown can arrive at any later time. It loses in the index, but passes

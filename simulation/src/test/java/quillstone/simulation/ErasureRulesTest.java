@@ -34,6 +34,7 @@ import quillstone.simulation.cluster.Shape;
 import quillstone.simulation.oracle.Filing;
 import quillstone.simulation.records.ErasureWatch;
 import quillstone.testkit.world.Delay;
+import quillstone.testkit.world.Drive;
 import quillstone.testkit.world.Fabric;
 import quillstone.testkit.world.MemoryStore;
 
@@ -136,6 +137,25 @@ class ErasureRulesTest {
     s.acknowledge(s.takedown());
 
     s.await(() -> watch.saysErased(KEY));
+  }
+
+  @Test
+  void aFormerHolderThatStartsAgainMayHaveAnOldDiskAndMustReportAnew() {
+    s.acknowledge(s.put());
+    s.world.runFor(SECONDS);
+    Drive.Snapshot old = s.drive(C).snapshot();
+    var _ = s.world.await(operator().drain(C, true));
+    s.await(() -> !s.group().concerns(C) && !isFormerHolder(C));
+    long revision = s.cluster.register().ledger().groups().revision();
+    s.crash(C);
+    s.drive(C).restore(old);
+    s.cluster.start(C);
+    s.await(() -> s.cluster.register().ledger().shards().logs().get(C).boot() > revision);
+    s.crash(C);
+
+    s.acknowledge(s.takedown());
+
+    assertItWaits();
   }
 
   @Test

@@ -65,7 +65,12 @@ public record FormerHolders(long serial, List<Departure> departures) {
       return this;
     }
     var all =
-        new ArrayList<>(without(each -> now.getOrDefault(each.node, ShardSet.EMPTY)).departures);
+        new ArrayList<>(
+            without(
+                    each ->
+                        now.getOrDefault(each.node, ShardSet.EMPTY)
+                            .union(before.getOrDefault(each.node, ShardSet.EMPTY)))
+                .departures);
     before.forEach(
         (node, held) -> {
           ShardSet gone = held.minus(now.getOrDefault(node, ShardSet.EMPTY));
@@ -73,7 +78,7 @@ public record FormerHolders(long serial, List<Departure> departures) {
             all.add(new Departure(node, gone, serial + 1));
           }
         });
-    return new FormerHolders(serial + 1, List.copyOf(all));
+    return all.equals(departures) ? this : new FormerHolders(serial + 1, List.copyOf(all));
   }
 
   FormerHolders after(ShardCommand.Purged purged) {

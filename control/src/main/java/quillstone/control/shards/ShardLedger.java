@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardMap.Copyset;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.LogPosition;
 import quillstone.model.wire.Added;
 
@@ -19,9 +20,17 @@ import quillstone.model.wire.Added;
  */
 public record ShardLedger(
     Groups groups, Map<NodeId, NodeLog> logs, @Added(1) @Nullable FormerHolders former) {
-  /** A node's latest boot, and the furthest that its log is known to have reached. */
-  public record NodeLog(long boot, LogPosition reported) {
-    static final NodeLog UNSEEN = new NodeLog(0, LogPosition.START);
+  /**
+   * A node's latest boot, and the furthest that its log is known to have reached.
+   *
+   * @param purged the shards that it has ever cleared off its disk, or null for none
+   */
+  public record NodeLog(long boot, LogPosition reported, @Added(1) @Nullable ShardSet purged) {
+    static final NodeLog UNSEEN = new NodeLog(0, LogPosition.START, null);
+
+    ShardSet purgedAnd(ShardSet more) {
+      return purged == null ? more : purged.union(more);
+    }
   }
 
   /** The state after a command, and the command's outcome. */

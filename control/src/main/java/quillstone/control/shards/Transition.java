@@ -64,7 +64,7 @@ final class Transition {
           case TakeSeat take -> takeSeat(take);
           case Trust trust -> trust(trust);
           case TrackHolders _ -> trackHolders();
-          case Purged purged -> note(ledger.formerHolders().after(purged));
+          case Purged purged -> purged(purged);
         };
     return new Applied(ledger, outcome);
   }
@@ -87,7 +87,10 @@ final class Transition {
         ALL.minus(intact),
         seated,
         g -> g.inView(nextView).withSeat(node, s -> s.booted(nextView, false)));
-    ledger = ledger.with(node, new NodeLog(nextView, log.reported()));
+    ledger = ledger.with(node, new NodeLog(nextView, log.reported(), log.purged()));
+    // The disk may be from before a purge, and its log need not show that.
+    ShardSet suspect = log.purgedAnd(boot.intact());
+    note(ledger.formerHolders().after(Map.of(node, suspect), ledger.groups().holders(suspect)));
     setGroups(nextView, ledger.groups().list());
     return new Booted(nextView, diskIsOld);
   }
@@ -120,7 +123,7 @@ final class Transition {
   private ShardOutcome report(NodeId node, LogPosition logEnd) {
     NodeLog log = ledger.logOf(node);
     if (logEnd.boot() == log.boot() && log.reported().isBefore(logEnd)) {
-      ledger = ledger.with(node, new NodeLog(log.boot(), logEnd));
+      ledger = ledger.with(node, new NodeLog(log.boot(), logEnd, log.purged()));
     }
     return new Changed(ShardSet.EMPTY);
   }
@@ -228,6 +231,17 @@ final class Transition {
         known.isKnown()
             ? known
             : FormerHolders.assumingTheWorst(ledger.logs().keySet(), ledger.groups()));
+  }
+
+  private ShardOutcome purged(Purged purged) {
+    NodeLog log = ledger.logOf(purged.node());
+    if (!purged.shards().isEmpty()) {
+      ledger =
+          ledger.with(
+              purged.node(),
+              new NodeLog(log.boot(), log.reported(), log.purgedAnd(purged.shards())));
+    }
+    return note(ledger.formerHolders().after(purged));
   }
 
   private ShardOutcome note(FormerHolders former) {
