@@ -9,23 +9,33 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import quillstone.engine.analysis.DocumentAnalyzer;
 import quillstone.engine.buffer.WriteBuffer;
 import quillstone.engine.format.DocOrder;
 import quillstone.engine.format.MappedSegment;
 import quillstone.engine.format.SegmentWriter;
+import quillstone.engine.match.QueryPlan;
+import quillstone.engine.match.SegmentSearch;
+import quillstone.engine.match.TopScores;
 import quillstone.engine.segment.Deletions;
 import quillstone.engine.segment.SegmentView;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
+import quillstone.model.schema.Archive;
 import quillstone.model.schema.Mapping;
+import quillstone.model.search.Query;
+import quillstone.model.search.ScoreFloor;
+import quillstone.model.search.Statistics;
 
 /** Segments in memory that take changes in order, and are flushed and merged when a test says. */
 public final class TestSegments {
   private final Mapping mapping;
   private final DocumentAnalyzer analyzer;
-  private final List<String> takenDown = new ArrayList<>();
+  private final Set<String> takenDown = new HashSet<>();
 
   /** The last is the write buffer's. */
   private final List<SegmentView> views = new ArrayList<>();
@@ -47,6 +57,23 @@ public final class TestSegments {
       throw new UncheckedIOException(e);
     }
     return Arena.ofAuto().allocateFrom(ValueLayout.JAVA_BYTE, bytes.toByteArray());
+  }
+
+  /** The best hits of all shards, each as its id and score. */
+  public static List<String> rank(Archive archive, Query query, List<SegmentView> views) {
+    var plan = new QueryPlan(archive, query, Statistics.NONE, () -> false);
+    var top = new TopScores(1000, ScoreFloor.NONE);
+    for (SegmentView view : views) {
+      var search = new SegmentSearch(plan, view, ShardSet.range(0, archive.shardCount()));
+      while (search.rankNextWindow(top)) {}
+    }
+    return describe(top);
+  }
+
+  public static List<String> describe(TopScores top) {
+    return top.hits().stream()
+        .map(hit -> new String(hit.segment().id(hit.doc()), UTF_8) + " " + hit.score())
+        .toList();
   }
 
   public List<SegmentView> views() {

@@ -6,6 +6,7 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.analysis.TermTable;
 import quillstone.engine.segment.Column;
+import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.FieldIndex;
 import quillstone.engine.segment.ImpactScale;
 import quillstone.engine.segment.Postings;
@@ -19,7 +20,7 @@ record BufferedField(
     int docs,
     int[] lengths,
     TermTable table,
-    PrefixChains prefixes,
+    PrefixIndex prefixes,
     int[][] lists,
     int[] repeats,
     Column column)
@@ -27,6 +28,11 @@ record BufferedField(
   @Override
   public int length(int doc) {
     return lengths[doc];
+  }
+
+  @Override
+  public DocWindow withValue() {
+    return DocWindow.of(docs, doc -> lengths[doc] != ABSENT);
   }
 
   @Override

@@ -20,7 +20,7 @@ final class FieldBuffer {
   private final IntArrayList lengths = new IntArrayList();
 
   private final TermTable terms = new TermTable(0);
-  private final PrefixChains prefixes = new PrefixChains();
+  private final PrefixIndex prefixes = new PrefixIndex();
   private int[][] lists = new int[0][];
   private final IntArrayList repeats = new IntArrayList();
   private long postingsBytes;
@@ -67,15 +67,7 @@ final class FieldBuffer {
             numbers.buffer,
             numbers.size());
     return new BufferedField(
-        type,
-        scale,
-        docs,
-        lengths.buffer,
-        table,
-        prefixes.snapshot(),
-        lists,
-        repeats.buffer,
-        column);
+        type, scale, docs, lengths.buffer, table, prefixes, lists, repeats.buffer, column);
   }
 
   private void addTerms(int doc, AnalyzedDocument.Terms field) {

@@ -8,6 +8,7 @@ import quillstone.engine.io.PackedArray;
 import quillstone.engine.io.Section;
 import quillstone.engine.io.SectionInput;
 import quillstone.engine.segment.Column;
+import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.FieldIndex;
 import quillstone.engine.segment.ImpactScale;
 import quillstone.engine.segment.Postings;
@@ -17,6 +18,7 @@ import quillstone.model.schema.Mapping;
 /** One field of a {@link MappedSegment}. */
 final class MappedField implements FieldIndex {
   private final Section section;
+  private final int documents;
   private final Map<BytesRef, Integer> commonTerms = new HashMap<>();
   private final ImpactScale scale;
   private final long norms;
@@ -24,9 +26,11 @@ final class MappedField implements FieldIndex {
   private final TermDictionary terms;
   private final TermDictionary pairs;
   private final Column column;
+  private volatile @Nullable DocWindow withValue;
 
   MappedField(Section section, int documents, Mapping mapping, int field, SectionInput directory) {
     this.section = section;
+    this.documents = documents;
     for (int left = directory.readVInt(); left > 0; left--) {
       commonTerms.put(new BytesRef(directory.readBytes()), commonTerms.size());
     }
@@ -43,6 +47,16 @@ final class MappedField implements FieldIndex {
   @Override
   public int length(int doc) {
     return lengths.getInt(doc) + ABSENT;
+  }
+
+  @Override
+  public DocWindow withValue() {
+    DocWindow set = withValue;
+    if (set == null) {
+      set = DocWindow.of(documents, doc -> length(doc) != ABSENT);
+      withValue = set;
+    }
+    return set;
   }
 
   @Override

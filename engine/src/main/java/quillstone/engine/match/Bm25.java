@@ -86,16 +86,21 @@ final class Bm25 {
 
   /** No posting with a lower impact meets the need. */
   int minImpact(double need) {
+    return minImpact(need, 1);
+  }
+
+  /** The same for a clause that may occur so many times as often as the posting's term. */
+  int minImpact(double need, int times) {
     if (need >= weight) {
       return need > 0 ? ImpactScale.MAX : ImpactScale.MIN;
     }
     return need > 0
-        ? ImpactScale.impactOf((float) (need / (weight - need) / densityFactor))
+        ? ImpactScale.impactOf((float) (need / (weight - need) / densityFactor / times))
         : ImpactScale.MIN;
   }
 
   /** The order of operations matters to the last bit. */
-  private float score(float frequency, int norm) {
+  float score(float frequency, int norm) {
     float inverseNorm = 1 / (k1 * ((1 - b) + b * ImpactScale.length(norm) / averageLength));
     return weight - weight / (1 + frequency * inverseNorm);
   }

@@ -1,6 +1,5 @@
 package quillstone.engine.match;
 
-import java.util.function.IntPredicate;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.NumberRange;
 
@@ -45,7 +44,7 @@ abstract class ConstantMatcher extends Matcher {
 
     @Override
     void narrow(DocWindow window, double need) {
-      window.retainAll(set);
+      window.retainAll(window.spareCopyOf(set));
     }
 
     @Override
@@ -76,24 +75,6 @@ abstract class ConstantMatcher extends Matcher {
     @Override
     boolean matches(int doc) {
       return range.contains(doc);
-    }
-  }
-
-  /** The documents that pass a test. */
-  static final class OfTest extends ConstantMatcher {
-    private final IntPredicate test;
-
-    OfTest(IntPredicate test, int documents, float score) {
-      super(score, documents, false);
-      this.test = test;
-    }
-
-    @Override
-    void narrow(DocWindow window, double need) {}
-
-    @Override
-    boolean matches(int doc) {
-      return test.test(doc);
     }
   }
 }

@@ -9,13 +9,15 @@ import quillstone.engine.segment.Postings;
 
 /**
  * A phrase with slop. Each match that it counts moves one word on, so its frequency is less than
- * the sum of its words' frequencies.
+ * the sum of its words' frequencies. Two different words move in turn, so it is then at most twice
+ * that of either.
  */
 final class ProximityMatcher extends Matcher {
   private final PhraseTerms phrase;
   private final Postings[] words;
   private final Postings[] rarestFirst;
   private final Bm25 bm25;
+  private final boolean alternates;
   private @Nullable PhrasePositions positions;
 
   ProximityMatcher(PhraseTerms phrase, Postings[] words, Bm25 bm25) {
@@ -26,14 +28,16 @@ final class ProximityMatcher extends Matcher {
     this.phrase = phrase;
     this.words = words;
     this.bm25 = bm25;
+    alternates = words.length == 2 && !phrase.terms().getFirst().equals(phrase.terms().getLast());
     rarestFirst = words.clone();
     Arrays.sort(rarestFirst, Comparator.comparingInt(Postings::size));
   }
 
   @Override
   void narrow(DocWindow window, double need) {
+    int minImpact = alternates ? bm25.minImpact(need, 2) : ImpactScale.MIN;
     for (int i = 0; i < rarestFirst.length && (i == 0 || !window.isEmpty()); i++) {
-      rarestFirst[i].retain(window, ImpactScale.MIN);
+      rarestFirst[i].retain(window, minImpact);
     }
   }
 
@@ -53,7 +57,9 @@ final class ProximityMatcher extends Matcher {
       positions().score(batch, precision == Precision.MATCHES || maxScore == 0 ? null : bm25);
     } else {
       for (int i = 0; i < batch.size; i++) {
-        batch.scores[i] = batch.impacts[i] == 0 ? NO_MATCH : bm25.bound((float) densities[i]);
+        float density =
+            alternates ? 2 * ImpactScale.maxDensity(batch.impacts[i]) : (float) densities[i];
+        batch.scores[i] = batch.impacts[i] == 0 ? NO_MATCH : bm25.bound(density);
       }
     }
   }

@@ -78,17 +78,19 @@ public final class QueryPlan {
   private Clause term(Query.Term term, float boost) {
     var text = new BytesRef(term.text());
     Bm25.Weight weight = weight(term.field(), boost == 0 ? 0 : boost * statistics.idf(term));
+    boolean keyword = isOfType(term.field(), Mapping.Type.KEYWORD);
     return onField(
         term.field(),
         (field, _) -> {
           Postings postings = field.postings(text);
-          return postings == null ? null : new TermMatcher(postings, new Bm25(weight, field));
+          return postings == null
+              ? null
+              : TermMatcher.of(postings, new Bm25(weight, field), keyword);
         });
   }
 
   private Clause phrase(Query.Phrase query, float boost) {
-    Mapping.Field mapped = archive.mapping().field(query.field());
-    if (mapped == null || mapped.type() != Mapping.Type.TEXT) {
+    if (!isOfType(query.field(), Mapping.Type.TEXT)) {
       return Clause.NONE;
     }
     double idf = 0;
@@ -162,8 +164,7 @@ public final class QueryPlan {
     return onField(
         name,
         (field, scope) ->
-            new ConstantMatcher.OfTest(
-                doc -> field.length(doc) != FieldIndex.ABSENT, scope.segment().size(), score));
+            new ConstantMatcher.OfSet(field.withValue(), scope.segment().size(), score));
   }
 
   private Clause ids(List<String> ids, float score) {
@@ -186,16 +187,26 @@ public final class QueryPlan {
   }
 
   private Clause onField(String name, Clause.OnField clause) {
+    int number = numberOf(name);
+    return scope -> {
+      FieldIndex field = scope.segment().field(number);
+      return field == null ? null : clause.bind(field, scope);
+    };
+  }
+
+  /** A field that is not mapped has a number that no segment has. */
+  private int numberOf(String name) {
     List<Mapping.Field> fields = archive.mapping().fields();
     for (int i = 0; i < fields.size(); i++) {
       if (fields.get(i).name().equals(name)) {
-        int number = i;
-        return scope -> {
-          FieldIndex field = scope.segment().field(number);
-          return field == null ? null : clause.bind(field, scope);
-        };
+        return i;
       }
     }
-    return Clause.NONE;
+    return Integer.MAX_VALUE;
+  }
+
+  private boolean isOfType(String name, Mapping.Type type) {
+    Mapping.Field field = archive.mapping().field(name);
+    return field != null && field.type() == type;
   }
 }

@@ -22,10 +22,15 @@ final class SumPruner {
   private static final int MAX_PROBED_ESSENTIALS = 4;
 
   /** Adding up goes on until the rest can give only this share of the need, so that few pass. */
-  private static final double UNSUMMED_SHARE = 0.4;
+  private static final double UNSUMMED_SHARE = 0.65;
+
+  /**
+   * A clause that is not essential is not added up if it is in more than one document of so many.
+   */
+  private static final int MIN_SUMMED_SPACING = 16;
 
   /** Probing one document costs about as much as reading so many postings. */
-  private static final int PROBE_COST = 8;
+  private static final int PROBE_COST = 4;
 
   /** Those that can score most for the length of their lists first. */
   private final Matcher[] addends;
@@ -53,7 +58,8 @@ final class SumPruner {
       probe(window, need, 0, null);
     } else {
       int summed = countUntil(need * UNSUMMED_SHARE);
-      while (summed > essentials && addends[summed - 1].estimate > segmentSize / 8) {
+      while (summed > essentials
+          && addends[summed - 1].estimate > segmentSize / MIN_SUMMED_SPACING) {
         summed--;
       }
       var sums = ScoreSums.over(window);

@@ -2,8 +2,10 @@ package quillstone.engine.match;
 
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.DocWindow;
+import quillstone.engine.segment.ImpactScale;
 import quillstone.engine.segment.Positions;
 import quillstone.engine.segment.Postings;
+import quillstone.model.schema.Mapping;
 
 /** One term. */
 final class TermMatcher extends Matcher {
@@ -11,10 +13,19 @@ final class TermMatcher extends Matcher {
   private final Bm25 bm25;
   private @Nullable Positions positions;
 
-  TermMatcher(Postings postings, Bm25 bm25) {
-    super(bm25.boundOfImpact(postings.maxImpact()), postings.size(), true);
+  private TermMatcher(Postings postings, Bm25 bm25, float maxScore) {
+    super(maxScore, postings.size(), true);
     this.postings = postings;
     this.bm25 = bm25;
+  }
+
+  /** All documents of a keyword tie. Knowing their very score lets a search skip them by id. */
+  static Matcher of(Postings postings, Bm25 bm25, boolean keyword) {
+    float maxScore =
+        keyword
+            ? bm25.score(1, ImpactScale.norm(Mapping.Type.KEYWORD, 1))
+            : bm25.boundOfImpact(postings.maxImpact());
+    return new TermMatcher(postings, bm25, maxScore);
   }
 
   @Override

@@ -36,8 +36,9 @@ record TermSetClause(Expansion expansion, float score, BooleanSupplier abandoned
 
   static Expansion expand(Query.Terms query) {
     List<BytesRef> terms = query.texts().stream().map(BytesRef::new).toList();
-    return (field, _, action) -> {
+    return (field, poll, action) -> {
       for (BytesRef term : terms) {
+        poll.run();
         Postings postings = field.postings(term);
         if (postings != null) {
           action.accept(postings);

@@ -63,19 +63,20 @@ public final class Deletions {
   }
 
   public void removeFrom(DocWindow window) {
-    long[] bits = window.bits();
-    for (int done = 0; done < window.words() && count > 0; ) {
+    if (count == 0) {
+      return;
+    }
+    DocWindow dead = window.emptySpare();
+    for (int done = 0; done < window.words(); ) {
       int word = window.firstWord() + done;
-      int skipped = word % PAGE_WORDS;
-      int words = Math.min(PAGE_WORDS - skipped, window.words() - done);
+      int words = Math.min(PAGE_WORDS - word % PAGE_WORDS, window.words() - done);
       long[] page = page(word / PAGE_WORDS);
       if (page != null) {
-        for (int i = 0; i < words; i++) {
-          bits[done + i] &= ~page[skipped + i];
-        }
+        System.arraycopy(page, word % PAGE_WORDS, dead.bits(), done, words);
       }
       done += words;
     }
+    window.removeAll(dead);
   }
 
   private long @Nullable [] page(int index) {

@@ -3,6 +3,7 @@ package quillstone.engine.segment;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,8 @@ public final class DocWindow {
   /** The longest stretch that a search takes at once. Several such windows fit the first cache. */
   public static final int MAX_DOCS = 65_536;
 
+  private static final long[] ZEROS = new long[MAX_DOCS / Long.SIZE];
+
   private final long[] bits;
   private int firstWord;
   private int words;
@@ -22,6 +25,13 @@ public final class DocWindow {
   public DocWindow(int from, int to) {
     bits = new long[Math.ceilDiv(to, Long.SIZE) - from / Long.SIZE];
     cover(from, to);
+  }
+
+  /** Those of a segment's documents that pass a test. */
+  public static DocWindow of(int documents, IntPredicate test) {
+    var set = new DocWindow(0, documents);
+    IntStream.range(0, documents).filter(test).forEach(set::add);
+    return set;
   }
 
   /**
@@ -52,10 +62,10 @@ public final class DocWindow {
     return empty;
   }
 
-  /** Like {@link #emptySpare}, with the documents of a window over the same stretch. */
+  /** Like {@link #emptySpare}, with the documents of a window whose stretch holds this one's. */
   public DocWindow spareCopyOf(DocWindow original) {
     DocWindow copy = spare();
-    System.arraycopy(original.bits, 0, copy.bits, 0, words);
+    System.arraycopy(original.bits, firstWord - original.firstWord, copy.bits, 0, words);
     return copy;
   }
 
@@ -128,13 +138,12 @@ public final class DocWindow {
     return (bits[(doc >> 6) - firstWord] >>> doc & 1) != 0;
   }
 
-  /** Keeps the documents that the other has too. Its stretch must hold this one's. */
+  /** Keeps the documents that a window over the same stretch has too. */
   public void retainAll(DocWindow other) {
     long[] mine = bits;
     long[] theirs = other.bits;
-    int skipped = firstWord - other.firstWord;
     for (int i = 0; i < words; i++) {
-      mine[i] &= theirs[skipped + i];
+      mine[i] &= theirs[i];
     }
   }
 
@@ -186,10 +195,9 @@ public final class DocWindow {
   public int nextOccupiedWord(int word) {
     int at = word;
     while (at < words && bits[at] == 0) {
-      at++;
-      while (at + 4 <= words && (bits[at] | bits[at + 1] | bits[at + 2] | bits[at + 3]) == 0) {
-        at += 4;
-      }
+      int count = Math.min(words - at, ZEROS.length);
+      int found = Arrays.mismatch(bits, at, at + count, ZEROS, 0, count);
+      at += found < 0 ? count : found;
     }
     return at;
   }

@@ -11,6 +11,9 @@ public interface FieldIndex {
   /** How many terms a text has, or how many different values any other field has. */
   int length(int doc);
 
+  /** The documents that have a value in the field. The caller must not change the set. */
+  DocWindow withValue();
+
   /** The length as BM25 sees it: see {@link ImpactScale#length}. */
   int norm(int doc);
 

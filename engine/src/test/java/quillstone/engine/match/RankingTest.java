@@ -2,19 +2,26 @@ package quillstone.engine.match;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.engine.TestSegments.describe;
 
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import quillstone.engine.TestSegments;
 import quillstone.engine.segment.SegmentView;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
+import quillstone.model.document.Key;
+import quillstone.model.document.Version;
 import quillstone.model.schema.Archive;
+import quillstone.model.schema.Mapping;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Query;
@@ -28,38 +35,118 @@ import quillstone.testkit.search.RandomQueries;
 
 /** Every hit, score and count equals that of reading all documents. */
 class RankingTest {
-  private static final Archive ARCHIVE = new Archive("test", 12, RandomCorpus.RICH_MAPPING);
+  private static final int SHARDS = 12;
 
-  private final BruteForce bruteForce = new BruteForce(ARCHIVE.mapping());
+  private SplittableRandom random;
+  private Mapping mapping;
+  private BruteForce bruteForce;
+  private RandomCorpus corpus;
+  private RandomQueries queries;
+  private TestSegments segments;
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("seeds", 12));
+    return IntStream.range(0, Integer.getInteger("seeds", 10));
   }
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
   void anyQueryOnAnySegments(int seed) {
-    var random = new SplittableRandom(seed);
-    var corpus = new RandomCorpus(random, ARCHIVE.mapping(), ARCHIVE.shardCount());
-    var queries = new RandomQueries(random, corpus);
-    var segments = new TestSegments(ARCHIVE.mapping());
+    start(seed, RandomCorpus.RICH_MAPPING);
     for (int round = 0; round < 4; round++) {
       segments.apply(corpus.add(random.nextInt(1 << random.nextInt(4, 12))));
       segments.flush(random.nextInt(3));
       segments.apply(corpus.churn(random.nextInt(300)));
-      List<SegmentView> views = segments.views();
-      List<Change> documents = List.copyOf(corpus.documents());
-      // What is written after a snapshot must not show in it.
-      segments.apply(corpus.churn(20));
-      for (int i = 0; i < 40; i++) {
-        check(random.nextBoolean() ? queries.any() : queries.plain(), views, documents, random);
-      }
+      checkRandomQueries(40);
     }
   }
 
-  private void check(
-      Query query, List<SegmentView> views, Collection<Change> documents, SplittableRandom random) {
-    ShardSet all = ShardSet.range(0, ARCHIVE.shardCount());
+  @ParameterizedTest(name = "k1 {0}, b {1}")
+  @CsvSource({"0, 0.75", "1.2, 0", "1.2, 1", "1000, 0.5"})
+  void extremeParameters(float k1, float b) {
+    start(1, new Mapping(RandomCorpus.RICH_MAPPING.fields(), k1, b));
+    segments.apply(corpus.add(600));
+    segments.flush(0);
+    segments.apply(corpus.churn(100));
+    checkRandomQueries(100);
+  }
+
+  @Test
+  void aSegmentOfSeveralWindows() {
+    start(Integer.getInteger("seed", 2), Mapping.DEFAULT);
+    segments.apply(corpus.add(70_000));
+    segments.flush(0);
+    segments.apply(corpus.churn(3000));
+    checkRandomQueries(Integer.getInteger("queries", 24));
+  }
+
+  /** Impacts do not tell such frequencies, and the words of a phrase repeat in every way. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void longTextsOfFewWords(int seed) {
+    start(seed, Mapping.DEFAULT);
+    var documents = new ArrayList<Change>();
+    for (int i = 0; i < 60; i++) {
+      String body = String.join(" ", letters(1 + random.nextInt(1 << random.nextInt(2, 12))));
+      byte[] source = "{\"body\":\"%s\"}".formatted(body).getBytes(UTF_8);
+      documents.add(new Change(Key.of("d" + i, SHARDS), Version.NONE, source));
+    }
+    segments.apply(documents.subList(0, 50));
+    segments.flush(0);
+    segments.apply(documents.subList(50, 60));
+    for (int i = 0; i < 30; i++) {
+      List<String> words = letters(random.nextInt(1, 6));
+      int[] positions =
+          random.ints(0, words.size() + 1).distinct().limit(words.size()).sorted().toArray();
+      Query query =
+          words.size() == 1
+              ? new Query.Term("body", words.getFirst())
+              : new Query.Phrase(
+                  "body",
+                  words,
+                  IntStream.of(positions).boxed().toList(),
+                  Math.max(0, random.nextInt(-4, 8)));
+      check(query, segments.views(), documents);
+    }
+  }
+
+  private void start(int seed, Mapping chosen) {
+    random = new SplittableRandom(seed);
+    mapping = chosen;
+    bruteForce = new BruteForce(mapping);
+    corpus = new RandomCorpus(random, mapping, SHARDS);
+    queries = new RandomQueries(random, corpus);
+    segments = new TestSegments(mapping);
+  }
+
+  private List<String> letters(int count) {
+    return Stream.generate(() -> Character.toString('a' + random.nextInt(1 + random.nextInt(5))))
+        .limit(count)
+        .toList();
+  }
+
+  private void checkRandomQueries(int count) {
+    List<SegmentView> views = segments.views();
+    List<Change> documents = List.copyOf(corpus.documents());
+    // What is written after a snapshot must not show in it.
+    segments.apply(corpus.churn(20));
+    for (int i = 0; i < count; i++) {
+      Query query =
+          switch (random.nextInt(8)) {
+            case 0 -> {
+              List<Query> many =
+                  Stream.generate(queries::plain).limit(random.nextInt(3, 12)).toList();
+              yield new Query.Bool(
+                  List.of(), many, List.of(), List.of(), Math.max(0, random.nextInt(-8, 6)));
+            }
+            case 1, 2, 3 -> queries.plain();
+            default -> queries.any();
+          };
+      check(query, views, documents);
+    }
+  }
+
+  private void check(Query query, List<SegmentView> views, Collection<Change> documents) {
+    ShardSet all = ShardSet.range(0, SHARDS);
     ShardSet shards = random.nextBoolean() ? all : all.filter(_ -> random.nextInt(3) == 0);
     List<Change> searched =
         documents.stream().filter(change -> shards.contains(change.key().shard())).toList();
@@ -80,7 +167,7 @@ class RankingTest {
             .map(hit -> hit.id() + " " + hit.score())
             .toList();
 
-    var plan = new QueryPlan(ARCHIVE, query, statistics, () -> false);
+    var plan = new QueryPlan(new Archive("test", SHARDS, mapping), query, statistics, () -> false);
     var ranked = new TopScores(search.limit(), floor);
     var rankedAmongMatches = new TopScores(search.limit(), floor);
     long total = 0;
@@ -97,13 +184,5 @@ class RankingTest {
     assertThat(total).as("%s", query).isEqualTo(expected.total());
     assertThat(describe(ranked)).as("%s", query).isEqualTo(hits);
     assertThat(describe(rankedAmongMatches)).as("%s", query).isEqualTo(hits);
-  }
-
-  private static List<String> describe(TopScores top) {
-    var hits = new ArrayList<String>();
-    for (ScoredDoc hit : top.hits()) {
-      hits.add(new String(hit.segment().id(hit.doc()), UTF_8) + " " + hit.score());
-    }
-    return hits;
   }
 }

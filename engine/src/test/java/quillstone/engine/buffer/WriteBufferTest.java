@@ -1,0 +1,53 @@
+package quillstone.engine.buffer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import quillstone.engine.TestSegments;
+import quillstone.engine.segment.SegmentView;
+import quillstone.model.document.Change;
+import quillstone.model.schema.Archive;
+import quillstone.model.search.Query;
+import quillstone.testkit.search.RandomCorpus;
+import quillstone.testkit.search.RandomQueries;
+
+class WriteBufferTest {
+  private static final Archive ARCHIVE = new Archive("test", 4, RandomCorpus.RICH_MAPPING);
+
+  private record Observation(Query query, List<SegmentView> views, List<String> hits) {}
+
+  @Test
+  void aSnapshotAnswersAlikeDuringWritesAndAfterThem() {
+    var random = new SplittableRandom(5);
+    var corpus = new RandomCorpus(random, ARCHIVE.mapping(), ARCHIVE.shardCount());
+    List<Change> changes = corpus.churn(20_000);
+    List<Query> queries =
+        Stream.generate(new RandomQueries(random, corpus)::any).limit(500).toList();
+    var segments = new TestSegments(ARCHIVE.mapping());
+    var published = new AtomicReference<>(segments.views());
+    var writes =
+        CompletableFuture.runAsync(
+            () -> {
+              for (Change change : changes) {
+                segments.apply(List.of(change));
+                published.set(segments.views());
+              }
+            });
+    var observations = new ArrayList<Observation>();
+    for (Query query : queries) {
+      List<SegmentView> views = published.get();
+      observations.add(new Observation(query, views, TestSegments.rank(ARCHIVE, query, views)));
+    }
+    writes.join();
+
+    for (Observation seen : observations) {
+      assertThat(TestSegments.rank(ARCHIVE, seen.query, seen.views)).isEqualTo(seen.hits);
+    }
+  }
+}
