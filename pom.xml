@@ -20,8 +20,6 @@
     <module>consensus</module>
     <module>replication</module>
     <module>scatter</module>
-    <module>postings</module>
-    <module>index</module>
     <module>engine</module>
     <module>transport</module>
     <module>http</module>
@@ -88,16 +86,6 @@
       <dependency>
         <groupId>quillstone</groupId>
         <artifactId>quillstone-scatter</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>quillstone</groupId>
-        <artifactId>quillstone-postings</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>quillstone</groupId>
-        <artifactId>quillstone-index</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -24,7 +24,7 @@
     </dependency>
     <dependency>
       <groupId>quillstone</groupId>
-      <artifactId>quillstone-index</artifactId>
+      <artifactId>quillstone-engine</artifactId>
     </dependency>
     <dependency>
       <groupId>quillstone</groupId>

@@ -22,7 +22,7 @@
     </dependency>
     <dependency>
       <groupId>quillstone</groupId>
-      <artifactId>quillstone-index</artifactId>
+      <artifactId>quillstone-engine</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>
       <scope>test</scope>

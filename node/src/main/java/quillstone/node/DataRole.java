@@ -3,8 +3,8 @@ package quillstone.node;
 import java.io.IOException;
 import java.time.Duration;
 import quillstone.control.ControlClient;
-import quillstone.index.IndexSettings;
-import quillstone.index.NodeIndex;
+import quillstone.engine.IndexSettings;
+import quillstone.engine.NodeIndex;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.runtime.Loop;
 import quillstone.model.schema.Archive;
@@ -20,7 +20,7 @@ import quillstone.scatter.SearchLeaf;
 final class DataRole {
   private DataRole() {}
 
-  /** Returns once the node searches at full speed. Its replicas may still be catching up. */
+  /** Returns once the node takes searches. Its replicas may still be catching up. */
   static void start(
       Machine machine, ControlClient controllers, Archive archive, Duration eraseWithin)
       throws IOException {
@@ -47,10 +47,7 @@ final class DataRole {
         () -> replica.status().alarms().stream().map(HealthProblem::yellow).toList());
     PageReader.start(loop, network, replica, index.store(), () -> controllers.state().groups());
 
-    // A cold node is a hundred times slower. Until it listens, queries are routed around it.
-    index.warm().join();
     SearchLeaf.start(loop, network, replica, machine.withFaults(index.searcher()), metrics);
-    // A pass could not have ended before the saved rows were read, and would only have slowed that.
     var copies = new Copies(index.store(), replica::inUse, replica::trimLog);
     var eraser =
         Eraser.start(

@@ -9,6 +9,7 @@ import org.slf4j.LoggerFactory;
 import quillstone.console.Console;
 import quillstone.control.ControlClient;
 import quillstone.control.Operator;
+import quillstone.engine.search.SearchWarmUp;
 import quillstone.http.WarmUp;
 import quillstone.http.server.HttpServer;
 import quillstone.http.status.FaultsApi;
@@ -17,7 +18,6 @@ import quillstone.http.status.StatusApi;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.schema.Archive;
-import quillstone.postings.RankingWarmUp;
 import quillstone.records.erasure.Purger;
 import quillstone.scatter.SearchRelay;
 import quillstone.transport.fault.Pause;
@@ -46,7 +46,7 @@ public final class Node {
     http.serve(MembershipApi.beforeJoining(control));
     log.info("{} is waiting to join through {}", config.self().id(), config.controllers());
     var apiWarmUp = warmUp(config.self().has(Role.COORDINATOR), Node::warmUpApi);
-    var rankingWarmUp = warmUp(config.self().has(Role.DATA), RankingWarmUp::run);
+    var searchWarmUp = warmUp(config.self().has(Role.DATA), SearchWarmUp::run);
     Archive archive = Membership.awaitJoined(control, machine).archive();
 
     if (config.self().has(Role.DATA)) {
@@ -78,7 +78,7 @@ public final class Node {
       serveRackPauses(machine, control, http);
     }
     apiWarmUp.join();
-    rankingWarmUp.join();
+    searchWarmUp.join();
     Priorities.keep();
     http.ready();
     log.info("{} is ready at {}", config.self().id(), config.self().http());

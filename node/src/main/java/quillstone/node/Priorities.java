@@ -40,7 +40,7 @@ final class Priorities {
   private static final int WORK_NICENESS = 5;
 
   /** Upkeep gets a ninth. */
-  private static final Pattern UPKEEP = Pattern.compile("index-(fold|pack|merge|scrub|save)");
+  private static final Pattern UPKEEP = Pattern.compile("index-(flush|merge|scrub)");
 
   private static final int UPKEEP_NICENESS = 10;
 

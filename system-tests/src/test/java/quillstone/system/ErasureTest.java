@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import quillstone.index.disk.DecodedFiles;
+import quillstone.engine.store.disk.DecodedFiles;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Key;
 import quillstone.system.harness.Http;

@@ -31,20 +31,20 @@ record Disks(LocalCluster cluster, Random random) {
     return Files.exists(oldCopy(name));
   }
 
-  boolean hasCopyWithRows(String name) {
-    return !rowsIn(oldCopy(name)).isEmpty();
+  boolean hasCopyWithSegments(String name) {
+    return !segmentsIn(oldCopy(name)).isEmpty();
   }
 
-  /** A node saves rows only now and then, and without any a fault on them would do nothing. */
-  void awaitRows(String name) throws InterruptedException, StuckException {
+  /** A node writes segments only now and then, and without any a fault on them would do nothing. */
+  void awaitSegments(String name) throws InterruptedException, StuckException {
     Status.awaitEndOf(
         () ->
-            rowsIn(folder(name)).isEmpty()
-                ? Optional.of(name + " has saved no rows")
+            segmentsIn(folder(name)).isEmpty()
+                ? Optional.of(name + " has written no segment")
                 : Optional.empty());
   }
 
-  /** Rows count as old only once the store has later writes, and not just the log. */
+  /** Segments count as old only once the store has later writes, and not just the log. */
   void awaitNewerStore(String name) throws InterruptedException, StuckException {
     long dueMillis = System.currentTimeMillis() + 10_000;
     File manifest = folder(name).resolve("index/manifest").toFile();
@@ -80,36 +80,36 @@ record Disks(LocalCluster cluster, Random random) {
     return corrupt(victim);
   }
 
-  /** Damages every other file of saved rows, and says how. */
-  List<String> corruptRows(String name) throws IOException {
+  /** Damages every other segment, and says how. */
+  List<String> corruptSegments(String name) throws IOException {
     var damage = new ArrayList<String>();
-    List<Path> files = rowsIn(folder(name));
+    List<Path> files = segmentsIn(folder(name));
     for (int i = 0; i < files.size(); i += 2) {
       damage.add(corrupt(files.get(i)));
     }
     return damage;
   }
 
-  /** Swaps a node's saved rows for those in the old copies of some nodes, and counts these. */
-  int replaceRows(String name, List<String> donors) throws IOException {
-    for (Path file : rowsIn(folder(name))) {
+  /** Swaps a node's segments for those in the old copies of some nodes, and counts these. */
+  int replaceSegments(String name, List<String> donors) throws IOException {
+    for (Path file : segmentsIn(folder(name))) {
       Files.delete(file);
     }
     for (String donor : donors) {
-      for (Path file : rowsIn(oldCopy(donor))) {
+      for (Path file : segmentsIn(oldCopy(donor))) {
         Path target = folder(name).resolve(oldCopy(donor).relativize(file));
         Files.copy(file, target, StandardCopyOption.REPLACE_EXISTING);
       }
     }
-    return rowsIn(folder(name)).size();
+    return segmentsIn(folder(name)).size();
   }
 
-  private static List<Path> rowsIn(Path folder) {
+  private static List<Path> segmentsIn(Path folder) {
     File[] files =
         folder
             .resolve("index")
             .toFile()
-            .listFiles(file -> file.getName().endsWith(".rows") && file.length() > 0);
+            .listFiles(file -> file.getName().endsWith(".segment") && file.length() > 0);
     return files == null ? List.of() : Stream.of(files).map(File::toPath).sorted().toList();
   }
 

@@ -59,10 +59,10 @@ public enum Fault {
   REBUILD_LOST_NODE,
   /** A node is added, and another lags meanwhile. */
   ADD_NODE,
-  /** A node returns with its own saved rows of long ago, and a peer's, in place of its newest. */
-  OLD_ROWS,
-  /** A node returns with half of its files of saved rows damaged, cut short or removed. */
-  DAMAGED_ROWS,
+  /** A node returns with its own segments of long ago, and a peer's, in place of its newest. */
+  OLD_SEGMENTS,
+  /** A node returns with half of its segments damaged, cut short or removed. */
+  DAMAGED_SEGMENTS,
   /** The controllers' leader returns at once, on an empty disk. */
   EMPTY_LEADER,
   /** The trio are stopped with SIGTERM and started again, one after another. */

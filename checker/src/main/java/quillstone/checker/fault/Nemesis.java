@@ -168,11 +168,11 @@ public final class Nemesis {
       case DRAIN -> drain(c, rack, trio.getFirst());
       case REBUILD_LOST_NODE -> rebuild(c, rack, trio.getFirst());
       case ADD_NODE -> addNode(cluster.node(c).rack(), trio.getFirst());
-      case OLD_ROWS -> oldRows(c, trio.getFirst());
-      case DAMAGED_ROWS -> {
-        disks.awaitRows(c);
+      case OLD_SEGMENTS -> oldSegments(c, trio.getFirst());
+      case DAMAGED_SEGMENTS -> {
+        disks.awaitSegments(c);
         strikes.kill(List.of(c));
-        disks.corruptRows(c).forEach(damage -> out.accept("  " + damage));
+        disks.corruptSegments(c).forEach(damage -> out.accept("  " + damage));
         cluster.start(List.of(c));
       }
       case EMPTY_LEADER -> returnEmpty(leader);
@@ -196,20 +196,20 @@ public final class Nemesis {
     }
   }
 
-  private void oldRows(String node, String peer)
+  private void oldSegments(String node, String peer)
       throws IOException, InterruptedException, StuckException {
     strikes.announce(List.of(node, peer));
     for (String name : List.of(node, peer)) {
-      while (!disks.hasCopyWithRows(name)) {
-        disks.awaitRows(name);
+      while (!disks.hasCopyWithSegments(name)) {
+        disks.awaitSegments(name);
         disks.copy(name);
       }
     }
     strikes.announce(List.of());
     disks.awaitNewerStore(node);
     strikes.kill(List.of(node));
-    int files = disks.replaceRows(node, List.of(node, peer));
-    out.accept("  gave %s %d old files of saved rows".formatted(node, files));
+    int files = disks.replaceSegments(node, List.of(node, peer));
+    out.accept("  gave %s %d old segments".formatted(node, files));
     cluster.start(List.of(node));
   }
 

@@ -6,4 +6,7 @@ public interface DiskGate {
 
   /** Blocks for as long as the disk is stalled. */
   void pass();
+
+  /** Passed before a read of mapped files, whose pages may not be in memory. */
+  default void passRead() {}
 }

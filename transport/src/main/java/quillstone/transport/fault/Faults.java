@@ -35,10 +35,19 @@ public final class Faults {
     return timed.stream().map(Timed::fault).toList();
   }
 
+  /** A stall holds up reads too, as if no page of a mapped file were in memory. */
   public DiskGate diskGate() {
-    return () -> {
-      while (active().contains(new Fault.DiskStall())) {
-        LockSupport.parkNanos(STALL_POLL_NANOS);
+    return new DiskGate() {
+      @Override
+      public void pass() {
+        while (active().contains(new Fault.DiskStall())) {
+          LockSupport.parkNanos(STALL_POLL_NANOS);
+        }
+      }
+
+      @Override
+      public void passRead() {
+        pass();
       }
     };
   }

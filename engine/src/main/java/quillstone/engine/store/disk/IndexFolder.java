@@ -1,0 +1,122 @@
+package quillstone.engine.store.disk;
+
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.apache.lucene.store.AlreadyClosedException;
+import org.apache.lucene.util.IOSupplier;
+import org.apache.lucene.util.IOUtils;
+import quillstone.model.runtime.Disk.Space;
+import quillstone.model.runtime.DiskGate;
+import quillstone.model.runtime.DurableFiles;
+
+/**
+ * A folder whose every write and fsync passes the gate. Once it is closed, writes in progress fail,
+ * which is how a long merge is stopped. So do writes that would take the last of the disk, which
+ * the log needs for takedowns. Thread-safe.
+ */
+public final class IndexFolder {
+  private static final int MAX_WRITE_BYTES = 128 << 10;
+
+  private final Path path;
+  private final DiskGate gate;
+  private final IOSupplier<Space> device;
+  private volatile boolean closed;
+
+  public IndexFolder(Path path, DiskGate gate, IOSupplier<Space> device) throws IOException {
+    DurableFiles.createFolders(path);
+    this.path = path;
+    this.gate = gate;
+    this.device = device;
+  }
+
+  /** Creates the folder if need be. */
+  public static IOSupplier<Space> deviceOf(Path path) throws IOException {
+    DurableFiles.createFolders(path);
+    FileStore device = Files.getFileStore(path);
+    return () -> Space.of(device);
+  }
+
+  public Path path() {
+    return path;
+  }
+
+  public Space space() throws IOException {
+    return device.get();
+  }
+
+  public List<String> list() throws IOException {
+    try (var files = Files.list(path)) {
+      return files.map(file -> file.getFileName().toString()).toList();
+    }
+  }
+
+  /** The mapping holds no open file. */
+  public MemorySegment map(String name, Arena arena) throws IOException {
+    try (var channel = FileChannel.open(path.resolve(name))) {
+      return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+    }
+  }
+
+  /** The stream has no buffer. */
+  OutputStream create(String name) throws IOException {
+    pass();
+    return new FilterOutputStream(
+        Files.newOutputStream(path.resolve(name), StandardOpenOption.CREATE_NEW)) {
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        pass();
+        Space space = space();
+        if (space.freeBytes() - length < space.floorBytes()) {
+          throw new IOException("the disk is full, but for the room that is kept for takedowns");
+        }
+        // The JDK copies through a native buffer as large as the write, which the thread keeps.
+        for (int done = 0; done < length; done += MAX_WRITE_BYTES) {
+          out.write(bytes, offset + done, Math.min(MAX_WRITE_BYTES, length - done));
+        }
+      }
+    };
+  }
+
+  public void sync(String name) throws IOException {
+    pass();
+    IOUtils.fsync(path.resolve(name), false);
+  }
+
+  /** Makes the creation and removal of files durable. */
+  public void syncNames() throws IOException {
+    pass();
+    DurableFiles.syncFolder(path);
+  }
+
+  /** Durably sets a small file's content, even on a full disk: a commit lets other files go. */
+  void replace(String name, byte[] content) throws IOException {
+    pass();
+    DurableFiles.replace(path.resolve(name), content);
+  }
+
+  /** Removes the file, if it exists. */
+  public void delete(String name) throws IOException {
+    pass();
+    Files.deleteIfExists(path.resolve(name));
+  }
+
+  public void close() {
+    closed = true;
+  }
+
+  private void pass() {
+    gate.pass();
+    if (closed) {
+      throw new AlreadyClosedException("the index is closed");
+    }
+  }
+}

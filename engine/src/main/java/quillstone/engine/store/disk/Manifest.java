@@ -1,0 +1,100 @@
+package quillstone.engine.store.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.util.BitSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
+import quillstone.engine.io.CorruptSectionException;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.Archive;
+import quillstone.model.wire.Codec;
+
+/** The commit point of all of a node's shards. A segment that it does not name is garbage. */
+public record Manifest(Archive archive, ShardSet held, List<Entry> segments) {
+  public static final String NAME = "manifest";
+  public static final int VERSION = 2;
+
+  private static final Codec<Manifest> CODEC = Codec.of(Manifest.class);
+
+  /** Every version has the same frame, so that each release can name the version of any other. */
+  private static final byte[] MAGIC = HexFormat.of().parseHex("3fd76c1712");
+
+  private static final byte[] KIND = "QuillstoneManifest".getBytes(UTF_8);
+  private static final long FOOTER = 0xC02893E8L << Integer.SIZE;
+  private static final int HEADER_BYTES = MAGIC.length + KIND.length + Integer.BYTES;
+  private static final int FOOTER_BYTES = 2 * Long.BYTES;
+
+  /**
+   * One segment.
+   *
+   * @param shards those whose versions in it count: it may have some of shards since dropped
+   * @param dead its superseded documents, as {@link BitSet#toByteArray} gives them
+   * @param deadSinceMillis when the first of its content died, or 0
+   */
+  public record Entry(
+      String file, long identity, ShardSet shards, byte[] dead, long deadSinceMillis) {}
+
+  /** A manifest of any version, whose checksum is right. */
+  public record Frame(int version, ByteBuffer content) {
+    /** Null if the folder has no manifest. Throws {@link CorruptSectionException} for damage. */
+    public static @Nullable Frame read(IndexFolder folder) throws IOException {
+      byte[] bytes;
+      try {
+        bytes = Files.readAllBytes(folder.path().resolve(NAME));
+      } catch (NoSuchFileException _) {
+        return null;
+      }
+      var file = ByteBuffer.wrap(bytes);
+      int length = bytes.length - HEADER_BYTES - FOOTER_BYTES;
+      if (length < 0 || file.getLong(bytes.length - Long.BYTES) != checksum(bytes)) {
+        throw new CorruptSectionException("the manifest fails its checksum");
+      }
+      return new Frame(file.getInt(HEADER_BYTES - Integer.BYTES), file.slice(HEADER_BYTES, length));
+    }
+  }
+
+  public static Manifest of(Frame frame) throws IOException {
+    if (frame.version() != VERSION) {
+      throw new IOException(unknownVersion("the index's manifest", frame.version(), VERSION));
+    }
+    return CODEC.decode(frame.content());
+  }
+
+  /** Durably replaces the manifest. The segments that it names must have been synced. */
+  public void write(IndexFolder folder) throws IOException {
+    byte[] content = CODEC.encode(this);
+    var file = ByteBuffer.allocate(HEADER_BYTES + content.length + FOOTER_BYTES);
+    file.put(MAGIC).put(KIND).putInt(VERSION).put(content).putLong(FOOTER);
+    file.putLong(checksum(file.array()));
+    // The segments' names must be durable before a manifest that needs them can be.
+    folder.syncNames();
+    folder.replace(NAME, file.array());
+  }
+
+  /** Refuses a folder that was made for another archive. */
+  public static void requireSame(Archive stored, Archive wanted, IndexFolder folder)
+      throws IOException {
+    if (!stored.equals(wanted)) {
+      throw new IOException(
+          "%s was made for %s, and cannot serve %s".formatted(folder.path(), stored, wanted));
+    }
+  }
+
+  static String unknownVersion(String file, int found, int known) {
+    return "%s has format version %d, and this release writes version %d"
+        .formatted(file, found, known);
+  }
+
+  private static long checksum(byte[] file) {
+    var crc = new CRC32();
+    crc.update(file, 0, file.length - Long.BYTES);
+    return crc.getValue();
+  }
+}

@@ -1,0 +1,20 @@
+package quillstone.engine.store.disk;
+
+import org.jspecify.annotations.Nullable;
+import quillstone.engine.segment.Segment;
+
+/**
+ * A segment file, or a write buffer at one moment. It shows one version of an id at most, and knows
+ * nothing of what has superseded it since. Immutable and thread-safe.
+ */
+public interface VersionSource {
+  /** The searchable form of its documents. Null in a file of tombstones. */
+  @Nullable Segment index();
+
+  StoredVersion document(int doc);
+
+  @Nullable StoredVersion find(VersionKey key);
+
+  /** Starts at this key, or at the first above it. */
+  VersionCursor cursor(Listing listing, VersionKey from);
+}

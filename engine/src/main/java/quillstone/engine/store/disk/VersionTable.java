@@ -1,0 +1,202 @@
+package quillstone.engine.store.disk;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import org.apache.lucene.store.ByteArrayDataInput;
+import org.apache.lucene.store.ByteArrayDataOutput;
+import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.util.packed.PackedInts;
+import org.apache.lucene.util.packed.PackedLongValues;
+import org.jspecify.annotations.Nullable;
+import quillstone.engine.io.CorruptSectionException;
+import quillstone.engine.io.PackedArray;
+import quillstone.engine.io.Section;
+import quillstone.engine.io.SectionInput;
+import quillstone.engine.io.SectionOutput;
+import quillstone.model.document.Stamp;
+import quillstone.model.document.Version;
+
+/**
+ * Versions in order of key, and the offset of every so many. Each is a row with its length in
+ * front: shard, id, version, the place of the body, and the summary. Thread-safe.
+ *
+ * <p>Invariant: no id, version or absence comes from a damaged byte, since a takedown that found
+ * its id absent would leave the document live. Each row's checksum covers its number, so a damaged
+ * offset cannot lead to another row.
+ */
+final class VersionTable {
+  /** Room for an id of 32 KB and any summary. The length takes two bytes. */
+  private static final int MAX_ROW_BYTES = 0xFFFF;
+
+  /** A document is found by its number at once. A tombstone's offset would outweigh its use. */
+  private static final int TOMBSTONE_STRIDE = 16;
+
+  private final Section section;
+  private final boolean hasDocuments;
+  private final int stride;
+  private final int size;
+  private final PackedArray offsets;
+
+  VersionTable(Section section, SectionInput directory, boolean hasDocuments) {
+    this.section = section;
+    this.hasDocuments = hasDocuments;
+    stride = directory.readVInt();
+    size = directory.readVInt();
+    offsets = PackedArray.read(section, directory);
+  }
+
+  /** Writes the bodies of a table's versions, at the start of a section. Returns their number. */
+  static int writeBodies(VersionCursor versions, SectionOutput out) throws IOException {
+    int count = 0;
+    for (StoredVersion version; (version = versions.next()) != null; count++) {
+      if (version.packedBytes() > 0) {
+        CheckedBytes.write(out, version.packedBody().get(), version.packedBytes(), out.position());
+      }
+    }
+    return count;
+  }
+
+  /**
+   * Writes a table. It needs under a byte of heap for each tombstone.
+   *
+   * @param withBodies whether {@link #writeBodies} was given the same versions
+   */
+  static void write(
+      VersionCursor versions,
+      boolean hasDocuments,
+      boolean withBodies,
+      SectionOutput out,
+      DataOutput directory)
+      throws IOException {
+    int stride = hasDocuments ? 1 : TOMBSTONE_STRIDE;
+    var offsets = PackedLongValues.monotonicBuilder(PackedInts.COMPACT);
+    byte[] bytes = new byte[MAX_ROW_BYTES];
+    int size = 0;
+    long bodyOffset = 0;
+    for (StoredVersion version; (version = versions.next()) != null; size++) {
+      if (size % stride == 0) {
+        offsets.add(out.position());
+      }
+      int bodyBytes = withBodies ? version.packedBytes() : 0;
+      int length = encode(version, bodyOffset, bodyBytes, new ByteArrayDataOutput(bytes));
+      bodyOffset += bodyBytes == 0 ? 0 : bodyBytes + CheckedBytes.SUM_BYTES;
+      out.writeShort((short) length);
+      CheckedBytes.write(out, bytes, length, size);
+    }
+    directory.writeVInt(stride);
+    directory.writeVInt(size);
+    PackedLongValues built = offsets.build();
+    PackedArray.write((int) built.size(), built::get, out, directory);
+  }
+
+  int size() {
+    return size;
+  }
+
+  StoredVersion document(int doc) {
+    return decode(offsets.get(Objects.checkIndex(doc, size)), doc);
+  }
+
+  VersionCursor cursor(VersionKey from) {
+    int low = 0;
+    int high = Math.ceilDiv(size, stride);
+    while (high - low > 1) {
+      int middle = (low + high) >>> 1;
+      if (readKey(row(offsets.get(middle), middle * stride)).compareTo(from) <= 0) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    return new Rows(low).filter(version -> version.key().compareTo(from) >= 0);
+  }
+
+  private final class Rows implements VersionCursor {
+    private int number;
+    private long offset;
+
+    Rows(int group) {
+      number = group * stride;
+      offset = size == 0 ? 0 : offsets.get(group);
+    }
+
+    @Override
+    public @Nullable StoredVersion next() {
+      if (number == size) {
+        return null;
+      }
+      StoredVersion version = decode(offset, number++);
+      offset += Short.BYTES + lengthAt(offset) + CheckedBytes.SUM_BYTES;
+      return version;
+    }
+  }
+
+  private static int encode(
+      StoredVersion stored, long bodyOffset, int bodyBytes, ByteArrayDataOutput out)
+      throws IOException {
+    Version version = stored.version();
+    out.writeVInt(stored.key().shard());
+    out.writeVInt(stored.key().id().length);
+    out.writeBytes(stored.key().id(), stored.key().id().length);
+    out.writeVInt(version.takenDown() ? 1 : 0);
+    out.writeZLong(version.external());
+    out.writeZLong(version.stamp().view());
+    out.writeZLong(version.stamp().clock());
+    out.writeLong(version.stamp().unique());
+    out.writeVInt(bodyBytes);
+    out.writeVLong(bodyBytes == 0 ? 0 : bodyOffset);
+    out.writeVInt(stored.summary().length);
+    out.writeBytes(stored.summary(), stored.summary().length);
+    return out.getPosition();
+  }
+
+  private StoredVersion decode(long offset, int number) {
+    ByteArrayDataInput in = row(offset, number);
+    VersionKey key = readKey(in);
+    Version version;
+    try {
+      version =
+          new Version(
+              in.readVInt() == 1,
+              in.readZLong(),
+              new Stamp(in.readZLong(), in.readZLong(), in.readLong()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    int bodyBytes = in.readVInt();
+    long bodyOffset = in.readVLong();
+    return new StoredVersion(
+        key,
+        version,
+        hasDocuments ? number : StoredVersion.TOMBSTONE,
+        readBytes(in),
+        bodyBytes,
+        () ->
+            bodyBytes == 0
+                ? new byte[0]
+                : CheckedBytes.read(section, bodyOffset, bodyBytes, bodyOffset));
+  }
+
+  private ByteArrayDataInput row(long offset, int number) {
+    if (offset + Short.BYTES > section.root() || offset + lengthAt(offset) > section.root()) {
+      throw new CorruptSectionException("the row at " + offset + " is outside its table");
+    }
+    return new ByteArrayDataInput(
+        CheckedBytes.read(section, offset + Short.BYTES, lengthAt(offset), number));
+  }
+
+  private int lengthAt(long offset) {
+    return section.getInt(offset) & MAX_ROW_BYTES;
+  }
+
+  private static VersionKey readKey(ByteArrayDataInput in) {
+    return new VersionKey(in.readVInt(), readBytes(in));
+  }
+
+  private static byte[] readBytes(ByteArrayDataInput in) {
+    byte[] bytes = new byte[in.readVInt()];
+    in.readBytes(bytes, 0, bytes.length);
+    return bytes;
+  }
+}

@@ -1,0 +1,89 @@
+package quillstone.engine.store.legacy;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32;
+import org.apache.lucene.store.Directory;
+import org.apache.lucene.store.IOContext;
+import org.apache.lucene.store.IndexInput;
+import quillstone.engine.io.CorruptSectionException;
+import quillstone.engine.store.disk.Bodies;
+import quillstone.engine.store.disk.VersionKey;
+import quillstone.model.document.Change;
+import quillstone.model.document.Key;
+import quillstone.model.document.Stamp;
+import quillstone.model.document.Version;
+import quillstone.model.wire.WireReader;
+
+/**
+ * A segment of version 1: a header, the bodies, the rows, each row's offset, parts that are not
+ * needed, a table of contents with its length, and a footer with a CRC-32. Owned by one thread.
+ */
+final class LegacySegment implements Closeable {
+  private static final int FOOTER_BYTES = 2 * Long.BYTES;
+  private static final int CHUNK_BYTES = 1 << 16;
+  private static final int TAKEN_DOWN = 2;
+
+  private final IndexInput file;
+  private final int rows;
+  private final long offsets;
+
+  /** Verifies every byte. Throws {@link CorruptSectionException} if the file has changed. */
+  LegacySegment(Directory folder, LegacyManifest.Entry entry) throws IOException {
+    file = folder.openInput(entry.file(), IOContext.DEFAULT);
+    try {
+      verify(entry.checksum());
+      long end = file.length() - FOOTER_BYTES - Integer.BYTES;
+      file.seek(end);
+      int length = file.readInt();
+      file.seek(end - length);
+      var contents = new WireReader(ByteBuffer.wrap(read(length)));
+      rows = contents.intNumber();
+      offsets = contents.number();
+    } catch (IOException | RuntimeException e) {
+      file.close();
+      throw e;
+    }
+  }
+
+  int rows() {
+    return rows;
+  }
+
+  Change change(int shard, int row) throws IOException {
+    file.seek(offsets + (long) row * Long.BYTES);
+    file.seek(file.readLong());
+    Key key = new VersionKey(shard, read(file.readVInt())).toKey();
+    long bodyOffset = file.readVLong();
+    int bodyBytes = file.readVInt();
+    var version =
+        new Version(
+            (file.readVInt() & TAKEN_DOWN) != 0,
+            file.readZLong(),
+            new Stamp(file.readZLong(), file.readZLong(), file.readZLong()));
+    file.seek(bodyOffset);
+    return new Change(key, version, Bodies.unpack(read(bodyBytes)));
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+
+  private void verify(long checksum) throws IOException {
+    var crc = new CRC32();
+    for (long left = file.length() - Long.BYTES; left > 0; left -= CHUNK_BYTES) {
+      crc.update(read((int) Math.min(left, CHUNK_BYTES)));
+    }
+    if (file.length() < FOOTER_BYTES || crc.getValue() != checksum) {
+      throw new CorruptSectionException("it fails its checksum");
+    }
+  }
+
+  private byte[] read(int length) throws IOException {
+    byte[] bytes = new byte[length];
+    file.readBytes(bytes, 0, length);
+    return bytes;
+  }
+}

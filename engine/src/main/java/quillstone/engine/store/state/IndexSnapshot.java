@@ -1,0 +1,77 @@
+package quillstone.engine.store.state;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import quillstone.engine.segment.Segment;
+import quillstone.engine.segment.SegmentView;
+import quillstone.engine.store.Snapshot;
+import quillstone.engine.store.StoredDocument;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.search.Statistics;
+
+/** A catalog whose files can be read between {@link IndexState#pin} and {@link #close}. */
+public final class IndexSnapshot implements Snapshot {
+  private final Catalog catalog;
+  private final FieldTotals totals;
+  private final Epoch epoch;
+  private final List<SegmentView> views = new ArrayList<>();
+
+  IndexSnapshot(Catalog catalog, FieldTotals totals, Epoch epoch) {
+    this.catalog = catalog;
+    this.totals = totals;
+    this.epoch = epoch;
+    for (MaskedSource masked : catalog.sources()) {
+      if (masked.hasIndex() && masked.view().liveCount() > 0) {
+        views.add(masked.view());
+      }
+    }
+  }
+
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  @Override
+  public ShardSet held() {
+    return catalog.held();
+  }
+
+  @Override
+  public List<SegmentView> views() {
+    return Collections.unmodifiableList(views);
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // A buffer's index compares by content, which is slow.
+  public StoredDocument document(Segment segment, int doc) {
+    for (MaskedSource masked : catalog.sources()) {
+      if (masked.source().index() == segment) {
+        return masked.source().document(doc);
+      }
+    }
+    throw new IllegalArgumentException("the segment is not in this snapshot");
+  }
+
+  @Override
+  public Statistics.Field totals(int field, ShardSet shards) {
+    return totals.sum(field, shards.intersect(held()));
+  }
+
+  @Override
+  public IndexSnapshot pinAgain() {
+    if (!tryPin()) {
+      throw new IllegalStateException("the snapshot was not pinned");
+    }
+    return this;
+  }
+
+  boolean tryPin() {
+    return epoch.tryEnter();
+  }
+
+  @Override
+  public void close() {
+    epoch.leave();
+  }
+}

@@ -1,0 +1,331 @@
+package quillstone.engine.store.state;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.apache.lucene.store.AlreadyClosedException;
+import org.jspecify.annotations.Nullable;
+import quillstone.engine.io.CorruptSectionException;
+import quillstone.engine.segment.Deletions;
+import quillstone.engine.segment.Segment;
+import quillstone.engine.store.disk.SegmentFile;
+import quillstone.engine.store.disk.StoredVersion;
+import quillstone.engine.store.disk.VersionSource;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Version;
+import quillstone.model.schema.Archive;
+
+/**
+ * Makes every change to what a node holds, under one lock that is never held across a write to the
+ * disk or the indexing of a document. Readers take no lock.
+ *
+ * <p>Invariant: a new version appears, and the document that it replaces is masked, in the same
+ * snapshot. So no reader sees both, or neither. A change that fails half way would break that, so
+ * it stops the node, and nothing is published after it.
+ */
+public final class IndexState {
+  /** A snapshot whose only versions outside files are in these buffers. It must be closed. */
+  public record CommitPoint(IndexSnapshot snapshot, List<FrozenBuffer> frozen) {}
+
+  private final Archive archive;
+  private final BufferLimits limits;
+  private final List<FrozenBuffer> frozen = new ArrayList<>();
+
+  /** Held from the indexing of some documents until they are shown. It is taken first. */
+  private final Object indexing = new Object();
+
+  private Runnable onFrozen = () -> {};
+  private Catalog catalog;
+  private FieldTotals totals;
+  private VersionBuffer open;
+  private VersionSource openSource;
+  private Epoch epoch = new Epoch();
+  private long changeCount;
+  private boolean closed;
+  private volatile @Nullable AssertionError broken;
+  private volatile IndexSnapshot published;
+
+  /** It takes over the first references of the catalog's files. */
+  public IndexState(Archive archive, Catalog committed, BufferLimits limits) {
+    this.archive = archive;
+    this.limits = limits;
+    catalog = committed;
+    totals = FieldTotals.of(archive, committed.sources());
+    openBuffer();
+    published = new IndexSnapshot(catalog, totals, epoch);
+  }
+
+  /** Names who starts a flush. It is called under the lock, and must not block. */
+  public synchronized void onFrozen(Runnable listener) {
+    onFrozen = listener;
+  }
+
+  /** The latest snapshot, whose files stay readable until the caller closes it. */
+  public IndexSnapshot pin() {
+    while (true) {
+      IndexSnapshot snapshot = published;
+      if (snapshot.tryPin()) {
+        return snapshot;
+      }
+    }
+  }
+
+  /** The latest catalog, for a caller that reads no file. */
+  public Catalog peek() {
+    return published.catalog();
+  }
+
+  /**
+   * Keeps each of a few changes that is above the held version, once the buffers have room. A shard
+   * that is not held, or a damaged file, fails the call but not the other changes.
+   */
+  public void apply(List<PreparedChange> changes) throws InterruptedException {
+    if (changes.stream().allMatch(change -> change.document() == null)) {
+      applyTombstones(changes);
+      return;
+    }
+    synchronized (indexing) {
+      while (true) {
+        VersionBuffer target = awaitRoom(() -> fill() >= 1);
+        List<PreparedChange> fresh = target.withoutStale(changes);
+        VersionBuffer.Indexed indexed = wholeOrFatal(() -> target.index(fresh));
+        if (keepUnlessFrozen(fresh, target, indexed)) {
+          return;
+        }
+      }
+    }
+  }
+
+  /** Freezes the open buffer if it is large enough. */
+  public synchronized void freezeIfDue() {
+    if (frozen.size() < limits.maxFrozen() && limits.isDue(open)) {
+      freeze();
+    }
+  }
+
+  public synchronized CommitPoint freezeAndPin() {
+    freeze();
+    return new CommitPoint(pin(), frozen());
+  }
+
+  public synchronized List<FrozenBuffer> frozen() {
+    return List.copyOf(frozen);
+  }
+
+  /** Puts the files of a flush or a merge in the place of their sources. */
+  public synchronized void install(Rewrite rewrite) {
+    publish(wholeOrFatal(() -> rewrite.applyTo(catalog)), rewrite.files());
+    frozen.removeIf(buffer -> catalog.maskOf(buffer.source()) == null);
+    freezeIfDue();
+    notifyAll();
+  }
+
+  /**
+   * Forgets some shards and starts to hold others, in one step.
+   *
+   * @param added those that are already held must also be dropped
+   * @param counted the totals of what is added
+   */
+  public synchronized void replace(ShardSet dropped, Catalog added, FieldTotals counted) {
+    if (open.shards().intersects(dropped)) {
+      freeze();
+    }
+    Catalog next =
+        catalog
+            .without(dropped, System.currentTimeMillis())
+            .edited(openSource, _ -> requireNonNull(catalog.maskOf(openSource)))
+            .with(added.held(), added.sources());
+    totals = totals.with(added.held(), counted);
+    publish(next, List.of());
+  }
+
+  /** How near puts are to waiting for a flush: from 0 to 1 or more. */
+  public synchronized double fill() {
+    int documents = frozen.stream().mapToInt(FrozenBuffer::documentCount).sum();
+    return limits.fill(bufferedBytes(), documents + open.documentCount());
+  }
+
+  public synchronized long bufferedBytes() {
+    return open.heapBytes() + frozen.stream().mapToLong(FrozenBuffer::heapBytes).sum();
+  }
+
+  /** How many changes have been kept since the node started. */
+  public synchronized long changeCount() {
+    return changeCount;
+  }
+
+  /** Fails the calls that wait for room, and all later ones. */
+  public synchronized void close() {
+    closed = true;
+    notifyAll();
+  }
+
+  private synchronized void applyTombstones(List<PreparedChange> changes)
+      throws InterruptedException {
+    var _ =
+        awaitRoom(
+            () ->
+                limits.isFullOfTombstones(
+                    bufferedBytes(),
+                    open.tombstoneBytes()
+                        + frozen.stream().mapToLong(FrozenBuffer::tombstoneBytes).sum()));
+    int[] docs = new int[changes.size()];
+    Arrays.fill(docs, StoredVersion.TOMBSTONE);
+    keepAll(changes, docs, requireNonNull(openSource.index()));
+  }
+
+  private synchronized boolean keepUnlessFrozen(
+      List<PreparedChange> changes, VersionBuffer target, VersionBuffer.Indexed indexed) {
+    if (!target.equals(open)) {
+      return false;
+    }
+    open.show(indexed);
+    keepAll(changes, indexed.docs(), indexed.index());
+    return true;
+  }
+
+  private void keepAll(List<PreparedChange> changes, int[] docs, Segment index) {
+    long nowMillis = System.currentTimeMillis();
+    RuntimeException failure =
+        wholeOrFatal(
+            () -> {
+              RuntimeException last = null;
+              refreshOpenSource();
+              for (int i = 0; i < docs.length; i++) {
+                RuntimeException refused = keep(changes.get(i).stored(docs[i]), index, nowMillis);
+                last = refused == null ? last : refused;
+              }
+              return last;
+            });
+    published = new IndexSnapshot(catalog, totals, epoch);
+    freezeIfDue();
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  /** Returns why the held version could not be read, and then has changed nothing. */
+  private @Nullable RuntimeException keep(StoredVersion change, Segment index, long nowMillis) {
+    int shard = change.key().shard();
+    Catalog.Located old;
+    FieldTotals remaining = totals;
+    try {
+      old = catalog.locate(change.key());
+      if (old != null && old.stored().isDocument()) {
+        remaining =
+            totals.plus(shard, requireNonNull(old.source().index()), old.stored().doc(), -1);
+      }
+    } catch (RuntimeException | InternalError e) {
+      mask(openSource, change, nowMillis);
+      return e instanceof RuntimeException plain
+          ? plain
+          : new CorruptSectionException("a segment is cut short or unreadable");
+    }
+    if (!change.version().isAbove(old == null ? Version.NONE : old.stored().version())) {
+      mask(openSource, change, nowMillis);
+      return null;
+    }
+    if (old != null) {
+      mask(old.source(), old.stored(), nowMillis);
+    }
+    open.keep(change);
+    refreshOpenSource();
+    totals = change.isDocument() ? remaining.plus(shard, index, change.doc(), 1) : remaining;
+    changeCount++;
+    return null;
+  }
+
+  private void mask(VersionSource source, StoredVersion version, long nowMillis) {
+    if (version.isDocument()) {
+      catalog = catalog.edited(source, masked -> masked.without(version.doc(), nowMillis));
+    }
+  }
+
+  private void refreshOpenSource() {
+    VersionSource fresh = open.snapshot();
+    catalog =
+        catalog.edited(
+            openSource, old -> new MaskedSource(fresh, old.deletions(), old.shards(), 0));
+    openSource = fresh;
+  }
+
+  private synchronized VersionBuffer awaitRoom(BooleanSupplier full) throws InterruptedException {
+    while (!closed && full.getAsBoolean()) {
+      if (frozen.isEmpty()) {
+        freeze();
+      }
+      wait();
+    }
+    if (closed) {
+      throw new AlreadyClosedException("the index is closed");
+    }
+    return open;
+  }
+
+  private void freeze() {
+    requireUnbroken();
+    if (open.isEmpty()) {
+      return;
+    }
+    published =
+        wholeOrFatal(
+            () -> {
+              Deletions dead = requireNonNull(catalog.maskOf(openSource)).deletions();
+              var content = new MaskedSource(openSource, dead, open.shards(), 0);
+              catalog = catalog.edited(openSource, _ -> content);
+              frozen.add(new FrozenBuffer(content, open));
+              openBuffer();
+              return new IndexSnapshot(catalog, totals, epoch);
+            });
+    onFrozen.run();
+  }
+
+  /** It counts for every shard, so it must be frozen before one that it has is dropped. */
+  private void openBuffer() {
+    Segment largest =
+        catalog.sources().isEmpty() ? null : catalog.sources().getFirst().source().index();
+    open = new VersionBuffer(archive.mapping(), largest);
+    openSource = open.snapshot();
+    ShardSet any = archive.shards();
+    catalog =
+        catalog.with(ShardSet.EMPTY, List.of(new MaskedSource(openSource, Deletions.NONE, any, 0)));
+  }
+
+  /** Releases the files, old or new, that the catalog lacks, once older snapshots are closed. */
+  private void publish(Catalog next, List<SegmentFile> written) {
+    requireUnbroken();
+    var departed = new ArrayList<>(catalog.files());
+    departed.addAll(written);
+    departed.removeAll(next.files());
+    departed.forEach(SegmentFile::retire);
+    Epoch ended = epoch;
+    epoch = ended.without(departed);
+    catalog = next;
+    published = new IndexSnapshot(catalog, totals, epoch);
+    ended.leave();
+  }
+
+  /** The thread's handler stops the node, whether or not anyone waits for this call. */
+  private <T extends @Nullable Object> T wholeOrFatal(Supplier<T> change) {
+    requireUnbroken();
+    try {
+      return change.get();
+    } catch (RuntimeException | Error e) {
+      var failure = new AssertionError("a change to the index was left half made", e);
+      broken = failure;
+      Thread thread = Thread.currentThread();
+      thread.getUncaughtExceptionHandler().uncaughtException(thread, failure);
+      throw failure;
+    }
+  }
+
+  private void requireUnbroken() {
+    if (broken != null) {
+      throw broken;
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package quillstone.engine.store.state;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.apache.lucene.util.ArrayUtil;
+import org.jspecify.annotations.Nullable;
+import quillstone.engine.analysis.AnalyzedDocument;
+import quillstone.engine.buffer.WriteBuffer;
+import quillstone.engine.segment.Segment;
+import quillstone.engine.store.disk.Listing;
+import quillstone.engine.store.disk.StoredVersion;
+import quillstone.engine.store.disk.VersionCursor;
+import quillstone.engine.store.disk.VersionKey;
+import quillstone.engine.store.disk.VersionSource;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Key;
+import quillstone.model.document.Version;
+import quillstone.model.schema.Mapping;
+
+/**
+ * Versions of any shards that are in no file yet. A document is {@link #index}ed first, which is
+ * slow, and then {@link #keep}t. One thread at a time may do each of those, and its {@link
+ * #snapshot}s are thread-safe.
+ */
+final class VersionBuffer {
+  /** The objects around one version: its key, stamp, array headers and nodes of the map. */
+  private static final int OVERHEAD_BYTES = 300;
+
+  /**
+   * @param replaced the id's earlier entry, which older snapshots still see
+   */
+  private record Entry(StoredVersion stored, int sequence, @Nullable Entry replaced) {}
+
+  /**
+   * The documents so far, and the numbers of the latest.
+   *
+   * @param docs for each change, its document's number or {@link StoredVersion#TOMBSTONE}
+   */
+  record Indexed(Segment index, long heapBytes, int[] docs) {}
+
+  private final WriteBuffer writer;
+  private final NavigableMap<VersionKey, Entry> entries = new ConcurrentSkipListMap<>();
+  private final BitSet shards = new BitSet();
+  private StoredVersion[] documents = new StoredVersion[0];
+  private Segment index;
+  private int sequence;
+  private long indexBytes;
+  private long documentBytes;
+  private long tombstoneBytes;
+
+  VersionBuffer(Mapping mapping, @Nullable Segment similar) {
+    writer = new WriteBuffer(mapping, similar);
+    index = writer.snapshot();
+  }
+
+  /**
+   * Leaves out each change that is not above what came before it for its id. A search by id finds
+   * only the document that was indexed last, so a stale one must not follow the live one.
+   */
+  List<PreparedChange> withoutStale(List<PreparedChange> changes) {
+    var greatest = new HashMap<Key, Version>();
+    var fresh = new ArrayList<PreparedChange>(changes.size());
+    for (PreparedChange change : changes) {
+      Entry kept = entries.get(VersionKey.of(change.key()));
+      Version held = kept == null ? Version.NONE : kept.stored.version();
+      if (change.version().isAbove(held)
+          && change.version().isAbove(greatest.getOrDefault(change.key(), held))) {
+        greatest.put(change.key(), change.version());
+        fresh.add(change);
+      }
+    }
+    return fresh;
+  }
+
+  Indexed index(List<PreparedChange> changes) {
+    int[] docs = new int[changes.size()];
+    for (int i = 0; i < docs.length; i++) {
+      PreparedChange change = changes.get(i);
+      AnalyzedDocument document = change.document();
+      docs[i] = document == null ? StoredVersion.TOMBSTONE : writer.add(change.key(), document);
+    }
+    return new Indexed(writer.snapshot(), writer.heapBytes(), docs);
+  }
+
+  /** Has later snapshots show these documents. Each must be kept, or else masked. */
+  void show(Indexed indexed) {
+    index = indexed.index;
+    indexBytes = indexed.heapBytes;
+    documents = ArrayUtil.grow(documents, index.size());
+  }
+
+  void keep(StoredVersion version) {
+    sequence++;
+    entries.compute(version.key(), (_, old) -> new Entry(version, sequence, old));
+    shards.set(version.key().shard());
+    long bytes =
+        (long) OVERHEAD_BYTES
+            + version.key().id().length
+            + version.summary().length
+            + version.packedBytes();
+    if (version.isDocument()) {
+      documents[version.doc()] = version;
+      documentBytes += bytes;
+    } else {
+      tombstoneBytes += bytes;
+    }
+  }
+
+  /** The shards of the versions that were kept. */
+  ShardSet shards() {
+    return ShardSet.copyOf(shards);
+  }
+
+  int documentCount() {
+    return index.size();
+  }
+
+  long heapBytes() {
+    return indexBytes + documentBytes + tombstoneBytes;
+  }
+
+  long tombstoneBytes() {
+    return tombstoneBytes;
+  }
+
+  boolean isEmpty() {
+    return heapBytes() == 0;
+  }
+
+  VersionSource snapshot() {
+    return new Moment();
+  }
+
+  private final class Moment implements VersionSource {
+    private final Segment shown = index;
+    private final StoredVersion[] shownDocuments = documents;
+    private final int shownSequence = sequence;
+
+    @Override
+    public Segment index() {
+      return shown;
+    }
+
+    @Override
+    public StoredVersion document(int doc) {
+      return shownDocuments[doc];
+    }
+
+    @Override
+    public @Nullable StoredVersion find(VersionKey key) {
+      return shownOf(entries.get(key));
+    }
+
+    @Override
+    public VersionCursor cursor(Listing listing, VersionKey from) {
+      Iterator<Entry> tail = entries.tailMap(from, true).values().iterator();
+      return () -> {
+        while (tail.hasNext()) {
+          StoredVersion version = shownOf(tail.next());
+          if (version != null && listing.includes(version.version())) {
+            return version;
+          }
+        }
+        return null;
+      };
+    }
+
+    private @Nullable StoredVersion shownOf(@Nullable Entry newest) {
+      Entry entry = newest;
+      while (entry != null && entry.sequence > shownSequence) {
+        entry = entry.replaced;
+      }
+      return entry == null ? null : entry.stored;
+    }
+  }
+}

@@ -1,0 +1,207 @@
+package quillstone.engine.store.upkeep;
+
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quillstone.engine.store.disk.Manifest;
+import quillstone.engine.store.disk.SegmentFile;
+import quillstone.engine.store.disk.SegmentFiles;
+import quillstone.engine.store.state.Catalog;
+import quillstone.engine.store.state.FieldTotals;
+import quillstone.engine.store.state.FrozenBuffer;
+import quillstone.engine.store.state.IndexSnapshot;
+import quillstone.engine.store.state.IndexState;
+import quillstone.engine.store.state.MaskedSource;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.Archive;
+
+/**
+ * Changes the set of shards, and writes the manifest. Its one thread owns its state.
+ *
+ * <p>Invariant: the manifest is one snapshot, with its buffers flushed, plus any shards that came
+ * and went since. If it masked a document whose successor is only in a buffer, a crash would leave
+ * the id without a version that was acknowledged long ago.
+ */
+public final class Committer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Committer.class);
+
+  private static final Duration SWEEP_PAUSE = Duration.ofSeconds(5);
+
+  private final Archive archive;
+  private final IndexState state;
+  private final SegmentFiles files;
+  private final Workers thread = new Workers("index-commit", 1);
+
+  /** The synced segments that the manifest on disk may name. Each is retained. */
+  private final Set<SegmentFile> durable = new HashSet<>();
+
+  /** What the next manifest says. Coming and going shards edit it, and so need no flush. */
+  private Catalog committed;
+
+  private boolean written;
+  private volatile Consumer<ShardSet> onLoss = _ -> {};
+
+  /** The state must hold what the manifest names, and nothing else. */
+  Committer(Archive archive, IndexState state, SegmentFiles files) {
+    this.archive = archive;
+    this.state = state;
+    this.files = files;
+    committed = state.peek().keeping(MaskedSource::isFile);
+    durable.addAll(committed.files());
+    durable.forEach(SegmentFile::retain);
+    thread.repeat(SWEEP_PAUSE, this::sweep);
+  }
+
+  public void onLoss(Consumer<ShardSet> listener) {
+    onLoss = listener;
+  }
+
+  public CompletableFuture<Void> create(ShardSet shards) {
+    return thread.run(
+        () -> {
+          edit(ShardSet.EMPTY, new Catalog(shards.minus(committed.held()), List.of()));
+          write();
+        });
+  }
+
+  public CompletableFuture<Void> drop(ShardSet shards) {
+    return thread.run(
+        () -> {
+          edit(shards, Catalog.EMPTY);
+          write();
+        });
+  }
+
+  /** Durably holds the shard in place of whatever was held of it. It takes over the files. */
+  public CompletableFuture<Void> replace(int shard, List<MaskedSource> built) {
+    var added = new Catalog(ShardSet.of(shard), built);
+    return thread.run(
+        () -> {
+          try {
+            for (SegmentFile file : added.files()) {
+              sync(file);
+            }
+            edit(added.held(), added);
+          } catch (IOException | RuntimeException e) {
+            added.files().forEach(SegmentFile::retire);
+            added.files().forEach(SegmentFile::release);
+            throw e;
+          }
+          try {
+            write();
+          } catch (IOException e) {
+            // It now shows versions that are in no log and that a crash may take back.
+            giveUp(added.held());
+            throw e;
+          }
+        });
+  }
+
+  /** Makes durable all that had been applied. */
+  public CompletableFuture<Void> checkpoint() {
+    return thread.run(this::commitLatest);
+  }
+
+  /** Stops holding the shards of a damaged file, and reports them. Any thread may call it. */
+  void lose(SegmentFile damaged, Exception cause) {
+    thread.start(() -> loseNow(damaged, cause));
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+  }
+
+  /**
+   * The sources of a merge stay on the disk until a commit, and an idle node is asked for none. A
+   * flush that a commit has named need not be made again from the log after a crash.
+   */
+  private void sweep() throws IOException {
+    if (!durable.equals(Set.copyOf(state.peek().files()))) {
+      commitLatest();
+    }
+  }
+
+  private void commitLatest() throws IOException {
+    IndexState.CommitPoint point = state.freezeAndPin();
+    // The pin also keeps the files of later flushes, even if they are merged away meanwhile.
+    try (IndexSnapshot snapshot = point.snapshot()) {
+      Catalog latest = snapshot.catalog();
+      for (FrozenBuffer buffer : point.frozen()) {
+        latest = buffer.flush(files, state).applyTo(latest);
+      }
+      latest = latest.keeping(MaskedSource::isFile);
+      for (SegmentFile file : latest.files()) {
+        syncOrLose(file);
+      }
+      written &= latest.equals(committed);
+      committed = latest;
+    }
+    write();
+  }
+
+  private void edit(ShardSet dropped, Catalog added) {
+    state.replace(dropped, added, FieldTotals.of(archive, added.sources()));
+    committed =
+        committed.without(dropped, System.currentTimeMillis()).with(added.held(), added.sources());
+    written = false;
+  }
+
+  private void write() throws IOException {
+    if (!written) {
+      var entries = committed.sources().stream().map(MaskedSource::entry).toList();
+      new Manifest(archive, committed.held(), entries).write(files.folder());
+      written = true;
+    }
+    Set<SegmentFile> named = Set.copyOf(committed.files());
+    durable.stream().filter(file -> !named.contains(file)).forEach(SegmentFile::release);
+    durable.retainAll(named);
+  }
+
+  private void loseNow(SegmentFile damaged, Exception cause) throws IOException {
+    MaskedSource masked = state.peek().maskOf(damaged);
+    if (masked != null) {
+      LOG.error(
+          "{} is damaged, and this node no longer holds shards {}",
+          damaged.name(),
+          masked.shards(),
+          cause);
+      giveUp(masked.shards());
+      write();
+    }
+  }
+
+  private void giveUp(ShardSet shards) {
+    edit(shards, Catalog.EMPTY);
+    onLoss.accept(shards);
+  }
+
+  private void syncOrLose(SegmentFile file) throws IOException {
+    try {
+      sync(file);
+    } catch (IOException e) {
+      // After a failed fsync the kernel may have dropped the pages, and a second would not say so.
+      // A file that could not be opened is unharmed, and all replicas may lack handles at once.
+      if (!(e instanceof FileSystemException) || e instanceof NoSuchFileException) {
+        loseNow(file, e);
+      }
+      throw e;
+    }
+  }
+
+  private void sync(SegmentFile file) throws IOException {
+    if (!durable.contains(file)) {
+      files.folder().sync(file.name());
+      file.retain();
+      durable.add(file);
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package quillstone.engine.store.upkeep;
+
+import java.util.List;
+import quillstone.engine.format.MappedSegment;
+import quillstone.engine.store.state.MaskedSource;
+
+/** The most that one merge may take on. */
+record MergeLimit(long heapBytes, int documents, int tombstones) {
+  /** An erasure must have room for a second copy of the largest segment. */
+  private static final long MAX_DOCUMENT_BYTES = 6L << 30;
+
+  /** The writer's heap is about two thirds of the index that it writes, and this a document. */
+  private static final int HEAP_BYTES_PER_DOCUMENT = 160;
+
+  /** For the thread that may be busy for minutes. */
+  static MergeLimit large(long mergeBytes) {
+    return new MergeLimit(mergeBytes / 8 * 7, 1 << 21, 1 << 30);
+  }
+
+  /** For the thread that keeps up with flushes meanwhile. */
+  static MergeLimit small(long mergeBytes) {
+    return new MergeLimit(mergeBytes / 8, 1 << 17, 1 << 20);
+  }
+
+  boolean admits(List<MaskedSource> sources) {
+    long heap = 0;
+    long bytes = 0;
+    long documentCount = 0;
+    long tombstoneCount = 0;
+    for (MaskedSource source : sources) {
+      MappedSegment index = source.file().index();
+      if (index == null) {
+        tombstoneCount += source.keptVersions();
+      } else {
+        documentCount += source.keptVersions();
+        bytes += MergeRoom.keptBytes(source);
+        heap += (long) (index.section().memory().byteSize() * source.keptShare() * 2 / 3);
+      }
+    }
+    return heap + documentCount * HEAP_BYTES_PER_DOCUMENT <= heapBytes
+        && bytes <= MAX_DOCUMENT_BYTES
+        && documentCount <= documents
+        && tombstoneCount <= tombstones;
+  }
+
+  /** As many of the first sources as it admits, and at least one if there are any. */
+  List<MaskedSource> firstOf(List<MaskedSource> sources) {
+    int count = Math.min(1, sources.size());
+    while (count < sources.size() && admits(sources.subList(0, count + 1))) {
+      count++;
+    }
+    return sources.subList(0, count);
+  }
+
+  /** Whether two segments like this one are too much. */
+  boolean isFull(MaskedSource source) {
+    return !admits(List.of(source, source));
+  }
+}

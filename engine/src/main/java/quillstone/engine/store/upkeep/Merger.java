@@ -1,0 +1,248 @@
+package quillstone.engine.store.upkeep;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.DoubleSupplier;
+import quillstone.engine.io.CorruptSectionException;
+import quillstone.engine.store.StoreSettings;
+import quillstone.engine.store.disk.SegmentFile;
+import quillstone.engine.store.disk.SegmentFiles;
+import quillstone.engine.store.state.IndexSnapshot;
+import quillstone.engine.store.state.IndexState;
+import quillstone.engine.store.state.MaskedSource;
+import quillstone.engine.store.state.Rewrite;
+import quillstone.model.runtime.Disk.Space;
+
+/**
+ * Runs merges, on one thread for any size and one for small ones only. That bounds their heap, and
+ * keeps a merge of minutes from letting flushes pile up. Thread-safe.
+ */
+public final class Merger implements AutoCloseable {
+  private static final Duration PAUSE = Duration.ofMillis(250);
+  private static final long SAMPLE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** With fewer changes a second than this, the node can afford to tidy its segments. */
+  private static final int QUIET_CHANGES_PER_SECOND = 200;
+
+  /** From so many segments that could be merged, merges no longer rest. */
+  private static final int URGENT_BACKLOG = 24;
+
+  /** From so many, each further one delays every flush by a step, and so in the end the puts. */
+  private static final int SLOWING_BACKLOG = 40;
+
+  private static final long SLOWING_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final int MAX_SLOWING_STEPS = 20;
+
+  /** Picks among the segments that no other merge has. */
+  private interface Choice {
+    List<MaskedSource> among(List<MaskedSource> free, MergeRoom room) throws IOException;
+  }
+
+  private final IndexState state;
+  private final SegmentFiles files;
+  private final Committer committer;
+  private final Pace pace;
+  private final long deadTextMillis;
+  private final MergeLimit limit;
+  private final Workers anySize = new Workers("index-merge", 1);
+  private final Workers smallOnly = new Workers("index-merge-small", 1);
+  private final Counter versionsWritten;
+  private final Set<SegmentFile> claimed = new HashSet<>();
+  private long claimedBytes;
+  private long sampledNanos = System.nanoTime();
+  private long sampledChanges;
+  private boolean quiet;
+
+  Merger(
+      IndexState state,
+      SegmentFiles files,
+      Committer committer,
+      Pace pace,
+      StoreSettings settings,
+      MeterRegistry meters) {
+    this.state = state;
+    this.files = files;
+    this.committer = committer;
+    this.pace = pace;
+    deadTextMillis = settings.deadTextAge().toMillis();
+    limit = MergeLimit.large(settings.mergeBytes());
+    versionsWritten = meters.counter("quillstone.index.merged.rows");
+    MergeLimit small = MergeLimit.small(settings.mergeBytes());
+    // One merge for each turn, so that an erasure gets the thread.
+    anySize.repeat(PAUSE, () -> merge(byPolicy(fanIn()), this::urgency));
+    smallOnly.repeat(
+        PAUSE,
+        () -> {
+          while (merge(admittedBy(small), this::urgency)) {}
+        });
+  }
+
+  /** Merges now what a quiet node would merge in time. */
+  public CompletableFuture<Void> tidy() {
+    return anySize.run(
+        () -> {
+          do {
+            awaitMerges();
+          } while (merge(byPolicy(MergePolicy.QUIET_FAN_IN), () -> 1));
+        });
+  }
+
+  /**
+   * Rewrites the first of these segments if the index still has it, with as many of the rest as
+   * fit. It may instead only wait for a merge that has it. It fails if there is no room.
+   */
+  CompletableFuture<Void> rewrite(List<SegmentFile> wanted, DoubleSupplier urgency) {
+    return anySize.run(
+        () -> {
+          if (!merge((free, room) -> firstToRewrite(wanted, free, room), urgency)) {
+            awaitMerges();
+          }
+        });
+  }
+
+  /** Waits for the merges that are under way. */
+  synchronized void awaitMerges() throws InterruptedException {
+    List<SegmentFile> merging = List.copyOf(claimed);
+    while (!Collections.disjoint(claimed, merging)) {
+      wait();
+    }
+  }
+
+  /** Rests a while if merges are far behind. */
+  void yieldToBacklog() {
+    LockSupport.parkNanos(
+        Math.clamp(backlog() - SLOWING_BACKLOG, 0, MAX_SLOWING_STEPS) * SLOWING_STEP_NANOS);
+  }
+
+  @Override
+  public void close() {
+    anySize.close();
+    smallOnly.close();
+  }
+
+  private Choice byPolicy(int fanIn) {
+    return (free, room) -> {
+      long now = System.currentTimeMillis();
+      return new MergePolicy(fanIn, limit, now - deadTextMillis, now).choose(free, room);
+    };
+  }
+
+  private Choice admittedBy(MergeLimit small) {
+    Choice any = byPolicy(fanIn());
+    return (free, room) -> {
+      // Waste is judged over all segments, so it is left to the thread that sees them all.
+      List<MaskedSource> chosen =
+          any.among(free.stream().filter(masked -> !small.isFull(masked)).toList(), room);
+      return chosen.size() > 1 && small.admits(chosen) ? chosen : List.of();
+    };
+  }
+
+  private List<MaskedSource> firstToRewrite(
+      List<SegmentFile> wanted, List<MaskedSource> free, MergeRoom room) throws IOException {
+    List<MaskedSource> ready =
+        wanted.stream()
+            .flatMap(file -> free.stream().filter(masked -> masked.file().equals(file)))
+            .toList();
+    if (ready.isEmpty() || !ready.getFirst().file().equals(wanted.getFirst())) {
+      return List.of();
+    }
+    MaskedSource first = ready.getFirst();
+    List<MaskedSource> alike =
+        ready.stream().filter(masked -> masked.hasIndex() == first.hasIndex()).toList();
+    List<MaskedSource> fitting = room.lendsTo(limit.firstOf(alike));
+    // The estimate has a margin, so an erasure is given up only if it cannot fit.
+    long lacking = MergeRoom.keptBytes(first) - room.lendableBytes();
+    if (fitting.isEmpty() && lacking > 0) {
+      throw new IOException(
+          "rewriting %s takes at least %d bytes more than the disk has free"
+              .formatted(first.file().name(), lacking));
+    }
+    return fitting.isEmpty() ? List.of(first) : fitting;
+  }
+
+  /** Says whether there was anything to merge. */
+  private boolean merge(Choice choice, DoubleSupplier urgency) throws IOException {
+    List<MaskedSource> sources = claim(choice, files.folder().space());
+    if (sources.isEmpty()) {
+      return false;
+    }
+    try {
+      for (MaskedSource source : sources) {
+        verify(source.file());
+      }
+      state.install(pace.run(urgency, () -> Rewrite.write(sources, files)));
+      versionsWritten.increment(sources.stream().mapToInt(MaskedSource::keptVersions).sum());
+      return true;
+    } finally {
+      release(sources);
+    }
+  }
+
+  /** Otherwise damage would be copied into a file with good checksums. */
+  private void verify(SegmentFile file) {
+    try {
+      file.verify();
+    } catch (CorruptSectionException e) {
+      committer.lose(file, e);
+      throw e;
+    }
+  }
+
+  private int backlog() {
+    return (int) state.peek().maskedFiles().stream().filter(each -> !limit.isFull(each)).count();
+  }
+
+  private double urgency() {
+    return Math.max(0, 2.0 * backlog() / URGENT_BACKLOG - 1);
+  }
+
+  private synchronized List<MaskedSource> claim(Choice choice, Space space) throws IOException {
+    try (IndexSnapshot snapshot = state.pin()) {
+      List<MaskedSource> free =
+          snapshot.catalog().maskedFiles().stream()
+              .filter(masked -> !claimed.contains(masked.file()))
+              .toList();
+      List<MaskedSource> chosen = choice.among(free, MergeRoom.of(space, claimedBytes));
+      for (MaskedSource source : chosen) {
+        source.file().retain();
+        claimed.add(source.file());
+      }
+      claimedBytes += MergeRoom.neededBytes(chosen);
+      return chosen;
+    }
+  }
+
+  private synchronized void release(List<MaskedSource> sources) {
+    for (MaskedSource source : sources) {
+      claimed.remove(source.file());
+      source.file().release();
+    }
+    claimedBytes -= MergeRoom.neededBytes(sources);
+    notifyAll();
+  }
+
+  private synchronized int fanIn() {
+    long now = System.nanoTime();
+    if (now - sampledNanos >= SAMPLE_NANOS) {
+      long changes = state.changeCount();
+      double perSecond = (changes - sampledChanges) * 1e9 / (now - sampledNanos);
+      // Puts that wait for a flush make no changes, but the node is far from quiet.
+      quiet = perSecond < QUIET_CHANGES_PER_SECOND && state.fill() < 1;
+      sampledNanos = now;
+      sampledChanges = changes;
+    }
+    if (quiet) {
+      return MergePolicy.QUIET_FAN_IN;
+    }
+    return pace.isSearched() ? MergePolicy.SEARCHED_FAN_IN : MergePolicy.LOADING_FAN_IN;
+  }
+}

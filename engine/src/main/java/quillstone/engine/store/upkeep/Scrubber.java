@@ -1,0 +1,92 @@
+package quillstone.engine.store.upkeep;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.atomic.AtomicReference;
+import quillstone.engine.io.CorruptSectionException;
+import quillstone.engine.store.disk.SegmentFile;
+import quillstone.engine.store.state.IndexSnapshot;
+import quillstone.engine.store.state.IndexState;
+import quillstone.engine.store.state.MaskedSource;
+import quillstone.model.cluster.ShardSet;
+
+/**
+ * Finds files that were damaged after they were written: at once where a read has failed, and
+ * otherwise by slowly going round them all. Its one thread owns its state.
+ */
+public final class Scrubber implements AutoCloseable {
+  private static final Duration TICK = Duration.ofSeconds(1);
+
+  /** 16 MB: a round takes two minutes for a million ordinary documents. */
+  private static final int BLOCKS_PER_TICK = 1024;
+
+  private final IndexState state;
+  private final Committer committer;
+  private final Workers thread = new Workers("index-scrub", 1);
+  private final AtomicReference<ShardSet> suspects = new AtomicReference<>(ShardSet.EMPTY);
+
+  /** The files that this round has yet to finish. They are not retained. */
+  private final Deque<SegmentFile> round = new ArrayDeque<>();
+
+  private int nextBlock;
+
+  Scrubber(IndexState state, Committer committer) {
+    this.state = state;
+    this.committer = committer;
+    thread.repeat(TICK, this::tick);
+  }
+
+  /**
+   * Has these shards verified within a tick, however often it is called. Any thread may call it.
+   */
+  public void suspect(ShardSet shards) {
+    suspects.accumulateAndGet(shards, ShardSet::union);
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+  }
+
+  private void tick() {
+    ShardSet suspected = suspects.getAndSet(ShardSet.EMPTY);
+    for (MaskedSource masked : state.peek().maskedFiles()) {
+      if (masked.shards().intersects(suspected) && !thread.isClosed()) {
+        verify(masked.file(), 0, masked.file().blockCount());
+      }
+    }
+    if (round.isEmpty()) {
+      round.addAll(state.peek().files());
+    }
+    for (int allowance = BLOCKS_PER_TICK; allowance > 0 && !round.isEmpty(); ) {
+      SegmentFile file = round.getFirst();
+      int end = Math.min(file.blockCount(), nextBlock + allowance);
+      boolean present = verify(file, nextBlock, end);
+      allowance -= present ? end - nextBlock : 0;
+      nextBlock = end;
+      if (!present || end == file.blockCount()) {
+        round.removeFirst();
+        nextBlock = 0;
+      }
+    }
+  }
+
+  /** Says whether the index still had the file. */
+  private boolean verify(SegmentFile file, int fromBlock, int toBlock) {
+    try (IndexSnapshot snapshot = state.pin()) {
+      if (snapshot.catalog().maskOf(file) == null) {
+        return false;
+      }
+      file.retain();
+    }
+    try {
+      file.verify(fromBlock, toBlock);
+    } catch (CorruptSectionException e) {
+      committer.lose(file, e);
+    } finally {
+      file.release();
+    }
+    return true;
+  }
+}

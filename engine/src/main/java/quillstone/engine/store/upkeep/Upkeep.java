@@ -1,0 +1,45 @@
+package quillstone.engine.store.upkeep;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import quillstone.engine.store.StoreSettings;
+import quillstone.engine.store.disk.SegmentFiles;
+import quillstone.engine.store.state.IndexState;
+import quillstone.model.schema.Archive;
+
+/** All of a store's background work. */
+public record Upkeep(
+    Flusher flusher,
+    Merger merger,
+    Committer committer,
+    Scrubber scrubber,
+    SegmentEraser eraser,
+    Workers exporter)
+    implements AutoCloseable {
+  public static Upkeep start(
+      Archive archive,
+      IndexState state,
+      SegmentFiles files,
+      Pace pace,
+      StoreSettings settings,
+      MeterRegistry meters) {
+    var committer = new Committer(archive, state, files);
+    var merger = new Merger(state, files, committer, pace, settings, meters);
+    return new Upkeep(
+        new Flusher(state, files, merger, pace, settings.flushThreads(), meters),
+        merger,
+        committer,
+        new Scrubber(state, committer),
+        new SegmentEraser(state, files, merger, committer),
+        new Workers("index-export", 1));
+  }
+
+  @Override
+  public void close() {
+    exporter.close();
+    eraser.close();
+    flusher.close();
+    merger.close();
+    scrubber.close();
+    committer.close();
+  }
+}

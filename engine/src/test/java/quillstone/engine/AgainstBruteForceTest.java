@@ -1,0 +1,149 @@
+package quillstone.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.engine.TestIndex.await;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Change;
+import quillstone.model.runtime.Disk.FileInfo;
+import quillstone.model.schema.Archive;
+import quillstone.model.search.Finding;
+import quillstone.model.search.HitOrder;
+import quillstone.model.search.Search;
+import quillstone.model.search.Statistics;
+import quillstone.model.search.Task;
+import quillstone.model.store.ShardExport;
+import quillstone.model.store.ShardImport;
+import quillstone.testkit.search.BruteForce;
+import quillstone.testkit.search.Findings;
+import quillstone.testkit.search.RandomCorpus;
+import quillstone.testkit.search.RandomQueries;
+
+class AgainstBruteForceTest {
+  @TempDir Path folder;
+  private final BruteForce bruteForce = new BruteForce(RandomCorpus.RICH_MAPPING);
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("seeds", 12));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void everyAnswerIsRightThroughUpdatesFlushesMergesAndCrashes(int seed) throws IOException {
+    var random = new SplittableRandom(seed);
+    var archive = new Archive("a", 1 + random.nextInt(6), RandomCorpus.RICH_MAPPING);
+    var corpus = new RandomCorpus(random, archive.mapping(), archive.shardCount());
+    var queries = new RandomQueries(random, corpus);
+    var log = new ArrayList<Change>();
+    try (var index = new TestIndex(folder, archive, (64 << 10) << random.nextInt(6))) {
+      for (int round = 0; round < 20; round++) {
+        var changes = new ArrayList<>(corpus.churn(1 + random.nextInt(2 << random.nextInt(10))));
+        log.addAll(changes);
+        Collections.shuffle(changes, random);
+        index.apply(changes);
+        switch (random.nextInt(8)) {
+          case 0, 1 -> {
+            index.checkpoint();
+            log.clear();
+          }
+          case 2 -> await(index.node.tidy());
+          case 3 -> {
+            index.restart();
+            index.apply(log);
+          }
+          case 5 -> await(index.store().erase(index.all, 0));
+          case 4 -> index.apply(changes);
+          case 6 -> moveAwayAndBack(index, random.nextInt(archive.shardCount()));
+          default -> {}
+        }
+        checkStore(index, corpus.documents(), 1 + random.nextInt(200));
+        for (int i = 0; i < 15; i++) {
+          ShardSet some = index.all.filter(shard -> shard == 0 || random.nextInt(4) > 0);
+          Search search = queries.search(random.nextBoolean() ? queries.plain() : queries.any());
+          checkSearch(index, corpus.documents(), some, search, random);
+        }
+      }
+    }
+  }
+
+  /** The shard's old versions stay in the segments that it shared, and must not be seen. */
+  private static void moveAwayAndBack(TestIndex index, int shard) {
+    try (ShardExport export = await(index.store().export(shard))) {
+      await(index.store().drop(ShardSet.of(shard)));
+      ShardImport incoming = index.store().receive(shard);
+      for (FileInfo file : export.files()) {
+        await(incoming.write(file.name(), await(export.read(file.name(), 0, (int) file.bytes()))));
+      }
+      await(incoming.finish());
+    }
+  }
+
+  private static void checkStore(TestIndex index, Collection<Change> truth, int page) {
+    List<Change> expected =
+        truth.stream()
+            .sorted(Comparator.comparing(change -> change.key().id(), HitOrder::compareText))
+            .toList();
+    List<Change> read =
+        await(index.store().read(expected.stream().map(Change::key).toList(), Long.MAX_VALUE));
+    for (int i = 0; i < read.size(); i++) {
+      assertThat(read.get(i).head()).isEqualTo(expected.get(i).head());
+      assertThat(read.get(i).body()).isEqualTo(expected.get(i).body());
+    }
+    for (int shard : index.all) {
+      assertThat(index.scan(shard, page))
+          .isEqualTo(in(ShardSet.of(shard), expected).stream().map(Change::head).toList());
+      assertThat(await(index.store().takedowns(shard, "d2", page)))
+          .isEqualTo(
+              index.scan(shard, page).stream()
+                  .filter(
+                      head ->
+                          head.version().takenDown()
+                              && HitOrder.compareText(head.key().id(), "d2") > 0)
+                  .limit(page)
+                  .toList());
+    }
+  }
+
+  private void checkSearch(
+      TestIndex index,
+      Collection<Change> truth,
+      ShardSet shards,
+      Search search,
+      SplittableRandom random) {
+    List<Change> documents = in(shards, truth);
+    Statistics statistics = bruteForce.statistics(search.query(), truth);
+    check(index, index.measureOf(search.query()), shards, documents);
+    var first =
+        (Finding.Ranked) check(index, new Task.Rank(search, statistics, 0), shards, documents);
+    if (!first.hits().isEmpty()) {
+      var hit = first.hits().get(random.nextInt(first.hits().size()));
+      Task next =
+          search.sort().isEmpty()
+              ? new Task.Rank(search, statistics, hit.score())
+              : new Task.Rank(RandomQueries.after(search, hit), statistics, 0);
+      check(index, next, shards, documents);
+    }
+  }
+
+  private Finding check(TestIndex index, Task task, ShardSet shards, List<Change> documents) {
+    Finding found = index.run(task, shards);
+    Findings.assertAgree(task, bruteForce.run(task, documents), found);
+    return found;
+  }
+
+  private static List<Change> in(ShardSet shards, Collection<Change> changes) {
+    return changes.stream().filter(change -> shards.contains(change.key().shard())).toList();
+  }
+}

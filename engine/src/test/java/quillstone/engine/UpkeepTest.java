@@ -1,0 +1,68 @@
+package quillstone.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static quillstone.engine.TestIndex.ROOMY;
+import static quillstone.engine.TestIndex.await;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quillstone.model.runtime.DiskGate;
+import quillstone.model.search.Query;
+
+class UpkeepTest {
+  private static final Query SEALED = new Query.Term("body", "sealed");
+
+  @TempDir Path folder;
+  private final Changes changes = new Changes(3);
+
+  @Test
+  void endlessUpdatesLeaveTheDiskBounded() throws IOException {
+    try (var index = new TestIndex(folder, changes.archive, 100 << 10)) {
+      long first = 0;
+      for (int round = 0; round < 30; round++) {
+        index.apply(changes.puts(600, "sealed in round " + round));
+        index.checkpoint();
+        first = round == 0 ? bytesOnDisk(index) : first;
+      }
+      await(index.node.tidy());
+      await(index.store().erase(index.all, 0));
+
+      assertThat(bytesOnDisk(index)).isLessThan(2 * first);
+      assertThat(index.ids(SEALED)).hasSize(600);
+    }
+  }
+
+  @Test
+  void aFlushThatFailsHalfWayLosesNothingAndIsTriedAgain() throws IOException {
+    var writesLeft = new AtomicInteger(Integer.MAX_VALUE);
+    DiskGate filling =
+        () -> {
+          if (writesLeft.decrementAndGet() < 0) {
+            throw new UncheckedIOException(new IOException("No space left on device"));
+          }
+        };
+    try (var index =
+        new TestIndex(folder, changes.archive, TestIndex.settings(1, ROOMY), filling)) {
+      index.apply(changes.puts(60, "sealed"));
+      writesLeft.set(2);
+      assertThatThrownBy(index::checkpoint).hasMessageContaining("No space left");
+      index.apply(List.of(changes.takedown("d0")));
+      assertThat(index.ids(SEALED)).hasSize(59);
+
+      writesLeft.set(Integer.MAX_VALUE);
+      index.checkpoint();
+      index.restart();
+      assertThat(index.ids(SEALED)).hasSize(59);
+    }
+  }
+
+  private static long bytesOnDisk(TestIndex index) throws IOException {
+    return index.segmentFiles().stream().mapToLong(file -> file.toFile().length()).sum();
+  }
+}
