@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>quillstone-microbench</artifactId>
-  <description>The CPU that one node's ranking takes, beside plain Lucene's.</description>
+  <description>The CPU that one node's ranking takes, beside plain Lucene's, and a load for the controllers.</description>
 
   <dependencies>
     <dependency>
@@ -17,6 +17,14 @@
     <dependency>
       <groupId>quillstone</groupId>
       <artifactId>quillstone-bench</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>quillstone</groupId>
+      <artifactId>quillstone-control</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>quillstone</groupId>
+      <artifactId>quillstone-transport</artifactId>
     </dependency>
   </dependencies>
 
