@@ -22,14 +22,20 @@ final class RatisSettings {
   /** With a quarter of this kept behind it, the log holds 5,120 entries and a segment at most. */
   static final int ENTRIES_PER_SNAPSHOT = 4096;
 
+  /**
+   * A controller applies nothing while it takes a snapshot. Each has a period of its own, shorter
+   * by so many entries for each place in their order, so that one of the others can answer reads.
+   */
+  private static final int ENTRIES_PER_PLACE = 199;
+
   private RatisSettings() {}
 
-  static RaftProperties properties(Path root) {
+  static RaftProperties properties(Path root, int place) {
     var properties = new RaftProperties();
     RaftConfigKeys.Rpc.setType(properties, new NetworkRpcType());
     RaftServerConfigKeys.setStorageDir(properties, List.of(root.toFile()));
     setTimes(properties);
-    setLog(properties);
+    setLog(properties, place);
     ThreadPool.setProxySize(properties, 1);
     ThreadPool.setServerSize(properties, 2);
     ThreadPool.setClientSize(properties, 1);
@@ -52,7 +58,7 @@ final class RatisSettings {
     RetryCache.setExpiryTime(properties, millis(1000));
   }
 
-  private static void setLog(RaftProperties properties) {
+  private static void setLog(RaftProperties properties, int place) {
     // By default each commit is itself logged, which doubles the fsyncs.
     Log.setLogMetadataEnabled(properties, false);
     // Segments are filled with zeros beforehand, so a torn tail looks like damage. Cutting the log
@@ -67,7 +73,7 @@ final class RatisSettings {
     Log.setPurgeUptoSnapshotIndex(properties, true);
     Log.setPurgePreservationLogNum(properties, ENTRIES_PER_SNAPSHOT / 4);
     Snapshot.setAutoTriggerEnabled(properties, true);
-    Snapshot.setAutoTriggerThreshold(properties, ENTRIES_PER_SNAPSHOT);
+    Snapshot.setAutoTriggerThreshold(properties, ENTRIES_PER_SNAPSHOT - (long) place * ENTRIES_PER_PLACE);
     Snapshot.setTriggerWhenStopEnabled(properties, false);
     Snapshot.setRetentionFileNum(properties, 2);
   }

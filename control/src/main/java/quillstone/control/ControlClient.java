@@ -1,5 +1,7 @@
 package quillstone.control;
 
+import quillstone.model.cluster.Role;
+import quillstone.model.freshness.LogPosition;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -37,6 +39,9 @@ public final class ControlClient implements Controllers {
   private static final int MAX_WAITS = 3;
   private static final int MAX_PROBLEMS = 3;
 
+  /** A node that has not joined after so many quick heartbeats falls back to the usual period. */
+  private static final int EAGER_BEATS = 3;
+
   private final Loop loop;
   private final Member self;
   private final ControlSettings settings;
@@ -51,6 +56,8 @@ public final class ControlClient implements Controllers {
   private final CompletableFuture<ClusterState> joined = new CompletableFuture<>();
   private final List<Supplier<List<HealthProblem>>> problemSources = new CopyOnWriteArrayList<>();
   private volatile Supplier<List<String>> waits = List::of;
+  private volatile LogPosition logEnd = LogPosition.START;
+  private long beats;
 
   private ControlClient(
       Loop loop,
@@ -65,8 +72,8 @@ public final class ControlClient implements Controllers {
     this.link = link;
     memory = new MemoryFile(loop, disk);
     copy = new LocalCopy(self);
-    reads = new Reads(loop, link, copy, settings.retryNanos() / 4);
-    submissions = new Submissions(loop, link, copy, settings.retryNanos());
+    reads = new Reads(loop, link, copy, settings);
+    submissions = new Submissions(loop, link, copy, settings);
     inspections = new Inspections(loop, link, settings.retryNanos());
     readTimes = meters.timer("quillstone.control.reads");
     submitTimes = meters.timer("quillstone.control.commands");
@@ -91,7 +98,7 @@ public final class ControlClient implements Controllers {
   }
 
   /**
-   * Completes once the cluster exists and lists this node. Only {@link #watch}, {@link #status} and
+   * Completes once the cluster exists and lists this node. Only {@link #watch}, the status and
    * {@link #acceptLoss} may be called before. It fails if the disk or the settings do not belong
    * here.
    */
@@ -130,6 +137,11 @@ public final class ControlClient implements Controllers {
     return order(new Command.OnShards(command), timeoutNanos);
   }
 
+  @Override
+  public void reportLogEnd(LogPosition end) {
+    logEnd = end;
+  }
+
   /** Names what this node is waiting for, for the status. It is asked before each heartbeat. */
   public void explainWaitsWith(Supplier<List<String>> sentences) {
     waits = sentences;
@@ -145,7 +157,12 @@ public final class ControlClient implements Controllers {
 
   /** Asks who is alive and what the cluster is waiting for. Any one controller can answer. */
   public CompletableFuture<ClusterStatus> status(long timeoutNanos) {
-    return onLoop(result -> inspections.begin(Request.Inspect::new, result, timeoutNanos));
+    return onLoop(result -> inspections.begin(number -> new Request.Inspect(number, /* mayReuse= */ false), result, timeoutNanos));
+  }
+
+  /** The {@link #status} for those who poll. In a large cluster it may be a second old. */
+  public CompletableFuture<ClusterStatus> recentStatus(long timeoutNanos) {
+    return onLoop(result -> inspections.beginOrShare(result, timeoutNanos));
   }
 
   /** Tells the controllers that wait for lost entries to go on without them. */
@@ -183,11 +200,23 @@ public final class ControlClient implements Controllers {
             memory.latest(copy.memory()),
             copy.memory().position(),
             submissions.boot(),
+            logEnd,
             waits.get().stream().limit(MAX_WAITS).toList(),
             link.controllers(),
             problems()));
     memory.keep(copy.memory(), this::joinIfListed);
-    loop.schedule(joined.isDone() ? settings.heartbeatNanos() : settings.retryNanos(), this::beat);
+    beats++;
+    loop.schedule(nanosUntilNextBeat(), this::beat);
+  }
+
+  private long nanosUntilNextBeat() {
+    if (!joined.isDone()) {
+      return beats < EAGER_BEATS ? settings.retryNanos() : settings.heartbeatNanos();
+    }
+    // Coordinators are few, and their memory is the latest, which a restarted controller awaits.
+    return self.has(Role.COORDINATOR) || self.has(Role.CONTROLLER)
+        ? settings.heartbeatNanos()
+        : settings.heartbeatNanosAmong(copy.state().members().size());
   }
 
   private List<HealthProblem> problems() {

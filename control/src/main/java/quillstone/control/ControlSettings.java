@@ -6,7 +6,7 @@ import java.time.Duration;
  * The periods and limits of membership. None of them affects safety.
  *
  * @param heartbeatNanos between a node's heartbeats, and between the planner's rounds
- * @param retryNanos before an unanswered command is sent again
+ * @param retryNanos before an unanswered command is first sent again
  * @param silenceNanos after which a node no longer counts as alive
  * @param repairAfterNanos after which a silent node's replicas are rebuilt elsewhere
  * @param shardsPerMove the most replicas that a node receives at once
@@ -17,7 +17,9 @@ public record ControlSettings(
     long silenceNanos,
     long repairAfterNanos,
     int shardsPerMove) {
-  /** At 1,000 nodes each controller takes 4,000 heartbeats a second. */
+  /** Up to this many members, each sends its heartbeats at the full rate. */
+  private static final int MEMBERS_AT_FULL_RATE = 300;
+
   public static final ControlSettings DEFAULT =
       new ControlSettings(
           Duration.ofMillis(250).toNanos(),
@@ -34,6 +36,20 @@ public record ControlSettings(
       throw new IllegalArgumentException(
           "the wait before repair must be at least " + silenceNanos / 1_000_000 + " ms");
     }
+  }
+
+  /**
+   * A data node's period among so many members. By default a controller then takes about 1,300
+   * heartbeats a second from 1,000 nodes, and a node may still pause for a second unnoticed.
+   */
+  public long heartbeatNanosAmong(int members) {
+    long longest = Math.max(heartbeatNanos, silenceNanos * 3 / 8);
+    return Math.clamp(heartbeatNanos * members / MEMBERS_AT_FULL_RATE, heartbeatNanos, longest);
+  }
+
+  /** The most that the wait grows to while the controllers are silent. */
+  public long longestRetryNanos() {
+    return 10 * retryNanos;
   }
 
   public ControlSettings withRepairAfter(Duration wait) {

@@ -1,5 +1,7 @@
 package quillstone.control;
 
+import org.jspecify.annotations.Nullable;
+import quillstone.control.status.PackedStatus;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
@@ -47,6 +49,9 @@ public final class Controller {
   /** The last term in which this controller took up the lead. */
   private long ledTerm = -1;
 
+  /** A large cluster's status, until the next tick. */
+  private @Nullable PackedStatus reusable;
+
   private Controller(
       Loop loop,
       Network network,
@@ -64,7 +69,7 @@ public final class Controller {
     attendance = new Attendance(settings);
     group = new ControllerGroup(self, controllers, attendance, settings);
     termsLed = meters.counter("quillstone.control.terms.led");
-    publisher = new Publisher(replies, attendance);
+    publisher = new Publisher(loop, replies, attendance);
     proposals = new Proposals(loop, self, consensus, settings, meters);
     caretaker = new Caretaker(loop, founding, settings, attendance, proposals::add);
   }
@@ -88,6 +93,7 @@ public final class Controller {
   }
 
   private void tick() {
+    reusable = null;
     attendance.callRoll(publisher.ledger());
     proposals.tick();
     publisher.tick();
@@ -114,11 +120,11 @@ public final class Controller {
           submitted(from, submit);
         }
       }
-      case Request.Inspect(long number) ->
-          replies.send(from, new Reply.Inspection(number, status()));
+      case Request.Inspect(long number, boolean mayReuse) ->
+          replies.send(from, new Reply.Inspection(number, packedStatus(mayReuse)));
       case Request.AcceptLoss(long number) -> {
         consensus.acceptLoss();
-        replies.send(from, new Reply.Inspection(number, status()));
+        replies.send(from, new Reply.Inspection(number, packedStatus(/* mayReuse= */ false)));
       }
     }
   }
@@ -150,8 +156,8 @@ public final class Controller {
       }
       return;
     }
-    attendance.heard(heartbeat);
-    if (leading) {
+    attendance.heard(heartbeat, publisher.position());
+    if (leading && ledger != null) {
       caretaker.welcome(heartbeat.member(), ledger);
       publisher.update(from, true);
     } else if (consensus.leader() != null && hasReachedEraOf(consensus.standing())) {
@@ -208,6 +214,12 @@ public final class Controller {
   private boolean isOfThisCluster(long cluster) {
     Ledger ledger = publisher.ledger();
     return ledger != null && ledger.cluster() == cluster;
+  }
+
+  private PackedStatus packedStatus(boolean mayReuse) {
+    PackedStatus packed = mayReuse && reusable != null ? reusable : PackedStatus.of(status());
+    reusable = PackedStatus.isWorthReuse(packed.nodeCount()) ? packed : null;
+    return packed;
   }
 
   private ClusterStatus status() {

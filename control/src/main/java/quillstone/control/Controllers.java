@@ -1,5 +1,6 @@
 package quillstone.control;
 
+import quillstone.model.freshness.LogPosition;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import quillstone.control.shards.ShardCommand;
@@ -28,6 +29,12 @@ public interface Controllers {
 
   /** Gives a state that includes every command that took effect before this call. */
   CompletableFuture<ClusterState> read(long timeoutNanos);
+
+  /**
+   * Says where this node's durable log ends, so that an older disk can be told at its next start.
+   * The controllers record it within about a second.
+   */
+  void reportLogEnd(LogPosition end);
 
   /** Sends the command until it is answered. It may take effect twice, or after the timeout. */
   CompletableFuture<Receipt> submit(ShardCommand command, long timeoutNanos);

@@ -75,7 +75,7 @@ final class Membership {
         LOG.warn(
             "Still waiting to join: {}",
             client
-                .status(TimeUnit.SECONDS.toNanos(1))
+                .recentStatus(TimeUnit.SECONDS.toNanos(1))
                 .thenApply(status -> String.join("; ", status.waits()))
                 .exceptionally(_ -> "no controller answers")
                 .join());

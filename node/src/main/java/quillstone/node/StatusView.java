@@ -29,7 +29,7 @@ record StatusView(ControlClient control, Archive configured) implements ClusterS
     // From the groups, and not from the nodes' reports: a silent node's replicas count as missing.
     Map<NodeId, ShardSet> placed = joined ? control.state().groups().shardsByNode() : Map.of();
     return control
-        .status(PATIENCE_NANOS)
+        .recentStatus(PATIENCE_NANOS)
         .thenApply(
             status ->
                 new Snapshot(

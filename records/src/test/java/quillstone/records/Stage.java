@@ -1,5 +1,6 @@
 package quillstone.records;
 
+import quillstone.model.freshness.LogPosition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -71,6 +72,11 @@ public final class Stage implements Controllers {
 
   @Override
   public void watch(Loop loop, Consumer<ClusterState> watcher) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void reportLogEnd(LogPosition end) {
     throw new UnsupportedOperationException();
   }
 

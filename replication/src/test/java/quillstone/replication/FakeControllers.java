@@ -1,5 +1,7 @@
 package quillstone.replication;
 
+import java.util.TreeMap;
+import quillstone.model.freshness.LogPosition;
 import static quillstone.testkit.world.Delay.MILLIS;
 
 import java.util.ArrayList;
@@ -66,6 +68,16 @@ final class FakeControllers implements Controllers {
   @Override
   public CompletableFuture<ClusterState> read(long timeoutNanos) {
     return answer(this::state, timeoutNanos);
+  }
+
+  @Override
+  public void reportLogEnd(LogPosition end) {
+    // A boot number belongs to one node.
+    var ends = new TreeMap<NodeId, LogPosition>();
+    ledger.logs().keySet().stream().filter(node -> ledger.isNews(node, end)).forEach(node -> ends.put(node, end));
+    if (!ends.isEmpty()) {
+      var _ = submit(new ShardCommand.Reports(ends), 0);
+    }
   }
 
   @Override

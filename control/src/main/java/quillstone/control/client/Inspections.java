@@ -1,5 +1,7 @@
 package quillstone.control.client;
 
+import org.jspecify.annotations.Nullable;
+import quillstone.control.status.PackedStatus;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -19,12 +21,18 @@ import quillstone.model.runtime.Loop;
 /** Asks every controller for its status, and joins what those that answer soon have said. */
 public final class Inspections {
   private record Pending(
-      SortedMap<NodeId, ClusterStatus> answers, CompletableFuture<ClusterStatus> result) {}
+      SortedMap<NodeId, PackedStatus> answers, CompletableFuture<ClusterStatus> result) {}
+
+  /** How long a large cluster's status serves those who need no fresh one. */
+  private static final long REUSE_NANOS = 500_000_000;
 
   private final Loop loop;
   private final Link link;
   private final long retryNanos;
   private final Map<Long, Pending> pending = new HashMap<>();
+  private @Nullable CompletableFuture<ClusterStatus> shared;
+  private long sharedNanos;
+  private boolean large;
 
   public Inspections(Loop loop, Link link, long retryNanos) {
     this.loop = loop;
@@ -37,7 +45,18 @@ public final class Inspections {
     long number = link.nextNumber();
     pending.put(number, new Pending(new TreeMap<>(), result));
     link.expire(result, timeoutNanos, () -> pending.remove(number));
-    askUntilAnswered(number, question.apply(number));
+    askUntilAnswered(number, question.apply(number), retryNanos);
+  }
+
+  /** In a large cluster, this shares the answer to an inspection begun a moment ago. */
+  public void beginOrShare(CompletableFuture<ClusterStatus> result, long timeoutNanos) {
+    if (large && shared != null && loop.nanos() - sharedNanos < REUSE_NANOS) {
+      loop.when(shared, result::complete, result::completeExceptionally);
+    } else {
+      shared = result;
+      sharedNanos = loop.nanos();
+      begin(number -> new Request.Inspect(number, /* mayReuse= */ true), result, timeoutNanos);
+    }
   }
 
   public void answered(NodeId from, Reply.Inspection reply) {
@@ -50,14 +69,14 @@ public final class Inspections {
     }
   }
 
-  private void askUntilAnswered(long number, Request question) {
+  private void askUntilAnswered(long number, Request question, long waitNanos) {
     Pending inspection = pending.get(number);
     if (inspection == null) {
       return;
     }
     if (inspection.answers.isEmpty()) {
       link.toAll(question);
-      loop.schedule(retryNanos, () -> askUntilAnswered(number, question));
+      loop.schedule(waitNanos, () -> askUntilAnswered(number, question, 2 * waitNanos));
     } else {
       finish(number, inspection);
     }
@@ -66,27 +85,29 @@ public final class Inspections {
   /** The leader's picture is the best. Failing that, a follower's, or the one with most nodes. */
   private void finish(long number, Pending inspection) {
     pending.remove(number);
-    SortedMap<NodeId, ClusterStatus> answers = inspection.answers;
-    ClusterStatus best =
+    SortedMap<NodeId, PackedStatus> answers = inspection.answers;
+    PackedStatus best =
         answers.entrySet().stream()
             .max(
-                Comparator.<Map.Entry<NodeId, ClusterStatus>, Boolean>comparing(
-                        answer -> answer.getKey().equals(answer.getValue().leader()))
-                    .thenComparing(answer -> answer.getValue().leader() != null)
-                    .thenComparingInt(answer -> answer.getValue().nodes().size()))
+                Comparator.<Map.Entry<NodeId, PackedStatus>, Boolean>comparing(
+                        answer -> answer.getKey().equals(answer.getValue().summary().leader()))
+                    .thenComparing(answer -> answer.getValue().summary().leader() != null)
+                    .thenComparingInt(answer -> answer.getValue().nodeCount()))
             .orElseThrow()
             .getValue();
     List<String> ofUnsure =
         answers.values().stream()
+            .map(PackedStatus::summary)
             .filter(status -> status.leader() == null)
             .flatMap(status -> status.waits().stream())
             .toList();
-    var waits = Stream.concat(ofUnsure.stream(), best.waits().stream()).distinct().toList();
+    var waits = Stream.concat(ofUnsure.stream(), best.summary().waits().stream()).distinct().toList();
     // A controller that is up, yet follows no leader, is no more help than one that is away.
     var problems =
-        Stream.concat(best.problems().stream(), ofUnsure.stream().map(HealthProblem::yellow))
+        Stream.concat(best.summary().problems().stream(), ofUnsure.stream().map(HealthProblem::yellow))
             .distinct()
             .toList();
-    inspection.result.complete(new ClusterStatus(best.leader(), best.nodes(), waits, problems));
+    large = PackedStatus.isWorthReuse(best.nodeCount());
+    inspection.result.complete(new ClusterStatus(best.summary().leader(), best.nodes(), waits, problems));
   }
 }

@@ -38,6 +38,10 @@ public final class Link {
     return news;
   }
 
+  void to(NodeId controller, Request request) {
+    port.send(controller, request);
+  }
+
   void toLeader(Request request) {
     if (leader == null) {
       toAll(request);

@@ -1,5 +1,7 @@
 package quillstone.control.client;
 
+import java.util.List;
+import quillstone.control.ControlSettings;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
@@ -12,28 +14,65 @@ import quillstone.model.runtime.Loop;
 
 /**
  * Linearizable reads: one message to each controller, and a {@link ReadQuorum} of answers. Reads
- * that begin together share a round, and the answer to a round also serves all earlier ones.
+ * that begin together share a round, and the answer to a round also serves all earlier ones. So a
+ * controller that owes several answers is spared the rounds in between, and reads cost a slow one
+ * no more than it can answer.
  */
 public final class Reads {
   private record Pending(long round, ReadQuorum quorum, CompletableFuture<ClusterState> result) {}
 
+  /** At 300 reads a second, this holds none back while a controller answers within 10 ms. */
+  private static final int MAX_UNANSWERED = 3;
+
+  /** The rounds that one controller has been sent and has not answered, oldest first. */
+  private final class Asked {
+    private final NodeId controller;
+    private final ArrayDeque<Long> rounds = new ArrayDeque<>();
+    private long latestRound;
+    private long latestNanos;
+
+    Asked(NodeId controller) {
+      this.controller = controller;
+    }
+
+    void answered(long round) {
+      rounds.removeIf(sent -> sent <= round);
+    }
+
+    void sendLastRoundIfDue() {
+      // What it owes may have been lost, so it is still asked now and then.
+      if (rounds.size() == MAX_UNANSWERED && loop.nanos() - latestNanos >= probeNanos) {
+        rounds.remove();
+      }
+      if (rounds.size() < MAX_UNANSWERED && latestRound != lastRound) {
+        rounds.add(lastRound);
+        latestRound = lastRound;
+        latestNanos = loop.nanos();
+        link.to(controller, new Request.Read(lastRound, copy.memory().cluster(), copy.memory().position()));
+      }
+    }
+  }
+
   private final Loop loop;
   private final Link link;
   private final LocalCopy copy;
-  private final long retryNanos;
+  private final long probeNanos;
+  private final Backoff backoff;
+  private final List<Asked> asked;
   private final ArrayDeque<Pending> pending = new ArrayDeque<>();
 
   /** The number of the round that is about to be sent, or 0 for none. */
   private long nextRound;
 
   private long lastRound;
-  private boolean retryScheduled;
 
-  public Reads(Loop loop, Link link, LocalCopy copy, long retryNanos) {
+  public Reads(Loop loop, Link link, LocalCopy copy, ControlSettings settings) {
     this.loop = loop;
     this.link = link;
     this.copy = copy;
-    this.retryNanos = retryNanos;
+    this.probeNanos = settings.retryNanos();
+    this.backoff = new Backoff(loop, settings.retryNanos() / 4, settings.longestRetryNanos());
+    this.asked = link.controllers().stream().map(Asked::new).toList();
   }
 
   public void begin(CompletableFuture<ClusterState> result, long timeoutNanos) {
@@ -50,6 +89,10 @@ public final class Reads {
     }
     if (reading.delta() != null) {
       copy.take(reading.delta());
+    }
+    asked.get(controller).answered(reading.round());
+    if (!pending.isEmpty()) {
+      asked.get(controller).sendLastRoundIfDue();
     }
     if (Position.eraOf(reading.standing().term()) != copy.memory().position().era()) {
       return;
@@ -68,6 +111,9 @@ public final class Reads {
     long index = copy.memory().position().index();
     var reached = new ArrayList<Pending>();
     pending.removeIf(read -> read.quorum.target() <= index && reached.add(read));
+    if (!reached.isEmpty()) {
+      backoff.answered();
+    }
     reached.forEach(read -> read.result.complete(copy.state()));
   }
 
@@ -82,17 +128,8 @@ public final class Reads {
   private void sendRound() {
     lastRound = nextRound;
     nextRound = 0;
-    link.toAll(new Request.Read(lastRound, copy.memory().cluster(), copy.memory().position()));
-    if (!retryScheduled) {
-      retryScheduled = true;
-      loop.schedule(retryNanos, this::retry);
-    }
-  }
-
-  private void retry() {
-    retryScheduled = false;
-    if (!pending.isEmpty()) {
-      queueRound();
-    }
+    asked.forEach(Asked::sendLastRoundIfDue);
+    long round = lastRound;
+    backoff.retryIf(() -> round == lastRound && !pending.isEmpty(), this::queueRound);
   }
 }

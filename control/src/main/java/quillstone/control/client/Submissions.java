@@ -1,5 +1,6 @@
 package quillstone.control.client;
 
+import quillstone.control.ControlSettings;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -15,18 +16,16 @@ import quillstone.model.runtime.Loop;
 public final class Submissions {
   private record Pending(Order order, CompletableFuture<Receipt> result) {}
 
-  private final Loop loop;
   private final Link link;
   private final LocalCopy copy;
-  private final long retryNanos;
+  private final Backoff backoff;
   private final Map<Long, Pending> pending = new LinkedHashMap<>();
   private long boot;
 
-  public Submissions(Loop loop, Link link, LocalCopy copy, long retryNanos) {
-    this.loop = loop;
+  public Submissions(Loop loop, Link link, LocalCopy copy, ControlSettings settings) {
     this.link = link;
     this.copy = copy;
-    this.retryNanos = retryNanos;
+    this.backoff = new Backoff(loop, settings.retryNanos(), settings.longestRetryNanos());
   }
 
   public void begin(Command command, CompletableFuture<Receipt> result, long timeoutNanos) {
@@ -47,6 +46,7 @@ public final class Submissions {
       return;
     }
     pending.remove(reply.number());
+    backoff.answered();
     if (reply.outcome() instanceof ShardOutcome.Booted booted) {
       boot = booted.boot();
     }
@@ -64,13 +64,11 @@ public final class Submissions {
 
   private void sendUntilAnswered(Pending submission) {
     send(submission);
-    loop.schedule(
-        retryNanos,
+    backoff.retryIf(
+        () -> !submission.result.isDone(),
         () -> {
-          if (!submission.result.isDone()) {
-            link.doubtLeader();
-            sendUntilAnswered(submission);
-          }
+          link.doubtLeader();
+          sendUntilAnswered(submission);
         });
   }
 

@@ -1,5 +1,7 @@
 package quillstone.control.server;
 
+import quillstone.control.shards.ShardLedger;
+import quillstone.model.freshness.LogPosition;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,12 +23,21 @@ public final class Attendance {
   static final class Attendee {
     final Member member;
     final long boot;
+    final LogPosition logEnd;
     final List<String> waits;
     final List<HealthProblem> problems;
     final long heardAtRoll;
     Position known;
 
-    Attendee(Request.Heartbeat heartbeat, long roll) {
+    /** Where this controller stood at this heartbeat, and at the one before. */
+    final Position heardAt;
+
+    final Position earlierHeardAt;
+
+    Attendee(Request.Heartbeat heartbeat, long roll, Position position, @Nullable Attendee earlier) {
+      heardAt = position;
+      earlierHeardAt = earlier == null ? Position.START : earlier.heardAt;
+      logEnd = heartbeat.logEnd();
       member = heartbeat.member();
       boot = heartbeat.boot();
       waits = heartbeat.waits();
@@ -44,30 +55,43 @@ public final class Attendance {
     this.settings = settings;
   }
 
-  public void heard(Request.Heartbeat heartbeat) {
-    attendees.put(heartbeat.member().id(), new Attendee(heartbeat, roll));
+  public void heard(Request.Heartbeat heartbeat, Position position) {
+    attendees.compute(
+        heartbeat.member().id(), (_, earlier) -> new Attendee(heartbeat, roll, position, earlier));
   }
 
   /** Call it once a heartbeat period. It forgets silent nodes that the ledger does not list. */
   public void callRoll(@Nullable Ledger ledger) {
     roll++;
     attendees
-        .keySet()
-        .removeIf(node -> !isAlive(node) && (ledger == null || !ledger.roster().containsKey(node)));
+        .values()
+        .removeIf(a -> !isAlive(a) && (ledger == null || !ledger.roster().containsKey(a.member.id())));
   }
 
   /** In order of name. */
   public List<Member> alive() {
-    return attendees.values().stream().map(a -> a.member).filter(m -> isAlive(m.id())).toList();
+    return attendees.values().stream().filter(this::isAlive).map(a -> a.member).toList();
   }
 
-  /** No fewer than are alive. */
-  int count() {
-    return attendees.size();
+  /** The ends of the nodes' logs that lie past what the ledger has. */
+  Map<NodeId, LogPosition> unrecordedLogEnds(ShardLedger ledger) {
+    var ends = new TreeMap<NodeId, LogPosition>();
+    attendees.forEach(
+        (node, attendee) -> {
+          if (ledger.isNews(node, attendee.logEnd)) {
+            ends.put(node, attendee.logEnd);
+          }
+        });
+    return ends;
   }
 
   boolean isAlive(NodeId node) {
-    return attendees.containsKey(node) && silentNanos(node) < settings.silenceNanos();
+    Attendee attendee = attendees.get(node);
+    return attendee != null && isAlive(attendee);
+  }
+
+  private boolean isAlive(Attendee attendee) {
+    return (roll - attendee.heardAtRoll) * settings.heartbeatNanos() < settings.silenceNanos();
   }
 
   /** Since the node's last heartbeat, or since this controller started. */

@@ -1,5 +1,8 @@
 package quillstone.control.server;
 
+import quillstone.control.shards.ShardLedger;
+import java.util.Map;
+import quillstone.model.freshness.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -35,7 +38,6 @@ public final class Caretaker {
   private final ControlSettings settings;
   private final Attendance attendance;
   private final Consumer<Command> propose;
-  private boolean foundedThisTick;
   private @Nullable NodeId veteran;
   private @Nullable String objection;
   private long ticksLed;
@@ -57,11 +59,7 @@ public final class Caretaker {
   }
 
   /** Acts, as the leader, on a node's heartbeat. */
-  public void welcome(Member member, @Nullable Ledger ledger) {
-    if (ledger == null) {
-      foundIfReady();
-      return;
-    }
+  public void welcome(Member member, Ledger ledger) {
     Ledger.Enrolment enrolled = ledger.roster().get(member.id());
     if (enrolled == null || !enrolled.member().equals(member)) {
       propose.accept(new Command.Register(member));
@@ -79,10 +77,11 @@ public final class Caretaker {
   }
 
   public void tick(boolean leading, @Nullable Ledger ledger) {
-    foundedThisTick = false;
     ticksLed = leading ? ticksLed + 1 : 0;
-    if (leading && ledger != null && !ledger.shards().formerHolders().isKnown()) {
-      propose.accept(TRACK_HOLDERS);
+    if (leading && ledger == null) {
+      foundIfReady();
+    } else if (leading && ledger != null) {
+      keepRecords(ledger.shards());
     }
     // A new leader may itself have been cut off, so every node first gets time to be heard.
     boolean knowsWhoIsAlive = ticksLed * settings.heartbeatNanos() > settings.silenceNanos();
@@ -120,13 +119,20 @@ public final class Caretaker {
         .toList();
   }
 
-  private void foundIfReady() {
-    if (foundedThisTick || attendance.count() < founding.dataNodes()) {
-      return;
+  private void keepRecords(ShardLedger shards) {
+    if (!shards.formerHolders().isKnown()) {
+      propose.accept(TRACK_HOLDERS);
     }
+    // All in one command, or the log would take an entry and an fsync for every few nodes.
+    Map<NodeId, LogPosition> logEnds = attendance.unrecordedLogEnds(shards);
+    if (!logEnds.isEmpty()) {
+      propose.accept(new Command.OnShards(new ShardCommand.Reports(logEnds)));
+    }
+  }
+
+  private void foundIfReady() {
     List<Member> dataNodes = dataNodes();
     if (dataNodes.size() >= founding.dataNodes()) {
-      foundedThisTick = true;
       int shards = founding.archive().shardCount();
       LOG.info("Creating the cluster: {} shards on {} data nodes", shards, dataNodes.size());
       propose.accept(

@@ -1,5 +1,6 @@
 package quillstone.control.server;
 
+import quillstone.model.runtime.Loop;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -25,7 +26,8 @@ public final class Publisher {
   /** A node that has read, and may need entries that are in the log but not applied yet. */
   private record Reader(Position known, long bound) {}
 
-  private static final int TICKS_BETWEEN_WHOLE_STATES = 4;
+  /** Longer than any sender waits before it repeats an order. */
+  private static final int TICKS_PER_PERIOD = 8;
 
   private final Network.Port<Reply> replies;
   private final Attendance attendance;
@@ -36,18 +38,13 @@ public final class Publisher {
 
   private Map<Ticket, Position> earlierAskers = new HashMap<>();
 
-  /**
-   * Nodes lately sent the whole state. Heartbeats queued meanwhile must not each fetch it again.
-   */
-  private final Set<NodeId> sentWhole = new HashSet<>();
-
+  private final WholeStates wholeStates;
   private long ticks;
   private Position position = Position.START;
-  private Position positionAtLastTick = Position.START;
-  private Position positionAtTickBefore = Position.START;
   private @Nullable History history;
 
-  public Publisher(Network.Port<Reply> replies, Attendance attendance) {
+  public Publisher(Loop loop, Network.Port<Reply> replies, Attendance attendance) {
+    this.wholeStates = new WholeStates(loop);
     this.replies = replies;
     this.attendance = attendance;
   }
@@ -81,14 +78,11 @@ public final class Publisher {
   /** Sends the node whatever is new since it last spoke or was told. */
   public void update(NodeId node, boolean asLeader) {
     Attendee attendee = attendance.of(node);
-    if (attendee == null || (attendee.known.equals(Position.START) && sentWhole.contains(node))) {
+    if (attendee == null || (attendee.known.equals(Position.START) && !grantsWhole(node))) {
       return;
     }
     Delta delta = delta(node, attendee.known);
     if (delta != null) {
-      if (delta.archive() != null) {
-        sentWhole.add(node);
-      }
       replies.send(node, new Reply.Update(asLeader, delta));
       attendee.known = attendee.known.max(position);
     }
@@ -104,10 +98,10 @@ public final class Publisher {
     }
   }
 
-  /** Updates a node that the leader has left behind for a whole period, perhaps by a cut. */
+  /** Updates a node that the leader has left behind since its last heartbeat, perhaps by a cut. */
   public void updateIfNeglected(NodeId node) {
     Attendee attendee = attendance.of(node);
-    if (attendee != null && !attendee.known.reaches(positionAtTickBefore)) {
+    if (attendee != null && !attendee.known.reaches(attendee.earlierHeardAt)) {
       update(node, false);
     }
   }
@@ -126,13 +120,18 @@ public final class Publisher {
 
   /** Call it once a heartbeat period. It forgets orders that their senders no longer repeat. */
   public void tick() {
-    if (++ticks % TICKS_BETWEEN_WHOLE_STATES == 0) {
-      sentWhole.clear();
+    wholeStates.tick();
+    if (++ticks % TICKS_PER_PERIOD == 0) {
+      earlierAskers = askers;
+      askers = new HashMap<>();
     }
-    earlierAskers = askers;
-    askers = new HashMap<>();
-    positionAtTickBefore = positionAtLastTick;
-    positionAtLastTick = position;
+  }
+
+  private boolean grantsWhole(NodeId node) {
+    Ledger ledger = ledger();
+    return ledger != null
+        && ledger.roster().containsKey(node)
+        && wholeStates.grant(node, ledger.roster().size());
   }
 
   private boolean release(NodeId node, Reader reader) {

@@ -1,5 +1,6 @@
 package quillstone.control.shards;
 
+import java.util.Map;
 import java.util.List;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
@@ -32,9 +33,13 @@ public sealed interface ShardCommand {
   @Tag(7414)
   record Lost(NodeId node, long view, ShardSet shards) implements ShardCommand {}
 
-  /** Where a node's durable log ends, so that an older disk can be told at its next start. */
+  /** One node's part of {@link Reports}, as stored logs may have it. */
   @Tag(-2714)
   record Report(NodeId node, LogPosition logEnd) implements ShardCommand {}
+
+  /** Where nodes' durable logs end, so that an older disk can be told at its next start. */
+  @Tag(3)
+  record Reports(Map<NodeId, LogPosition> logEnds) implements ShardCommand {}
 
   /** Marks for writes that are about to be acknowledged. */
   @Tag(6433)

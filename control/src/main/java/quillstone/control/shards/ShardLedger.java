@@ -31,6 +31,10 @@ public record ShardLedger(
     ShardSet purgedAnd(ShardSet more) {
       return purged == null ? more : purged.union(more);
     }
+
+    boolean isOutdatedBy(LogPosition logEnd) {
+      return logEnd.boot() == boot && reported.isBefore(logEnd);
+    }
   }
 
   /** The state after a command, and the command's outcome. */
@@ -50,6 +54,11 @@ public record ShardLedger(
     return former == null ? FormerHolders.UNKNOWN : former;
   }
 
+  /** Whether a report of this position would change anything. */
+  public boolean isNews(NodeId node, LogPosition logEnd) {
+    return logOf(node).isOutdatedBy(logEnd);
+  }
+
   NodeLog logOf(NodeId node) {
     return logs.getOrDefault(node, NodeLog.UNSEEN);
   }
@@ -57,6 +66,17 @@ public record ShardLedger(
   ShardLedger with(NodeId node, NodeLog log) {
     var edited = new TreeMap<>(logs);
     edited.put(node, log);
+    return new ShardLedger(groups, Collections.unmodifiableMap(edited), former);
+  }
+
+  ShardLedger withLogEnds(Map<NodeId, LogPosition> logEnds) {
+    var edited = new TreeMap<>(logs);
+    logEnds.forEach(
+        (node, end) -> {
+          if (isNews(node, end)) {
+            edited.put(node, new NodeLog(end.boot(), end, logOf(node).purged()));
+          }
+        });
     return new ShardLedger(groups, Collections.unmodifiableMap(edited), former);
   }
 

@@ -1,5 +1,6 @@
 package quillstone.control.shards;
 
+import quillstone.control.shards.ShardCommand.Reports;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -55,7 +56,8 @@ final class Transition {
           case Boot boot -> boot(boot);
           case Recovered recovered -> recovered(recovered);
           case Lost lost -> lost(lost);
-          case Report(NodeId node, LogPosition logEnd) -> report(node, logEnd);
+          case Report(NodeId node, LogPosition logEnd) -> report(Map.of(node, logEnd));
+          case Reports(Map<NodeId, LogPosition> logEnds) -> report(logEnds);
           case AddMarks(List<MarkInView> marks) -> addMarks(marks);
           case ClearMark clear -> clearMark(clear);
           case BeginMove move -> beginMove(move);
@@ -97,7 +99,7 @@ final class Transition {
 
   private ShardOutcome recovered(Recovered done) {
     NodeId node = done.node();
-    report(node, done.logEnd());
+    report(Map.of(node, done.logEnd()));
     Changed changed =
         edit(
             done.shards(),
@@ -120,11 +122,8 @@ final class Transition {
         g -> g.inView(nextView).withSeat(lost.node(), seat -> seat.booted(seat.boot(), false)));
   }
 
-  private ShardOutcome report(NodeId node, LogPosition logEnd) {
-    NodeLog log = ledger.logOf(node);
-    if (logEnd.boot() == log.boot() && log.reported().isBefore(logEnd)) {
-      ledger = ledger.with(node, new NodeLog(log.boot(), logEnd, log.purged()));
-    }
+  private ShardOutcome report(Map<NodeId, LogPosition> logEnds) {
+    ledger = ledger.withLogEnds(logEnds);
     return new Changed(ShardSet.EMPTY);
   }
 

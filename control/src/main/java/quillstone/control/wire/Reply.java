@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.control.log.Standing;
 import quillstone.control.shards.ShardOutcome;
 import quillstone.control.state.Delta;
-import quillstone.control.status.ClusterStatus;
+import quillstone.control.status.PackedStatus;
 import quillstone.model.runtime.Protocol;
 import quillstone.model.wire.Codec;
 import quillstone.model.wire.Tag;
@@ -27,7 +27,7 @@ public sealed interface Reply {
 
   /** Answers an inspection. */
   @Tag(4)
-  record Inspection(long number, ClusterStatus status) implements Reply {}
+  record Inspection(long number, PackedStatus status) implements Reply {}
 
   /** The leader's word that the node's disk is from another cluster. */
   @Tag(5)

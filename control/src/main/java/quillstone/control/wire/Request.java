@@ -1,5 +1,6 @@
 package quillstone.control.wire;
 
+import quillstone.model.freshness.LogPosition;
 import java.util.List;
 import quillstone.control.log.Memory;
 import quillstone.control.log.Position;
@@ -19,6 +20,7 @@ public sealed interface Request {
    *
    * @param memory may be ahead of {@code known}, since it outlasts a restart
    * @param boot the boot number that this process was given, or 0 before it has one
+   * @param logEnd of its durable data log
    * @param waits what the node's replicas are waiting for, in sentences for an operator
    * @param controllers as the node was given them
    * @param problems what the node knows of that keeps health from green
@@ -29,6 +31,7 @@ public sealed interface Request {
       Memory memory,
       Position known,
       long boot,
+      LogPosition logEnd,
       List<String> waits,
       List<NodeId> controllers,
       List<HealthProblem> problems)
@@ -42,9 +45,13 @@ public sealed interface Request {
   @Tag(3)
   record Submit(Order order, long cluster, Position known) implements Request {}
 
-  /** Asks who is alive, and what the cluster is waiting for. */
+  /**
+   * Asks who is alive, and what the cluster is waiting for.
+   *
+   * @param mayReuse whether an answer from the last heartbeat period will do
+   */
   @Tag(4)
-  record Inspect(long number) implements Request {}
+  record Inspect(long number, boolean mayReuse) implements Request {}
 
   /** The operator's override for controllers that wait. It is answered like an inspection. */
   @Tag(5)

@@ -21,7 +21,7 @@ import quillstone.model.runtime.Loop;
  * a log that keeps growing. It has no data and no peers.
  */
 final class EmptyReplica {
-  private static final long ATTEMPT_NANOS = SECONDS.toNanos(1);
+  private static final long ATTEMPT_NANOS = SECONDS.toNanos(5);
   private static final long PAUSE_NANOS = MILLISECONDS.toNanos(100);
   private static final long REPORT_NANOS = SECONDS.toNanos(2);
 
@@ -62,7 +62,8 @@ final class EmptyReplica {
   private ShardCommand bootAfter(ClusterState state) {
     long revision = state.groups().revision();
     var end = new LogPosition(revision, Long.MAX_VALUE);
-    return new ShardCommand.Boot(self, revision, end, state.shardMap().allShards());
+    ShardSet held = ShardSet.unionOf(state.groups().list(), group -> group.concerns(self) ? group.shards() : ShardSet.EMPTY);
+    return new ShardCommand.Boot(self, revision, end, held);
   }
 
   /** A replica recovers once one of its peers answers, which is once that has booted. */
@@ -86,7 +87,7 @@ final class EmptyReplica {
 
   private void report() {
     logEnd = new LogPosition(logEnd.boot(), logEnd.offset() + 1);
-    var _ = client.submit(new ShardCommand.Report(self, logEnd), ATTEMPT_NANOS);
+    client.reportLogEnd(logEnd);
     loop.schedule(REPORT_NANOS, this::report);
   }
 }

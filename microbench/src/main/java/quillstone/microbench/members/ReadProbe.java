@@ -53,7 +53,7 @@ final class ReadProbe {
     var _ =
         member
             .client()
-            .status(SECONDS.toNanos(1))
+            .recentStatus(SECONDS.toNanos(1))
             .whenCompleteAsync((status, _) -> health = status == null ? "unknown" : colour(status));
     member.loop().schedule(SECONDS.toNanos(1), () -> inspect(member));
   }

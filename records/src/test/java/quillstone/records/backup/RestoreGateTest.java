@@ -1,5 +1,6 @@
 package quillstone.records.backup;
 
+import quillstone.model.freshness.LogPosition;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -104,7 +105,12 @@ class RestoreGateTest {
     }
 
     @Override
-    public CompletableFuture<Receipt> submit(ShardCommand command, long timeoutNanos) {
+    public void reportLogEnd(LogPosition end) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public CompletableFuture<Receipt> submit(ShardCommand command, long timeoutNanos) {
       throw new UnsupportedOperationException();
     }
   }

@@ -34,7 +34,6 @@ final class Duties {
   private final Map<Post, Duty> running = new LinkedHashMap<>();
   private final AtomicLong shardsBehind = new AtomicLong();
   private final AtomicLong lagNanos = new AtomicLong();
-  private LogPosition reported = LogPosition.START;
 
   Duties(Local local, Consumer<ReplicaStatus> onStatus) {
     this.local = local;
@@ -120,12 +119,7 @@ final class Duties {
     local.trimmer.trimIfDue();
     local.intake.recordKnowledgeIfChanged();
     publishStatus();
-    LogPosition end = local.intake.end();
-    if (reported.isBefore(end)) {
-      local.submit(
-          new ShardCommand.Report(local.self, end),
-          answered -> reported = answered ? reported.max(end) : reported);
-    }
+    local.reportLogEnd();
   }
 
   private void publishLag() {

@@ -30,7 +30,7 @@ import quillstone.replication.storage.Watermark;
 
 /** The parts of a node that has booted, which all its groups share. */
 final class Local {
-  private static final long SUBMIT_NANOS = SECONDS.toNanos(1);
+  private static final long SUBMIT_NANOS = SECONDS.toNanos(5);
 
   final NodeId self;
   final long boot;
@@ -102,6 +102,10 @@ final class Local {
   /** How far this node has caught up with each log, its own included. */
   Cursors vouched() {
     return holdings.knowledge().vouchedAt(self, intake.end());
+  }
+
+  void reportLogEnd() {
+    controllers.reportLogEnd(intake.end());
   }
 
   /**

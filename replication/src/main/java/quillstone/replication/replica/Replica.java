@@ -32,8 +32,12 @@ import quillstone.replication.storage.Holdings;
  */
 public final class Replica implements Prover {
   private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
-  private static final long ATTEMPT_NANOS = SECONDS.toNanos(1);
+
+  /** Long, since a boot that takes effect after its attempt has ended must be made again. */
+  private static final long ATTEMPT_NANOS = SECONDS.toNanos(10);
+
   private static final long PAUSE_NANOS = MILLISECONDS.toNanos(100);
+  private static final String AWAITING_BOOT = "waiting for the controllers, to learn whether its disk is old";
 
   private final Surroundings outside;
   private final History history;
@@ -128,6 +132,11 @@ public final class Replica implements Prover {
   }
 
   private void boot(Opened log) {
+    waitFor(AWAITING_BOOT);
+    attemptBoot(log);
+  }
+
+  private void attemptBoot(Opened log) {
     Loop loop = outside.loop();
     Controllers controllers = outside.controllers();
     ShardSet intact = holdings.held();
@@ -148,12 +157,12 @@ public final class Replica implements Prover {
                 throw new IllegalStateException("a boot gave " + receipt.outcome());
           }
         },
-        _ -> bootLater(log, "waiting for the controllers, to learn whether its disk is old"));
+        _ -> bootLater(log, AWAITING_BOOT));
   }
 
   private void bootLater(Opened log, String why) {
     waitFor(why);
-    outside.loop().schedule(PAUSE_NANOS, () -> boot(log));
+    outside.loop().schedule(PAUSE_NANOS, () -> attemptBoot(log));
   }
 
   private void begin(Opened opened, ShardOutcome.Booted booted) {
