@@ -73,7 +73,8 @@ final class RatisSettings {
     Log.setPurgeUptoSnapshotIndex(properties, true);
     Log.setPurgePreservationLogNum(properties, ENTRIES_PER_SNAPSHOT / 4);
     Snapshot.setAutoTriggerEnabled(properties, true);
-    Snapshot.setAutoTriggerThreshold(properties, ENTRIES_PER_SNAPSHOT - (long) place * ENTRIES_PER_PLACE);
+    Snapshot.setAutoTriggerThreshold(
+        properties, ENTRIES_PER_SNAPSHOT - (long) place * ENTRIES_PER_PLACE);
     Snapshot.setTriggerWhenStopEnabled(properties, false);
     Snapshot.setRetentionFileNum(properties, 2);
   }

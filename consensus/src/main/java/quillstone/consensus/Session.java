@@ -87,7 +87,8 @@ final class Session {
             .setGroup(RaftGroup.valueOf(GROUP, peers))
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setStateMachine(machine)
-            .setProperties(RatisSettings.properties(folder.ratisRoot(), controllers.indexOf(rpc.self())))
+            .setProperties(
+                RatisSettings.properties(folder.ratisRoot(), controllers.indexOf(rpc.self())))
             .setParameters(NetworkRpcType.parametersFor(rpc))
             .build();
     try {

@@ -1,7 +1,5 @@
 package quillstone.control;
 
-import quillstone.model.cluster.Role;
-import quillstone.model.freshness.LogPosition;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -27,6 +25,8 @@ import quillstone.model.cluster.ClusterIds;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.Role;
+import quillstone.model.freshness.LogPosition;
 import quillstone.model.runtime.Disk;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
@@ -157,7 +157,12 @@ public final class ControlClient implements Controllers {
 
   /** Asks who is alive and what the cluster is waiting for. Any one controller can answer. */
   public CompletableFuture<ClusterStatus> status(long timeoutNanos) {
-    return onLoop(result -> inspections.begin(number -> new Request.Inspect(number, /* mayReuse= */ false), result, timeoutNanos));
+    return onLoop(
+        result ->
+            inspections.begin(
+                number -> new Request.Inspect(number, /* mayReuse= */ false),
+                result,
+                timeoutNanos));
   }
 
   /** The {@link #status} for those who poll. In a large cluster it may be a second old. */
@@ -211,7 +216,11 @@ public final class ControlClient implements Controllers {
 
   private long nanosUntilNextBeat() {
     if (!joined.isDone()) {
-      return beats < EAGER_BEATS ? settings.retryNanos() : settings.heartbeatNanos();
+      // At random, or nodes that started together would go on asking together.
+      long periodNanos = settings.heartbeatNanos();
+      return beats < EAGER_BEATS
+          ? settings.retryNanos()
+          : periodNanos - loop.random().nextLong(periodNanos / 4 + 1);
     }
     // Coordinators are few, and their memory is the latest, which a restarted controller awaits.
     return self.has(Role.COORDINATOR) || self.has(Role.CONTROLLER)

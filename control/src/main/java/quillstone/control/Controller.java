@@ -1,11 +1,10 @@
 package quillstone.control;
 
-import org.jspecify.annotations.Nullable;
-import quillstone.control.status.PackedStatus;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.control.log.Consensus;
@@ -20,6 +19,7 @@ import quillstone.control.server.Publisher;
 import quillstone.control.server.StatusReport;
 import quillstone.control.state.Ledger;
 import quillstone.control.status.ClusterStatus;
+import quillstone.control.status.PackedStatus;
 import quillstone.control.wire.Reply;
 import quillstone.control.wire.Request;
 import quillstone.model.cluster.NodeId;

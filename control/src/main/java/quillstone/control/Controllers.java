@@ -1,11 +1,11 @@
 package quillstone.control;
 
-import quillstone.model.freshness.LogPosition;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import quillstone.control.shards.ShardCommand;
 import quillstone.control.shards.ShardOutcome;
 import quillstone.control.state.ClusterState;
+import quillstone.model.freshness.LogPosition;
 import quillstone.model.runtime.Loop;
 
 /**

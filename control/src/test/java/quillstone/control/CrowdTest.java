@@ -128,7 +128,11 @@ class CrowdTest {
 
     sent.clear();
     nodes.stream().limit(50).map(node -> node.recentStatus(SECONDS)).toList().forEach(world::await);
-    assertThat(sent.stream().filter(Reply.Inspection.class::isInstance).map(reply -> ((Reply.Inspection) reply).status()).distinct())
+    assertThat(
+            sent.stream()
+                .filter(Reply.Inspection.class::isInstance)
+                .map(reply -> ((Reply.Inspection) reply).status())
+                .distinct())
         .hasSizeBetween(1, 2);
   }
 

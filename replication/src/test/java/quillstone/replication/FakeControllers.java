@@ -1,11 +1,10 @@
 package quillstone.replication;
 
-import java.util.TreeMap;
-import quillstone.model.freshness.LogPosition;
 import static quillstone.testkit.world.Delay.MILLIS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
@@ -18,6 +17,7 @@ import quillstone.control.state.ClusterState;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardMap.Copyset;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.freshness.LogPosition;
 import quillstone.model.runtime.Loop;
 import quillstone.model.schema.Archive;
 import quillstone.model.schema.Mapping;
@@ -74,7 +74,9 @@ final class FakeControllers implements Controllers {
   public void reportLogEnd(LogPosition end) {
     // A boot number belongs to one node.
     var ends = new TreeMap<NodeId, LogPosition>();
-    ledger.logs().keySet().stream().filter(node -> ledger.isNews(node, end)).forEach(node -> ends.put(node, end));
+    ledger.logs().keySet().stream()
+        .filter(node -> ledger.isNews(node, end))
+        .forEach(node -> ends.put(node, end));
     if (!ends.isEmpty()) {
       var _ = submit(new ShardCommand.Reports(ends), 0);
     }

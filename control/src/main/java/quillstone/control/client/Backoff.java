@@ -5,8 +5,7 @@ import quillstone.model.runtime.Loop;
 
 /**
  * The wait before the controllers are asked again. It doubles while they are silent, and outlasts
- * any one request, so that a caller who gives up and starts afresh adds no load. Waits are spread
- * at random, since a thousand nodes may have begun together.
+ * any one request, so that a caller who gives up and starts afresh adds no load. 
  */
 final class Backoff {
   private final Loop loop;
@@ -24,9 +23,8 @@ final class Backoff {
   /** After the wait, runs the task if the answer is still awaited. */
   void retryIf(BooleanSupplier unanswered, Runnable task) {
     long waited = nanos;
-    long spread = waited == firstNanos ? 0 : loop.random().nextLong(waited / 4 + 1);
     loop.schedule(
-        waited - spread,
+        waited,
         () -> {
           if (unanswered.getAsBoolean()) {
             nanos = Math.clamp(2 * waited, nanos, longestNanos);

@@ -1,7 +1,5 @@
 package quillstone.control.client;
 
-import org.jspecify.annotations.Nullable;
-import quillstone.control.status.PackedStatus;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -11,7 +9,9 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quillstone.control.status.ClusterStatus;
+import quillstone.control.status.PackedStatus;
 import quillstone.control.wire.Reply;
 import quillstone.control.wire.Request;
 import quillstone.model.cluster.HealthProblem;
@@ -101,13 +101,16 @@ public final class Inspections {
             .filter(status -> status.leader() == null)
             .flatMap(status -> status.waits().stream())
             .toList();
-    var waits = Stream.concat(ofUnsure.stream(), best.summary().waits().stream()).distinct().toList();
+    var waits =
+        Stream.concat(ofUnsure.stream(), best.summary().waits().stream()).distinct().toList();
     // A controller that is up, yet follows no leader, is no more help than one that is away.
     var problems =
-        Stream.concat(best.summary().problems().stream(), ofUnsure.stream().map(HealthProblem::yellow))
+        Stream.concat(
+                best.summary().problems().stream(), ofUnsure.stream().map(HealthProblem::yellow))
             .distinct()
             .toList();
     large = PackedStatus.isWorthReuse(best.nodeCount());
-    inspection.result.complete(new ClusterStatus(best.summary().leader(), best.nodes(), waits, problems));
+    inspection.result.complete(
+        new ClusterStatus(best.summary().leader(), best.nodes(), waits, problems));
   }
 }

@@ -1,10 +1,10 @@
 package quillstone.control.client;
 
-import java.util.List;
-import quillstone.control.ControlSettings;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import quillstone.control.ControlSettings;
 import quillstone.control.log.Position;
 import quillstone.control.state.ClusterState;
 import quillstone.control.wire.Reply;
@@ -48,7 +48,9 @@ public final class Reads {
         rounds.add(lastRound);
         latestRound = lastRound;
         latestNanos = loop.nanos();
-        link.to(controller, new Request.Read(lastRound, copy.memory().cluster(), copy.memory().position()));
+        link.to(
+            controller,
+            new Request.Read(lastRound, copy.memory().cluster(), copy.memory().position()));
       }
     }
   }

@@ -1,9 +1,9 @@
 package quillstone.control.client;
 
-import quillstone.control.ControlSettings;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import quillstone.control.ControlSettings;
 import quillstone.control.Controllers.Receipt;
 import quillstone.control.shards.ShardOutcome;
 import quillstone.control.state.Command;

@@ -1,18 +1,18 @@
 package quillstone.control.server;
 
-import quillstone.control.shards.ShardLedger;
-import quillstone.model.freshness.LogPosition;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.ControlSettings;
 import quillstone.control.log.Position;
+import quillstone.control.shards.ShardLedger;
 import quillstone.control.state.Ledger;
 import quillstone.control.wire.Request;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.freshness.LogPosition;
 
 /**
  * Who has sent heartbeats lately. Silence is counted in this controller's own roll calls, not read
@@ -34,7 +34,8 @@ public final class Attendance {
 
     final Position earlierHeardAt;
 
-    Attendee(Request.Heartbeat heartbeat, long roll, Position position, @Nullable Attendee earlier) {
+    Attendee(
+        Request.Heartbeat heartbeat, long roll, Position position, @Nullable Attendee earlier) {
       heardAt = position;
       earlierHeardAt = earlier == null ? Position.START : earlier.heardAt;
       logEnd = heartbeat.logEnd();
@@ -65,7 +66,8 @@ public final class Attendance {
     roll++;
     attendees
         .values()
-        .removeIf(a -> !isAlive(a) && (ledger == null || !ledger.roster().containsKey(a.member.id())));
+        .removeIf(
+            a -> !isAlive(a) && (ledger == null || !ledger.roster().containsKey(a.member.id())));
   }
 
   /** In order of name. */

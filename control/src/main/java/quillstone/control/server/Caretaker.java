@@ -1,10 +1,8 @@
 package quillstone.control.server;
 
-import quillstone.control.shards.ShardLedger;
-import java.util.Map;
-import quillstone.model.freshness.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -15,11 +13,13 @@ import quillstone.control.placement.Layout;
 import quillstone.control.placement.Planner;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.ShardCommand;
+import quillstone.control.shards.ShardLedger;
 import quillstone.control.state.Command;
 import quillstone.control.state.Ledger;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
+import quillstone.model.freshness.LogPosition;
 import quillstone.model.runtime.Loop;
 
 /** The commands that the leader gives of its own accord: creation, registration and repair. */

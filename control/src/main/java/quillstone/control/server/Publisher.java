@@ -1,12 +1,9 @@
 package quillstone.control.server;
 
-import quillstone.model.runtime.Loop;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.log.Position;
 import quillstone.control.log.Standing;
@@ -19,6 +16,7 @@ import quillstone.control.wire.Reply;
 import quillstone.control.wire.Request;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 
 /** Holds the latest ledger, and sends each node the part of it that the node lacks. */

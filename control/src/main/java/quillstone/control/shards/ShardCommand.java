@@ -1,7 +1,7 @@
 package quillstone.control.shards;
 
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.LogPosition;

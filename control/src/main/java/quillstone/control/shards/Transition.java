@@ -1,6 +1,5 @@
 package quillstone.control.shards;
 
-import quillstone.control.shards.ShardCommand.Reports;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -22,6 +21,7 @@ import quillstone.control.shards.ShardCommand.MarkInView;
 import quillstone.control.shards.ShardCommand.Purged;
 import quillstone.control.shards.ShardCommand.Recovered;
 import quillstone.control.shards.ShardCommand.Report;
+import quillstone.control.shards.ShardCommand.Reports;
 import quillstone.control.shards.ShardCommand.TakeSeat;
 import quillstone.control.shards.ShardCommand.TrackHolders;
 import quillstone.control.shards.ShardCommand.Trust;

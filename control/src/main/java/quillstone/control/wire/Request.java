@@ -1,12 +1,12 @@
 package quillstone.control.wire;
 
-import quillstone.model.freshness.LogPosition;
 import java.util.List;
 import quillstone.control.log.Memory;
 import quillstone.control.log.Position;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.freshness.LogPosition;
 import quillstone.model.runtime.Protocol;
 import quillstone.model.wire.Codec;
 import quillstone.model.wire.Tag;

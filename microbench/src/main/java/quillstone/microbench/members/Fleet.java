@@ -40,7 +40,8 @@ final class Fleet {
     this.controllers = controllers;
     this.folder = folder;
     sockets = new SocketThreads("sockets", threads);
-    loops = IntStream.range(0, threads).mapToObj(_ -> new ThreadLoop("loop", Fleet::crash)).toList();
+    loops =
+        IntStream.range(0, threads).mapToObj(_ -> new ThreadLoop("loop", Fleet::crash)).toList();
     meters.config().meterFilter(MeterFilter.deny());
   }
 
@@ -48,7 +49,8 @@ final class Fleet {
   Started start(Role role, int number) throws IOException {
     var id = new NodeId(role == Role.DATA ? "data-" + number : "coordinator-" + number);
     String address = "127.0.0.1:" + (controllers.values().iterator().next().port() + 99);
-    var member = new Member(id, "rack-" + number % RACKS, List.of(role), address, "http://" + address);
+    var member =
+        new Member(id, "rack-" + number % RACKS, List.of(role), address, "http://" + address);
     Path own = folder.resolve(id.name());
     var identity =
         new NodeIdentity(id, Address.parse(address), MemoryFile.clusterIn(own), controllers);

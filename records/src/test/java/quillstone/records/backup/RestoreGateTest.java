@@ -1,6 +1,5 @@
 package quillstone.records.backup;
 
-import quillstone.model.freshness.LogPosition;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,6 +19,7 @@ import quillstone.model.document.Action;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
+import quillstone.model.freshness.LogPosition;
 import quillstone.model.runtime.Loop;
 import quillstone.model.schema.Archive;
 import quillstone.model.schema.Mapping;
@@ -106,11 +106,11 @@ class RestoreGateTest {
 
     @Override
     public void reportLogEnd(LogPosition end) {
-    throw new UnsupportedOperationException();
-  }
+      throw new UnsupportedOperationException();
+    }
 
-  @Override
-  public CompletableFuture<Receipt> submit(ShardCommand command, long timeoutNanos) {
+    @Override
+    public CompletableFuture<Receipt> submit(ShardCommand command, long timeoutNanos) {
       throw new UnsupportedOperationException();
     }
   }

@@ -11,9 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.Seat;
-import quillstone.control.shards.ShardCommand;
 import quillstone.model.cluster.ShardSet;
-import quillstone.model.freshness.LogPosition;
 import quillstone.replication.message.Scope;
 import quillstone.replication.storage.Intake;
 

@@ -37,7 +37,8 @@ public final class Replica implements Prover {
   private static final long ATTEMPT_NANOS = SECONDS.toNanos(10);
 
   private static final long PAUSE_NANOS = MILLISECONDS.toNanos(100);
-  private static final String AWAITING_BOOT = "waiting for the controllers, to learn whether its disk is old";
+  private static final String AWAITING_BOOT =
+      "waiting for the controllers, to learn whether its disk is old";
 
   private final Surroundings outside;
   private final History history;
