@@ -5,7 +5,7 @@ import quillstone.model.runtime.Loop;
 
 /**
  * The wait before the controllers are asked again. It doubles while they are silent, and outlasts
- * any one request, so that a caller who gives up and starts afresh adds no load. 
+ * any one request, so that a caller who gives up and starts afresh adds no load.
  */
 final class Backoff {
   private final Loop loop;

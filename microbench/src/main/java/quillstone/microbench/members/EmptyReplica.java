@@ -62,7 +62,9 @@ final class EmptyReplica {
   private ShardCommand bootAfter(ClusterState state) {
     long revision = state.groups().revision();
     var end = new LogPosition(revision, Long.MAX_VALUE);
-    ShardSet held = ShardSet.unionOf(state.groups().list(), group -> group.concerns(self) ? group.shards() : ShardSet.EMPTY);
+    ShardSet held =
+        ShardSet.unionOf(
+            state.groups().list(), group -> group.concerns(self) ? group.shards() : ShardSet.EMPTY);
     return new ShardCommand.Boot(self, revision, end, held);
   }
 
