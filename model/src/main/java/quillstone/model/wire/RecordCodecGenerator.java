@@ -93,7 +93,8 @@ final class RecordCodecGenerator {
                         INIT_NAME,
                         MTD_void,
                         ACC_PUBLIC,
-                        code -> code.aload(0).invokespecial(CD_Object, INIT_NAME, MTD_void).return_())
+                        code ->
+                            code.aload(0).invokespecial(CD_Object, INIT_NAME, MTD_void).return_())
                     .withMethodBody("write", WRITE, ACC_PUBLIC, this::write)
                     .withMethodBody("read", READ, ACC_PUBLIC, this::read));
   }
