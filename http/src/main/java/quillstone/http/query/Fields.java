@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.mapping.UnmappedFields;
 import quillstone.http.server.ApiException;
@@ -25,6 +26,8 @@ import quillstone.model.search.Query;
 record Fields(Map<Field, Float> boosts, boolean lenient) {
   /** The document's id, which queries may treat as a keyword. */
   static final Field ID = Field.of("_id", Mapping.Type.KEYWORD);
+
+  private static final Pattern BOOST = Pattern.compile("\\d{1,6}(\\.\\d*)?|\\.\\d+");
 
   /** The field with exactly this name. */
   static Fields named(Mapping mapping, String name, boolean lenient) {
@@ -142,7 +145,7 @@ record Fields(Map<Field, Float> boosts, boolean lenient) {
   }
 
   private static float boostOf(String text) {
-    if (!text.matches("\\d{1,6}(\\.\\d*)?|\\.\\d+")) {
+    if (!BOOST.matcher(text).matches()) {
       throw ApiException.badRequest(
           "a field's boost must be a number below " + Queries.MAX_BOOST + ", not [" + text + "]");
     }

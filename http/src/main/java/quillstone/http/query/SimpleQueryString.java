@@ -72,7 +72,10 @@ final class SimpleQueryString extends SimpleQueryParser {
   }
 
   private static int flags(Options options) {
-    String names = options.text("flags", "ALL");
+    String names = options.text("flags");
+    if (names == null) {
+      return -1;
+    }
     if (names.matches("-?\\d{1,9}")) {
       return Integer.parseInt(names);
     }

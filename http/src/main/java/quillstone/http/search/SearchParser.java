@@ -28,6 +28,8 @@ record SearchParser(Mapping declared) {
   static final String PARAMETERS =
       "from size sort track_total_hits typed_keys version " + SourceChoice.PARAMETERS;
 
+  private static final List<String> QUERY_PARAMETERS = List.of(QueryParser.PARAMETERS.split(" "));
+
   private static final int DEFAULT_SIZE = 20;
   private static final int MAX_WINDOW = 10_000;
 
@@ -44,7 +46,8 @@ record SearchParser(Mapping declared) {
     // Neither can change which collection answers: any other name is a 404.
     var _ = options.flag("ignore_unavailable", false);
     var _ = options.flag("allow_no_indices", true);
-    if (!options.text("expand_wildcards", "open").matches("(.*,)?(open|all)(,.*)?")) {
+    String wildcards = options.text("expand_wildcards");
+    if (wildcards != null && !wildcards.matches("(.*,)?(open|all)(,.*)?")) {
       throw options.invalid("expand_wildcards", "a list with open or all");
     }
     boolean fresh =
@@ -134,7 +137,7 @@ record SearchParser(Mapping declared) {
       }
       return parser.parse(url);
     }
-    for (String name : QueryParser.PARAMETERS.split(" ", -1)) {
+    for (String name : QUERY_PARAMETERS) {
       if (url.text(name) != null) {
         throw ApiException.badRequest(url.describe(name) + " applies only to parameter [q]");
       }

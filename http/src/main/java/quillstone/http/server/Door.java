@@ -52,7 +52,8 @@ public final class Door {
   public synchronized boolean admitsSearch(long arrivalNanos, long timeoutNanos, long nowNanos) {
     long waitedNanos = nowNanos - arrivalNanos;
     stalls.note(waitedNanos, nowNanos);
-    if (waitedNanos > Math.max(QUEUED_PERCENT * timeoutNanos / 100, HARMLESS_NANOS)) {
+    boolean waited = waitedNanos > Math.max(QUEUED_PERCENT * timeoutNanos / 100, HARMLESS_NANOS);
+    if (waited) {
       queued.extend(nowNanos);
     } else {
       queued.end();
@@ -64,6 +65,10 @@ public final class Door {
             && nowNanos - refusedNanos < ECHO_NANOS;
     if (standing || full) {
       shedding.extend(nowNanos);
+      return false;
+    }
+    if (waited && isOverloaded(nowNanos)) {
+      // A fresh search will take its place, with all of its time ahead of it.
       return false;
     }
     return waitedNanos <= Math.max(EXPIRED_PERCENT * timeoutNanos / 100, HARMLESS_NANOS);
@@ -100,8 +105,7 @@ public final class Door {
    * may wait, as they must while the controllers change their leader.
    */
   public synchronized boolean beginPut(long nowNanos) {
-    if (puts >= Math.max(PUTS_ALWAYS, searches / SEARCHES_PER_PUT)
-        && shedding.hasOutlasted(LASTING_NANOS, LASTING_REFUSALS, nowNanos)) {
+    if (puts >= Math.max(PUTS_ALWAYS, searches / SEARCHES_PER_PUT) && isOverloaded(nowNanos)) {
       return false;
     }
     puts++;
@@ -110,5 +114,9 @@ public final class Door {
 
   public synchronized void putEnded() {
     puts--;
+  }
+
+  private boolean isOverloaded(long nowNanos) {
+    return shedding.hasOutlasted(LASTING_NANOS, LASTING_REFUSALS, nowNanos);
   }
 }

@@ -21,7 +21,7 @@ record Target(String path, List<String> segments, Map<String, String> query) {
     int mark = url.indexOf('?');
     String path = mark < 0 ? url : url.substring(0, mark);
     // Leading slashes come of joining a base URL to a path. Others may be part of an id.
-    if (EMPTY_SEGMENT.matcher(path).find()) {
+    if (path.contains("//") && EMPTY_SEGMENT.matcher(path).find()) {
       throw unescapedSlash(path);
     }
     var segments = new ArrayList<String>();
@@ -51,8 +51,21 @@ record Target(String path, List<String> segments, Map<String, String> query) {
         "the path [" + path + "] has an empty segment: write a slash in an id as %2F");
   }
 
+  private static boolean isPlain(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      char c = text.charAt(i);
+      if (c == '%' || c == '+' || c > Byte.MAX_VALUE) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Strict, or two ids with different bad bytes would name one document. */
   private static String decode(String text) {
+    if (isPlain(text)) {
+      return text;
+    }
     try {
       byte[] bytes = URLDecoder.decode(text, ISO_8859_1).getBytes(ISO_8859_1);
       return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();

@@ -64,6 +64,20 @@ class DoorTest {
   }
 
   @Test
+  void inLastingOverloadASearchThatHasWaitedGivesWayToFreshOnes() {
+    for (int i = 0; i < 200; i++, now += MS) {
+      shedOne();
+    }
+    assertThat(admitsAfter(40 * MS)).isFalse();
+    assertThat(admitsAfter(MS)).isTrue();
+
+    for (int i = 0; i < 300; i++, now += MS) {
+      var _ = admitsAfter(40 * MS * (i % 2));
+    }
+    assertThat(admitsAfter(40 * MS)).as("such refusals do not keep it going").isTrue();
+  }
+
+  @Test
   void aStallIsRememberedForAWhileButAPauseIsNot() {
     var _ = admitsAfter(40 * MS);
     var _ = admitsAfter(900 * MS);
