@@ -71,4 +71,25 @@ A query sends about two such messages and costs 1,400 µs in all, so the saving 
 wrong guess was to believe the profile's tenth: timed alone, the codecs are nearer 1.5%. Cache misses on
 the hits themselves may be the rest, and no codec would remove those.
 
-The loop that gave these timings was a scratch program, and is not in the repository.
+## Generated classes
+
+Two things changed that verdict. A leaf of a wide cluster has 30 µs for a whole query, and a profile of
+a node after 40 s of load showed 9% of its work (the compiler aside) in the codecs. Reflection calls a method handle
+that is no constant, so it cannot be inlined, and the JVM spins a class for each busy accessor.
+
+`926acf2` generates one small class for each record with the JDK's class-file API. It only calls accessors, the
+constructor and the components' codecs, so every rule stays in Java source and no byte changed. Thread CPU in µs on a busy machine,
+two alternating runs, for a task of 1 to 5 words over two fields and for 20 hits with titles:
+
+| | task, write | task, read | hits, write | hits, read | deriving at start, ms |
+| --- | --- | --- | --- | --- | --- |
+| reflection, the first 2,000 | 22, 20 | 46, 44 | 12, 13 | 26, 28 | 114, 78 |
+| generated, the first 2,000 | 8.0, 8.2 | 13, 12 | 12, 13 | 17, 14 | 135, 143 |
+| reflection, compiled | 2.0, 1.8 | 1.7, 1.7 | 3.8, 3.3 | 2.4, 2.9 | |
+| generated, compiled | 0.8, 1.0 | 1.1, 1.0 | 1.9, 1.9 | 1.4, 1.5 | |
+
+The same commit shares codecs between the types that contain them and stops building empty maps, and those were not timed apart.
+The compiled gain is only 1 to 2 µs a message. The larger one is in a node's first seconds.
+An annotation processor would cost nothing at start, but needs a module of its own and cannot reach private records. It was not built.
+
+The loops that gave these timings were scratch programs, and are not in the repository.
