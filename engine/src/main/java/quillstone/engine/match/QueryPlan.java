@@ -187,23 +187,16 @@ public final class QueryPlan {
   }
 
   private Clause onField(String name, Clause.OnField clause) {
-    int number = numberOf(name);
+    int number = archive.mapping().numberOf(name);
+    if (number < 0) {
+      return Clause.NONE;
+    }
     return scope -> {
       FieldIndex field = scope.segment().field(number);
       return field == null ? null : clause.bind(field, scope);
     };
   }
 
-  /** A field that is not mapped has a number that no segment has. */
-  private int numberOf(String name) {
-    List<Mapping.Field> fields = archive.mapping().fields();
-    for (int i = 0; i < fields.size(); i++) {
-      if (fields.get(i).name().equals(name)) {
-        return i;
-      }
-    }
-    return Integer.MAX_VALUE;
-  }
 
   private boolean isOfType(String name, Mapping.Type type) {
     Mapping.Field field = archive.mapping().field(name);

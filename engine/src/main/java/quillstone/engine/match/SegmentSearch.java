@@ -23,6 +23,9 @@ public final class SegmentSearch {
   /** A gap between ranges that costs more to carry along than a new window does. */
   private static final int MAX_GAP_DOCS = 2048;
 
+  /** So many matches are scored sooner than they are pruned. */
+  private static final int FEW_MATCHES = 64;
+
   private static final int FIRST_SLICE_MATCHES = 64;
   private static final int SLICE_GROWTH = 3;
 
@@ -36,6 +39,7 @@ public final class SegmentSearch {
   private final @Nullable Matcher matcher;
 
   private DocWindow window = WINDOWS.get();
+  private boolean holdsOnlyMatches;
   private int range;
   private int nextDoc;
 
@@ -60,6 +64,7 @@ public final class SegmentSearch {
     if (matcher != null) {
       matcher.retainMatches(window);
       segment.retainShards(window, shards);
+      holdsOnlyMatches = true;
     }
     return window;
   }
@@ -98,6 +103,10 @@ public final class SegmentSearch {
 
   /** Offers the window's documents that may be hits, and leaves the window undefined. */
   public void rankWindow(TopScores top) {
+    if (matcher != null && holdsOnlyMatches && window.count() <= FEW_MATCHES) {
+      offer(matcher, window, top);
+      return;
+    }
     int done = 0;
     while (matcher != null && matcher.maxScore >= top.barScore() && done < window.words()) {
       // Nothing is pruned until the bar has risen, so a search starts with short slices.
@@ -131,6 +140,7 @@ public final class SegmentSearch {
     nextDoc = Math.min(limit, ranges[last + 1]);
     window = WINDOWS.get();
     window.cover(from, nextDoc);
+    holdsOnlyMatches = false;
     window.clear();
     for (int i = range; i <= last; i += 2) {
       window.addRange(Math.max(from, ranges[i]), Math.min(nextDoc, ranges[i + 1]));
@@ -155,8 +165,12 @@ public final class SegmentSearch {
     if (root.maxScore == top.barScore()) {
       top.retainTieWinners(segment, slice);
     }
+    offer(root, slice, top);
+  }
+
+  private void offer(Matcher root, DocWindow docs, TopScores top) {
     DocBatch batch = DocBatch.ofThread();
-    for (batch.start(); batch.takeNext(slice); ) {
+    for (batch.start(); batch.takeNext(docs); ) {
       if (!root.narrowsExactly) {
         root.score(batch, Precision.LENGTHS);
         top.retainWanted(segment, batch);

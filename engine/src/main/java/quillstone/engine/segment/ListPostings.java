@@ -5,7 +5,7 @@ public abstract class ListPostings implements Postings {
   private static final int IMPACT_BITS = 8;
 
   /** Searching for a document costs as much as stepping over this many entries. */
-  private static final int SEARCH_COST = 32;
+  private static final int SEARCH_COST = 16;
 
   private static final ThreadLocal<byte[]> IMPACTS_BY_DOC =
       ThreadLocal.withInitial(() -> new byte[DocWindow.MAX_DOCS]);
