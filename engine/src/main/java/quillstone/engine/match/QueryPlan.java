@@ -197,7 +197,6 @@ public final class QueryPlan {
     };
   }
 
-
   private boolean isOfType(String name, Mapping.Type type) {
     Mapping.Field field = archive.mapping().field(name);
     return field != null && field.type() == type;
