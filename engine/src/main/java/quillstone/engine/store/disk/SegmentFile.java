@@ -140,6 +140,10 @@ public final class SegmentFile implements VersionSource {
     verify(0, blockCount());
   }
 
+  void verifyIndex() {
+    verify(versions.blockCount(), blockCount());
+  }
+
   /** Takes another reference. The caller must already be keeping the file alive. */
   public void retain() {
     if (references.getAndIncrement() <= 0) {

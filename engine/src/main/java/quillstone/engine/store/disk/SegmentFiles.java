@@ -14,6 +14,7 @@ import org.apache.lucene.store.AlreadyClosedException;
 import org.apache.lucene.util.IOUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quillstone.engine.io.CorruptSectionException;
 import quillstone.model.schema.Mapping;
 
 /** The segments of one folder: names them, writes them, opens them and removes them. */
@@ -84,7 +85,7 @@ public final class SegmentFiles implements AutoCloseable {
       try (OutputStream out = folder.create(name)) {
         content.write(out, ThreadLocalRandom.current().nextLong(Long.MAX_VALUE));
       }
-      return open(name);
+      return warmed(open(name));
     } catch (IOException | RuntimeException | Error e) {
       IOUtils.deleteFilesIgnoringExceptions(folder.path().resolve(name));
       throw e;
@@ -107,6 +108,17 @@ public final class SegmentFiles implements AutoCloseable {
   public void close() {
     open.forEach(SegmentFile::unmap);
     open.clear();
+  }
+
+  /** Spares the first searches of a new segment a checksum and a page fault for every block. */
+  private static SegmentFile warmed(SegmentFile file) {
+    try {
+      file.verifyIndex();
+      return file;
+    } catch (CorruptSectionException e) {
+      file.release();
+      throw e;
+    }
   }
 
   private void remove(SegmentFile file) {

@@ -1,5 +1,6 @@
 package quillstone.engine.store.state;
 
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -16,10 +17,13 @@ public record BufferLimits(long totalBytes, int maxFrozen, BooleanSupplier searc
   /** While searches come, puts wait rather than leave more documents than this in buffers. */
   private static final int MAX_SEARCHED_DOCUMENTS = 1 << 15;
 
+  /** A buffer that grew for longer would keep puts waiting for its flush when searches begin. */
+  private static final long UNSEARCHED_NANOS = TimeUnit.SECONDS.toNanos(4);
+
   boolean isDue(VersionBuffer open) {
+    boolean early = searched.getAsBoolean() || open.ageNanos() > UNSEARCHED_NANOS;
     return open.heapBytes() >= totalBytes / (maxFrozen + 1)
-        || open.documentCount()
-            >= (searched.getAsBoolean() ? SEARCHED_DOCUMENTS : UNSEARCHED_DOCUMENTS);
+        || open.documentCount() >= (early ? SEARCHED_DOCUMENTS : UNSEARCHED_DOCUMENTS);
   }
 
   /** From 0, for empty buffers, to 1 or more, at which puts wait. */

@@ -43,6 +43,7 @@ final class VersionBuffer {
    */
   record Indexed(Segment index, long heapBytes, int[] docs) {}
 
+  private final long createdNanos = System.nanoTime();
   private final WriteBuffer writer;
   private final NavigableMap<VersionKey, Entry> entries = new ConcurrentSkipListMap<>();
   private final BitSet shards = new BitSet();
@@ -114,6 +115,10 @@ final class VersionBuffer {
   /** The shards of the versions that were kept. */
   ShardSet shards() {
     return ShardSet.copyOf(shards);
+  }
+
+  long ageNanos() {
+    return System.nanoTime() - createdNanos;
   }
 
   int documentCount() {
