@@ -25,6 +25,7 @@ import quillstone.model.schema.Archive;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Coverage;
+import quillstone.model.search.FacetCounts;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Hit;
 import quillstone.model.search.Search;
@@ -147,7 +148,7 @@ public final class WarmUp {
               Collections.nCopies(search.limit(), hit),
               search.limit(),
               false,
-              Collections.nCopies(search.facets().size(), Map.of(value, 1L)));
+              Collections.nCopies(search.facets().size(), FacetCounts.of(Map.of(value, 1L))));
       return completedFuture(new Answer.Found(ranked, new Coverage(1, ShardSet.of(0))));
     }
   }

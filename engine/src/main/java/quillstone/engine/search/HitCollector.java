@@ -13,6 +13,11 @@ interface HitCollector {
   /** The windows that follow are this segment's. */
   default void startSegment(Segment segment) {}
 
+  /** Moves the search to a window of a length that suits the collector. False if none is left. */
+  default boolean nextWindow(SegmentSearch search) {
+    return search.nextWindow();
+  }
+
   /** Takes the hits of a window that holds exactly its matches, and leaves the window undefined. */
   void collectMatches(SegmentSearch search);
 

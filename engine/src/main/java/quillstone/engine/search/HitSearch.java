@@ -9,12 +9,12 @@ import quillstone.engine.match.QueryPlan;
 import quillstone.engine.match.SegmentSearch;
 import quillstone.engine.match.TopScores;
 import quillstone.engine.search.HitCollector.Candidate;
+import quillstone.engine.search.facet.FacetCounter;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.SegmentView;
 import quillstone.engine.store.Snapshot;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Mapping;
-import quillstone.model.search.Facet;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Hit;
 import quillstone.model.search.Search;
@@ -35,7 +35,7 @@ final class HitSearch implements SteppedTask {
   private final BooleanSupplier abandoned;
   private final QueryPlan plan;
   private final HitCollector collector;
-  private final List<FacetCounter> facets = new ArrayList<>();
+  private final @Nullable FacetCounter facets;
   private final List<Hit> hits = new ArrayList<>();
   private final boolean hasFloor;
 
@@ -74,9 +74,10 @@ final class HitSearch implements SteppedTask {
         search.sort().isEmpty() || search.limit() == 0
             ? new ScoreCollector(new TopScores(search.limit(), task.floor()))
             : new SortCollector(mapping, search);
-    for (Facet facet : search.facets()) {
-      facets.add(new FacetCounter(mapping, facet, memory));
-    }
+    facets =
+        search.facets().isEmpty()
+            ? null
+            : new FacetCounter(mapping, search.facets(), context.bucketTables(), memory);
   }
 
   @Override
@@ -105,25 +106,22 @@ final class HitSearch implements SteppedTask {
     }
     nextView++;
     collector.startSegment(view.segment());
-    for (FacetCounter facet : facets) {
-      facet.startSegment(view.segment());
-    }
   }
 
   private boolean searchNextWindow(SegmentSearch segment) {
-    if (facets.isEmpty() && (search.countUpTo() == 0 || total > search.countUpTo())) {
+    if (facets == null && (search.countUpTo() == 0 || total > search.countUpTo())) {
       countedAll = false;
       return collector.collectNextWindow(segment);
     }
-    if (!segment.nextWindow()) {
+    if (!collector.nextWindow(segment)) {
       return false;
     }
     DocWindow matches = segment.retainMatches();
     int count = matches.count();
     if (count > 0) {
       total += count;
-      for (FacetCounter facet : facets) {
-        facet.count(matches);
+      if (facets != null) {
+        facets.count(snapshot.views().get(nextView - 1).segment(), matches);
       }
       collector.collectMatches(segment);
     }
@@ -151,6 +149,6 @@ final class HitSearch implements SteppedTask {
         hits,
         Math.max(total, hits.size()),
         countedAll || hitsAreAll,
-        facets.stream().map(FacetCounter::counts).toList());
+        facets == null ? List.of() : facets.finish());
   }
 }

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import quillstone.engine.search.facet.BucketTables;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.schema.Archive;
@@ -34,7 +35,7 @@ public final class SearchWarmUp {
 
   private SearchWarmUp() throws IOException {
     snapshot = new WarmUpSnapshot(ARCHIVE, workload::source);
-    context = new SearchContext(ARCHIVE, snapshot, Allowance.shareOfHeap());
+    context = new SearchContext(ARCHIVE, snapshot, Allowance.shareOfHeap(), new BucketTables());
   }
 
   /** Blocks for about two seconds, and returns how many hits it found. */

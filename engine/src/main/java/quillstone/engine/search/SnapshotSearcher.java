@@ -3,6 +3,7 @@ package quillstone.engine.search;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
+import quillstone.engine.search.facet.BucketTables;
 import quillstone.engine.store.Snapshot;
 import quillstone.engine.store.SnapshotSource;
 import quillstone.model.cluster.ShardSet;
@@ -26,7 +27,7 @@ public final class SnapshotSearcher implements ShardSearcher, AutoCloseable {
       int threads,
       double costlyCores,
       MeterRegistry meters) {
-    context = new SearchContext(archive, source, Allowance.shareOfHeap());
+    context = new SearchContext(archive, source, Allowance.shareOfHeap(), new BucketTables());
     scheduler = new SearchScheduler(threads, costlyCores, meters);
   }
 

@@ -20,6 +20,11 @@ import quillstone.model.search.Value;
 
 /** The best hits in {@link HitOrder} of a search that names a sort. Its limit is positive. */
 final class SortCollector implements HitCollector {
+  /** Nothing is pruned until there are enough hits, so windows start short and then grow. */
+  private static final int FIRST_WINDOW_DOCS = 1024;
+
+  private static final int WINDOW_GROWTH = 4;
+
   private final Mapping mapping;
   private final List<SortKey> sort;
   private final SortKey firstKey;
@@ -31,6 +36,7 @@ final class SortCollector implements HitCollector {
   private final PriorityQueue<Candidate> worstFirst;
   private final SortColumn[] columns;
   private @Nullable Segment segment;
+  private int windowDocs = FIRST_WINDOW_DOCS;
 
   /** What a match must beat: null until there are enough. */
   private @Nullable Candidate last;
@@ -61,6 +67,13 @@ final class SortCollector implements HitCollector {
   }
 
   @Override
+  public boolean nextWindow(SegmentSearch search) {
+    int docs = windowDocs;
+    windowDocs = Math.min(DocWindow.MAX_DOCS, WINDOW_GROWTH * docs);
+    return search.nextWindow(docs);
+  }
+
+  @Override
   public void collectMatches(SegmentSearch search) {
     narrow(search);
     offerAll(search);
@@ -68,7 +81,7 @@ final class SortCollector implements HitCollector {
 
   @Override
   public boolean collectNextWindow(SegmentSearch search) {
-    if (!search.nextWindow()) {
+    if (!nextWindow(search)) {
       return false;
     }
     narrow(search);
@@ -87,6 +100,8 @@ final class SortCollector implements HitCollector {
     Value bar = last == null ? null : last.sortValues().getFirst();
     if (bar instanceof Value.Numeric(long number)) {
       columns[0].narrow(search.window(), number);
+    } else if (bar instanceof Value.Score(float score) && firstKey.descending()) {
+      search.narrowToScore(score);
     }
   }
 

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.input.Options;
@@ -12,7 +11,7 @@ import quillstone.http.mapping.UnmappedFields;
 import quillstone.http.server.ApiException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Facet;
-import quillstone.model.search.Value;
+import quillstone.model.search.FacetCounts;
 
 /** One named aggregation. The shards count every bucket, and it chooses which to show. */
 sealed interface Aggregation permits TermsAggregation, DateHistogram {
@@ -28,10 +27,10 @@ sealed interface Aggregation permits TermsAggregation, DateHistogram {
   Optional<Facet> facet();
 
   /** How many buckets {@link #write} will show at most, counted up to one past the limit. */
-  long shown(Map<Value, Long> counts);
+  long shown(FacetCounts counts);
 
   /** Chooses the buckets, and writes the aggregation's fields. */
-  void write(JsonGenerator json, Map<Value, Long> counts) throws IOException;
+  void write(JsonGenerator json, FacetCounts counts) throws IOException;
 
   static List<Aggregation> parseAll(Mapping mapping, Options body) {
     Options all = body.object(body.node("aggs") == null ? "aggregations" : "aggs");

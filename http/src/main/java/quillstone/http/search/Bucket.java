@@ -5,25 +5,21 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
+import java.util.function.LongFunction;
 import quillstone.http.input.Options;
 import quillstone.http.query.DateFormat;
 import quillstone.http.server.ApiException;
 import quillstone.model.schema.Mapping;
-import quillstone.model.search.HitOrder;
 import quillstone.model.search.Value;
 
-/** How many matching documents have one value. */
-record Bucket(Value key, long count) {
-  static final Comparator<Bucket> BY_KEY = (a, b) -> HitOrder.compareValue(a.key, b.key, false);
+/**
+ * How many matching documents have one value.
+ *
+ * @param rank stands for the value, and sorts as it does
+ */
+record Bucket(long rank, long count) {
+  static final Comparator<Bucket> BY_KEY = Comparator.comparingLong(Bucket::rank);
   static final Comparator<Bucket> BY_COUNT = Comparator.comparingLong(Bucket::count);
-
-  static Stream<Bucket> atLeast(long minCount, Map<Value, Long> counts) {
-    return counts.entrySet().stream()
-        .map(entry -> new Bucket(entry.getKey(), entry.getValue()))
-        .filter(bucket -> bucket.count >= minCount);
-  }
 
   /** Reads an aggregation's {@code order}. Ties go to the lower key. */
   static Comparator<Bucket> order(Options options, Comparator<Bucket> ifAbsent) {
@@ -49,19 +45,24 @@ record Bucket(Value key, long count) {
 
   /** Writes the {@code buckets} field. */
   static void writeAll(
-      JsonGenerator json, List<Bucket> buckets, Mapping.Type type, DateFormat dates)
+      JsonGenerator json,
+      List<Bucket> buckets,
+      LongFunction<Value> keyOfRank,
+      Mapping.Type type,
+      DateFormat dates)
       throws IOException {
     json.writeArrayFieldStart("buckets");
     for (Bucket bucket : buckets) {
       json.writeStartObject();
-      if (bucket.key instanceof Value.Numeric(long number)) {
+      Value key = keyOfRank.apply(bucket.rank);
+      if (key instanceof Value.Numeric(long number)) {
         if (type == Mapping.Type.DATE) {
           json.writeStringField("key_as_string", dates.print(number));
         }
         json.writeFieldName("key");
         Sorting.writeNumber(json, type, number);
       } else {
-        json.writeStringField("key", ((Value.Text) bucket.key).value());
+        json.writeStringField("key", ((Value.Text) key).value());
       }
       json.writeNumberField("doc_count", bucket.count);
       json.writeEndObject();

@@ -6,18 +6,19 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.Period;
 import java.time.ZoneOffset;
+import java.util.Arrays;
 import java.util.Comparator;
-import java.util.LongSummaryStatistics;
-import java.util.Map;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.input.Options;
 import quillstone.http.query.DateFormat;
 import quillstone.http.server.ApiException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Facet;
+import quillstone.model.search.FacetCounts;
 import quillstone.model.search.Value;
 
 /** {@code date_histogram}, in UTC. */
@@ -47,21 +48,26 @@ record DateHistogram(
   }
 
   @Override
-  public long shown(Map<Value, Long> counts) {
+  public long shown(FacetCounts counts) {
     return minCount > 0
-        ? counts.values().stream().filter(count -> count >= minCount).count()
+        ? Arrays.stream(counts.counts()).filter(count -> count >= minCount).count()
         : starts(counts).limit(MAX_BUCKETS + 1).count();
   }
 
   @Override
-  public void write(JsonGenerator json, Map<Value, Long> counts) throws IOException {
-    Stream<Bucket> buckets =
-        minCount > 0
-            ? Bucket.atLeast(minCount, counts)
-            : starts(counts)
-                .mapToObj(Value.Numeric::new)
-                .map(start -> new Bucket(start, counts.getOrDefault(start, 0L)));
-    Bucket.writeAll(json, buckets.sorted(order).toList(), Mapping.Type.DATE, dates);
+  public void write(JsonGenerator json, FacetCounts counts) throws IOException {
+    long[] filled = IntStream.range(0, counts.size()).mapToLong(i -> start(counts, i)).toArray();
+    List<Bucket> buckets =
+        (minCount > 0 ? Arrays.stream(filled) : starts(counts))
+            .mapToObj(
+                start -> {
+                  int found = Arrays.binarySearch(filled, start);
+                  return new Bucket(start, found < 0 ? 0 : counts.count(found));
+                })
+            .filter(bucket -> bucket.count() >= minCount)
+            .sorted(order)
+            .toList();
+    Bucket.writeAll(json, buckets, Value.Numeric::new, Mapping.Type.DATE, dates);
   }
 
   private static Facet facetOf(String field, Options options) {
@@ -91,12 +97,16 @@ record DateHistogram(
   }
 
   /** The start of every bucket from the first that has a match to the last. */
-  private LongStream starts(Map<Value, Long> counts) {
-    LongSummaryStatistics keys =
-        counts.keySet().stream()
-            .mapToLong(key -> ((Value.Numeric) key).value())
-            .summaryStatistics();
-    return LongStream.iterate(keys.getMin(), start -> start <= keys.getMax(), this::next);
+  private LongStream starts(FacetCounts counts) {
+    if (counts.size() == 0) {
+      return LongStream.empty();
+    }
+    long last = start(counts, counts.size() - 1);
+    return LongStream.iterate(start(counts, 0), start -> start <= last, this::next);
+  }
+
+  private static long start(FacetCounts counts, int bucket) {
+    return ((Value.Numeric) counts.key(bucket)).value();
   }
 
   private long next(long startMillis) {

@@ -7,14 +7,13 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.server.ApiException;
 import quillstone.http.server.Response;
 import quillstone.model.search.Answer;
+import quillstone.model.search.FacetCounts;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Hit;
-import quillstone.model.search.Value;
 
 /** Writes what a search found, in OpenSearch's form. */
 record SearchResult(String index, SearchRequest request, Answer.Found found, long arrivalNanos) {
@@ -30,19 +29,19 @@ record SearchResult(String index, SearchRequest request, Answer.Found found, lon
 
   /** Throws if the aggregations have too many buckets. */
   Result toResult() {
-    var counts = new ArrayList<Map<Value, Long>>();
-    Iterator<Map<Value, Long>> facets = found.ranked().facets().iterator();
+    var counts = new ArrayList<FacetCounts>();
+    Iterator<FacetCounts> facets = found.ranked().facets().iterator();
     long bytes = 0;
     long buckets = 0;
     for (Aggregation aggregation : request.aggregations()) {
-      counts.add(aggregation.facet().isPresent() ? facets.next() : Map.of());
+      counts.add(aggregation.facet().isPresent() ? facets.next() : FacetCounts.EMPTY);
       long shown = aggregation.shown(counts.getLast());
       buckets += shown;
       if (buckets > Aggregation.MAX_BUCKETS) {
         throw tooManyBuckets(aggregation);
       }
       // Buckets that are only passed over take time too, which the size stands for.
-      bytes += BUCKET_BYTES * Math.max(shown, counts.getLast().size());
+      bytes += BUCKET_BYTES * shown + counts.getLast().size();
     }
     String cursor = ScoreCursor.write(request.search(), found.statistics());
     for (Hit hit : page()) {
@@ -69,7 +68,7 @@ record SearchResult(String index, SearchRequest request, Answer.Found found, lon
     return hits.subList(Math.min(request.from(), hits.size()), hits.size());
   }
 
-  private void write(JsonGenerator json, List<Map<Value, Long>> counts, @Nullable String cursor)
+  private void write(JsonGenerator json, List<FacetCounts> counts, @Nullable String cursor)
       throws IOException {
     CoverageFields.write(json, found.coverage());
     json.writeObjectFieldStart("hits");
@@ -134,8 +133,7 @@ record SearchResult(String index, SearchRequest request, Answer.Found found, lon
     json.writeEndObject();
   }
 
-  private void writeAggregations(JsonGenerator json, List<Map<Value, Long>> counts)
-      throws IOException {
+  private void writeAggregations(JsonGenerator json, List<FacetCounts> counts) throws IOException {
     json.writeObjectFieldStart("aggregations");
     for (int i = 0; i < counts.size(); i++) {
       Aggregation aggregation = request.aggregations().get(i);

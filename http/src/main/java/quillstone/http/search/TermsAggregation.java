@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +11,7 @@ import quillstone.http.input.Options;
 import quillstone.http.query.DateFormat;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Facet;
-import quillstone.model.search.Value;
+import quillstone.model.search.FacetCounts;
 
 /** {@code terms}. Its counts are exact. */
 record TermsAggregation(
@@ -49,15 +48,19 @@ record TermsAggregation(
   }
 
   @Override
-  public long shown(Map<Value, Long> counts) {
+  public long shown(FacetCounts counts) {
     return Math.min(size, counts.size());
   }
 
   @Override
-  public void write(JsonGenerator json, Map<Value, Long> counts) throws IOException {
+  public void write(JsonGenerator json, FacetCounts counts) throws IOException {
     var best = new PriorityQueue<Bucket>(order.reversed());
     long others = 0;
-    for (Bucket bucket : Bucket.atLeast(minCount, counts).toList()) {
+    for (int i = 0; i < counts.size(); i++) {
+      var bucket = new Bucket(i, counts.count(i));
+      if (bucket.count() < minCount) {
+        continue;
+      }
       if (best.size() == size && order.compare(bucket, best.element()) > 0) {
         others += bucket.count();
       } else {
@@ -67,6 +70,7 @@ record TermsAggregation(
     }
     json.writeNumberField("doc_count_error_upper_bound", 0);
     json.writeNumberField("sum_other_doc_count", others);
-    Bucket.writeAll(json, best.stream().sorted(order).toList(), type, dates);
+    Bucket.writeAll(
+        json, best.stream().sorted(order).toList(), rank -> counts.key((int) rank), type, dates);
   }
 }

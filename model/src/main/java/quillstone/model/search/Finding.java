@@ -2,9 +2,7 @@ package quillstone.model.search;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import quillstone.model.wire.Tag;
 
 /** What a task found in some set of shards. */
@@ -12,10 +10,13 @@ public sealed interface Finding {
   /** The most text in one finding, well within what the network carries. */
   long MAX_TEXT_BYTES = 100 << 20;
 
+  /** The most that the counts of a search's facets may take: about half a million names. */
+  long MAX_FACET_BYTES = 16 << 20;
+
   /** The heap that any search may hold. What it needs beyond that, it shares with the others. */
   long SMALL_BYTES = 64 << 10;
 
-  /** About the heap of one hit without its text, or of one bucket. */
+  /** About the heap of one hit without its text. */
   long ITEM_BYTES = 150;
 
   /**
@@ -25,7 +26,7 @@ public sealed interface Finding {
    * @param facets for each facet of the search, the count of every bucket that has a match
    */
   @Tag(1)
-  record Ranked(List<Hit> hits, long total, boolean totalExact, List<Map<Value, Long>> facets)
+  record Ranked(List<Hit> hits, long total, boolean totalExact, List<FacetCounts> facets)
       implements Finding {
     public Ranked withHits(List<Hit> others) {
       return new Ranked(others, total, totalExact, facets);
@@ -42,25 +43,30 @@ public sealed interface Finding {
 
     @Override
     public long heapBytes() {
-      long items = hits.size();
-      for (Map<Value, Long> buckets : facets) {
-        items += buckets.size();
-      }
-      return items * ITEM_BYTES + textBytes();
+      return hits.size() * ITEM_BYTES + textBytes() + bytesOf(facets);
     }
 
-    private Ranked plus(Ranked other, Search search) {
-      var allFacets = new ArrayList<Map<Value, Long>>(facets.size());
+    private Finding plus(Ranked other, Search search) {
+      var allFacets = new ArrayList<FacetCounts>(facets.size());
       for (int i = 0; i < facets.size(); i++) {
-        var counts = new LinkedHashMap<>(facets.get(i));
-        other.facets.get(i).forEach((bucket, count) -> counts.merge(bucket, count, Long::sum));
-        allFacets.add(counts);
+        allFacets.add(facets.get(i).plus(other.facets.get(i)));
+      }
+      if (bytesOf(allFacets) > MAX_FACET_BYTES) {
+        return Rejected.TOO_MANY_VALUES;
       }
       return new Ranked(
           best(hits, other.hits, new HitOrder(search.sort()), search.limit()),
           total + other.total,
           totalExact && other.totalExact,
           allFacets);
+    }
+
+    private static long bytesOf(List<FacetCounts> facets) {
+      long bytes = 0;
+      for (FacetCounts counts : facets) {
+        bytes += counts.heapBytes();
+      }
+      return bytes;
     }
 
     private static List<Hit> best(List<Hit> a, List<Hit> b, Comparator<Hit> order, int limit) {
@@ -97,6 +103,12 @@ public sealed interface Finding {
         new Rejected(
             "the hits carry more than %d MiB of text: lower size, or ask for less of _source"
                 .formatted(MAX_TEXT_BYTES >> 20));
+
+    public static final Rejected TOO_MANY_VALUES =
+        new Rejected(
+            ("the matches have more than %d MiB of different values to count:"
+                    + " narrow the query, use a longer interval, or ask for fewer aggregations")
+                .formatted(MAX_FACET_BYTES >> 20));
   }
 
   /** About how much of the documents' text it carries. */
@@ -117,7 +129,7 @@ public sealed interface Finding {
               List.of(),
               0,
               true,
-              rank.search().facets().stream().map(_ -> Map.<Value, Long>of()).toList());
+              rank.search().facets().stream().map(_ -> FacetCounts.EMPTY).toList());
       case Task.Measure _ -> new Measured(Statistics.NONE);
     };
   }

@@ -7,22 +7,22 @@ import java.time.ZoneOffset;
 import java.time.temporal.IsoFields;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import quillstone.model.search.Facet;
+import quillstone.model.search.FacetCounts;
 import quillstone.model.search.Value;
 
 /** Counts documents for a facet. */
 final class Buckets {
   private Buckets() {}
 
-  static Map<Value, Long> count(Facet facet, List<ParsedDocument> matches) {
+  static FacetCounts count(Facet facet, List<ParsedDocument> matches) {
     var counts = new LinkedHashMap<Value, Long>();
     for (ParsedDocument document : matches) {
       of(facet, document).distinct().forEach(bucket -> counts.merge(bucket, 1L, Long::sum));
     }
-    return counts;
+    return FacetCounts.of(counts);
   }
 
   private static Stream<Value> of(Facet facet, ParsedDocument document) {

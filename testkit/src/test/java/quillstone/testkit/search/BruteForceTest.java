@@ -20,6 +20,7 @@ import quillstone.model.document.Key;
 import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
 import quillstone.model.search.Facet;
+import quillstone.model.search.FacetCounts;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Hit;
@@ -106,6 +107,7 @@ class BruteForceTest {
     var search = new Search(ALL, 0, List.of(), null, 0, facets, Fetch.NOTHING);
 
     assertThat(bruteForce.search(search, FILINGS).facets())
+        .map(FacetCounts::toMap)
         .containsExactly(
             Map.of(day("2024-01-01"), 1L, day("2024-04-01"), 1L),
             Map.of(day("2024-01-29"), 1L, day("2024-02-26"), 1L, day("2024-04-01"), 1L));

@@ -1,0 +1,170 @@
+package quillstone.engine;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.engine.TestIndex.ROOMY;
+import static quillstone.engine.TestIndex.await;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Change;
+import quillstone.model.runtime.DiskGate;
+import quillstone.model.search.Facet;
+import quillstone.model.search.Fetch;
+import quillstone.model.search.Finding;
+import quillstone.model.search.Query;
+import quillstone.model.search.Search;
+import quillstone.model.search.Statistics;
+import quillstone.model.search.Task;
+import quillstone.model.search.Value;
+
+class SearchLimitsTest {
+  private static final Task ALL = top(new Query.MatchAll());
+
+  @TempDir Path folder;
+  private final Changes changes = new Changes(2);
+  private TestIndex index;
+
+  @BeforeEach
+  void open() throws IOException {
+    index = new TestIndex(folder, changes.archive, TestIndex.settings(1, ROOMY), DiskGate.OPEN);
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    index.close();
+  }
+
+  @Test
+  void aPatternMayFitAnyNumberOfTerms() {
+    index.apply(List.of(changes.put("d", numbered(20_000, "w%d", " ")), changes.put("e", "x")));
+
+    assertThat(index.ids(new Query.Wildcard("body", "w*"))).containsExactly("d");
+  }
+
+  @Test
+  void aPatternThatIsTooComplexIsRejected() {
+    assertThat(index.run(top(new Query.Wildcard("body", "*a" + "?".repeat(40))), index.all))
+        .isEqualTo(new Finding.Rejected("a wildcard pattern is too complex"));
+  }
+
+  @ParameterizedTest(name = "written: {0}")
+  @ValueSource(booleans = {false, true})
+  void aFacetCountsMoreValuesThanMayBeShown(boolean written) {
+    putKinds("d", numbered(70_000, "\"%d\"", ","));
+    putKinds("e", "\"69999\"");
+    if (written) {
+      index.checkpoint();
+    }
+
+    var found = (Finding.Ranked) index.run(countKinds(), index.all);
+
+    assertThat(found.facets().getFirst().toMap())
+        .hasSize(70_000)
+        .containsEntry(new Value.Text("0"), 1L)
+        .containsEntry(new Value.Text("69999"), 2L);
+  }
+
+  @ParameterizedTest(name = "written: {0}")
+  @ValueSource(booleans = {false, true})
+  void aFacetWhoseValuesWouldFillTheHeapIsRejected(boolean written) {
+    putKinds("d", numbered(600, "\"%d" + "x".repeat(30_000) + "\"", ","));
+    if (written) {
+      index.checkpoint();
+    }
+
+    assertThat(index.run(countKinds(), index.all)).isEqualTo(Finding.Rejected.TOO_MANY_VALUES);
+  }
+
+  @Test
+  void aSearchStopsFetchingOnceItsHitsCarryTooMuchText() {
+    String source = "{\"unindexed\":\"" + "x".repeat(26 << 20) + "\"}";
+    IntStream.range(0, 4).forEach(i -> index.apply(List.of(changes.putJson("d" + i, source))));
+
+    assertThat(index.run(ALL, index.all)).isEqualTo(Finding.Rejected.TOO_MUCH_TEXT);
+    assertThat(index.search(Search.top(new Query.MatchAll(), 1, Fetch.SOURCE)).hits()).hasSize(1);
+  }
+
+  @Test
+  void aSnippetThatItsTagsWouldMakeTooLongIsNotBuilt() {
+    index.apply(List.of(changes.put("d", "q ".repeat(300_000))));
+    var whole = new Fetch.Highlight("body", 100, 0, "<".repeat(200), ">".repeat(200), false);
+    var fetch = new Fetch(false, List.of(), List.of(), List.of(whole));
+    var task = new Task.Rank(Search.top(new Query.Term("body", "q"), 1, fetch), Statistics.NONE, 0);
+
+    assertThat(index.run(task, index.all)).isEqualTo(Finding.Rejected.TOO_MUCH_TEXT);
+  }
+
+  @Test
+  void aReadStopsAtTheBodyThatMakesEnough() {
+    List<Change> puts = changes.puts(5, "x".repeat(100));
+    index.apply(puts);
+
+    assertThat(await(index.store().read(puts.stream().map(Change::key).toList(), 150)))
+        .extracting(Change::key)
+        .containsExactly(puts.get(0).key(), puts.get(1).key());
+  }
+
+  @Test
+  void aShardThatIsNotHeldIsDeclinedAndTheRestAnswer() {
+    index.apply(changes.puts(20, "sealed"));
+    await(index.store().drop(ShardSet.of(0)));
+    TestJob job = index.start(ALL, index.all);
+
+    assertThat(((Finding.Ranked) await(job.finding)).hits())
+        .isNotEmpty()
+        .allMatch(hit -> hit.shard() == 1);
+    assertThat(job.declined()).isEqualTo(ShardSet.of(0));
+  }
+
+  @Test
+  void aQueuedSearchAnswersFromWhatTheShardHeldWhenItWasAsked() {
+    index.apply(changes.puts(20, "sealed"));
+    index.checkpoint();
+    var mayGoOn = new CompletableFuture<Boolean>();
+    var blocker =
+        new TestJob(ALL, index.all) {
+          @Override
+          public boolean abandoned() {
+            return mayGoOn.join();
+          }
+        };
+    index.node.searcher().search(List.of(blocker));
+    TestJob queued = index.start(ALL, index.all);
+
+    await(index.store().drop(index.all));
+    await(index.store().create(index.all));
+    mayGoOn.complete(true);
+
+    assertThat(((Finding.Ranked) await(queued.finding)).hits()).hasSize(20);
+    assertThat(blocker.declined()).as("abandoned").isEqualTo(index.all);
+  }
+
+  private void putKinds(String id, String values) {
+    index.apply(List.of(changes.putJson(id, "{\"kind\": [" + values + "]}")));
+  }
+
+  private static Task countKinds() {
+    List<Facet> facets = List.of(new Facet.ByValue("kind"));
+    var search = new Search(new Query.MatchAll(), 0, List.of(), null, 0, facets, Fetch.NOTHING);
+    return new Task.Rank(search, Statistics.NONE, 0);
+  }
+
+  private static Task top(Query query) {
+    return new Task.Rank(Search.top(query, 20, Fetch.SOURCE), Statistics.NONE, 0);
+  }
+
+  private static String numbered(int count, String format, String separator) {
+    return IntStream.range(0, count).mapToObj(format::formatted).collect(joining(separator));
+  }
+}
