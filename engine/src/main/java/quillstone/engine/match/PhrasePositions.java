@@ -78,6 +78,9 @@ final class PhrasePositions {
 
   private static final int TOUCHED_DOCS = 64;
 
+  /** To learn only whether a phrase occurs, so many places are tried, and then this times more. */
+  private static final int FIRST_STARTS = 3;
+
   private final Word[] words;
   private final Word[] rarestFirst;
   private final boolean hasRepeats;
@@ -113,7 +116,8 @@ final class PhrasePositions {
         touch(batch, p, Math.min(present, p + TOUCHED_DOCS));
       }
       int doc = batch.docs[batch.indexes[p]];
-      float frequency = slop == 0 ? exactFrequency(doc) : sloppyFrequency(doc, bm25 == null);
+      float frequency =
+          slop == 0 ? exactFrequency(doc, bm25 == null) : sloppyFrequency(doc, bm25 == null);
       if (frequency > 0) {
         batch.scores[batch.indexes[p]] = bm25 == null ? 0 : bm25.scoreDoc(doc, frequency);
       }
@@ -133,16 +137,24 @@ final class PhrasePositions {
 
   /** How often the exact phrase occurs in a document that has all its words. */
   int exactFrequency(int doc) {
+    return exactFrequency(doc, false);
+  }
+
+  private int exactFrequency(int doc, boolean anyWillDo) {
     Word lead = rarestFirst[0];
     lead.open(doc);
-    int count = lead.frequency;
-    starts = ArrayUtil.growNoCopy(starts, count);
-    for (int i = 0; i < count; i++) {
-      starts[i] = lead.positions.at(i) - lead.offset;
-    }
-    for (int next = 1; next < rarestFirst.length && count > 0; next++) {
-      rarestFirst[next].open(doc);
-      count = rarestFirst[next].retainOwn(starts, count);
+    int count = 0;
+    for (int from = 0, to; from < lead.frequency && count == 0; from = to) {
+      to = anyWillDo ? Math.min(lead.frequency, FIRST_STARTS * (from + 1)) : lead.frequency;
+      count = to - from;
+      starts = ArrayUtil.growNoCopy(starts, count);
+      for (int i = 0; i < count; i++) {
+        starts[i] = lead.positions.at(from + i) - lead.offset;
+      }
+      for (int next = 1; next < rarestFirst.length && count > 0; next++) {
+        rarestFirst[next].open(doc);
+        count = rarestFirst[next].retainOwn(starts, count);
+      }
     }
     return count;
   }

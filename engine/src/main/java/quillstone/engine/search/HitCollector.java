@@ -13,16 +13,11 @@ interface HitCollector {
   /** The windows that follow are this segment's. */
   default void startSegment(Segment segment) {}
 
-  /** Moves the search to a window of a length that suits the collector. False if none is left. */
-  default boolean nextWindow(SegmentSearch search) {
-    return search.nextWindow();
-  }
-
   /** Takes the hits of a window that holds exactly its matches, and leaves the window undefined. */
   void collectMatches(SegmentSearch search);
 
-  /** Takes the hits of the next window, and passes over all else. False if none can be left. */
-  boolean collectNextWindow(SegmentSearch search);
+  /** The same for a window that holds all its live documents. It passes over all but the hits. */
+  void collectAmong(SegmentSearch search);
 
   /** The best first. */
   List<Candidate> hits();

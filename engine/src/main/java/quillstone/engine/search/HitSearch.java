@@ -37,6 +37,7 @@ final class HitSearch implements SteppedTask {
   private final HitCollector collector;
   private final @Nullable FacetCounter facets;
   private final List<Hit> hits = new ArrayList<>();
+  private final WindowSizer windows;
   private final boolean hasFloor;
 
   private int nextView;
@@ -62,6 +63,7 @@ final class HitSearch implements SteppedTask {
     this.abandoned = abandoned;
     mapping = context.archive().mapping();
     search = task.search();
+    windows = new WindowSizer(search);
     hasFloor = task.floor().score() > 0 || task.floor().lastId() != null;
     memory.add(search.limit() * Finding.ITEM_BYTES);
     plan =
@@ -109,13 +111,20 @@ final class HitSearch implements SteppedTask {
   }
 
   private boolean searchNextWindow(SegmentSearch segment) {
-    if (facets == null && (search.countUpTo() == 0 || total > search.countUpTo())) {
-      countedAll = false;
-      return collector.collectNextWindow(segment);
-    }
-    if (!collector.nextWindow(segment)) {
+    if (!segment.nextWindow(windows.start())) {
       return false;
     }
+    if (facets == null && (search.countUpTo() == 0 || total > search.countUpTo())) {
+      countedAll = false;
+      collector.collectAmong(segment);
+    } else {
+      countAndCollect(segment);
+    }
+    windows.end();
+    return true;
+  }
+
+  private void countAndCollect(SegmentSearch segment) {
     DocWindow matches = segment.retainMatches();
     int count = matches.count();
     if (count > 0) {
@@ -125,7 +134,6 @@ final class HitSearch implements SteppedTask {
       }
       collector.collectMatches(segment);
     }
-    return true;
   }
 
   /** Unpacking a long filing takes milliseconds, and a title no time. False once all are done. */

@@ -14,8 +14,8 @@ record ScoreCollector(TopScores top) implements HitCollector {
   }
 
   @Override
-  public boolean collectNextWindow(SegmentSearch search) {
-    return search.rankNextWindow(top);
+  public void collectAmong(SegmentSearch search) {
+    search.rankWindow(top);
   }
 
   @Override

@@ -20,11 +20,6 @@ import quillstone.model.search.Value;
 
 /** The best hits in {@link HitOrder} of a search that names a sort. Its limit is positive. */
 final class SortCollector implements HitCollector {
-  /** Nothing is pruned until there are enough hits, so windows start short and then grow. */
-  private static final int FIRST_WINDOW_DOCS = 1024;
-
-  private static final int WINDOW_GROWTH = 4;
-
   private final Mapping mapping;
   private final List<SortKey> sort;
   private final SortKey firstKey;
@@ -36,7 +31,6 @@ final class SortCollector implements HitCollector {
   private final PriorityQueue<Candidate> worstFirst;
   private final SortColumn[] columns;
   private @Nullable Segment segment;
-  private int windowDocs = FIRST_WINDOW_DOCS;
 
   /** What a match must beat: null until there are enough. */
   private @Nullable Candidate last;
@@ -67,27 +61,16 @@ final class SortCollector implements HitCollector {
   }
 
   @Override
-  public boolean nextWindow(SegmentSearch search) {
-    int docs = windowDocs;
-    windowDocs = Math.min(DocWindow.MAX_DOCS, WINDOW_GROWTH * docs);
-    return search.nextWindow(docs);
-  }
-
-  @Override
   public void collectMatches(SegmentSearch search) {
     narrow(search);
     offerAll(search);
   }
 
   @Override
-  public boolean collectNextWindow(SegmentSearch search) {
-    if (!nextWindow(search)) {
-      return false;
-    }
+  public void collectAmong(SegmentSearch search) {
     narrow(search);
     search.retainMatches();
     offerAll(search);
-    return true;
   }
 
   @Override
