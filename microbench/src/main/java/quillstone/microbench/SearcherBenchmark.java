@@ -109,7 +109,8 @@ public final class SearcherBenchmark implements Callable<Integer> {
     var store = StoreSettings.forMachine(machine.availableProcessors(), machine.maxMemory());
     var settings = new IndexSettings(1, 1, store);
     try (var index =
-        NodeIndex.open(kept, workload.archive(), DiskGate.OPEN, settings, new SimpleMeterRegistry())) {
+        NodeIndex.open(
+            kept, workload.archive(), DiskGate.OPEN, settings, new SimpleMeterRegistry())) {
       load(index, workload);
       var mix = new QueryMix(mixKind, corpus, size, 1, Share.ALL, List.of());
       for (int i = 0; i < 2 * queries; i++) {
@@ -128,7 +129,11 @@ public final class SearcherBenchmark implements Callable<Integer> {
     if (index.store().shards().isEmpty()) {
       index.store().create(ShardSet.range(0, shards)).join();
       for (int from = 0; from < workload.documents(); from += BATCH) {
-        put(index, workload, IntStream.range(from, Math.min(workload.documents(), from + BATCH)), 1);
+        put(
+            index,
+            workload,
+            IntStream.range(from, Math.min(workload.documents(), from + BATCH)),
+            1);
       }
       index.store().checkpoint().join();
       index.tidy().join();
@@ -153,7 +158,11 @@ public final class SearcherBenchmark implements Callable<Integer> {
     List<Hit> hits = ((Finding.Ranked) time("titles", searcher, top, all)).hits();
     var page = new Task.Rank(page(query, List.of()), statistics, 0);
     time("page", searcher, page, all);
-    time("page, newest first", searcher, new Task.Rank(page(query, NEWEST_FIRST), statistics, 0), all);
+    time(
+        "page, newest first",
+        searcher,
+        new Task.Rank(page(query, NEWEST_FIRST), statistics, 0),
+        all);
     time("survey of a few shards", searcher, survey, few);
     time("titles of a few shards", searcher, top, few);
     time("page of a few shards", searcher, page, few);
@@ -183,6 +192,10 @@ public final class SearcherBenchmark implements Callable<Integer> {
     var timings = new Timings(name, each.stream().mapToDouble(Double::doubleValue).toArray());
     out.printf(
         "%-24s %8.0f %8.0f %8.0f %8.0f%n",
-        name, timings.mean(), timings.quantile(0.5), timings.quantile(0.99), timings.quantile(0.999));
+        name,
+        timings.mean(),
+        timings.quantile(0.5),
+        timings.quantile(0.99),
+        timings.quantile(0.999));
   }
 }
