@@ -24,9 +24,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has Linux run the loops and sockets before the threads that compute for long stretches. On a busy
- * node of few cores a deadline would otherwise wait behind searches, folds and the compiler. It
- * goes by the threads' names, since some are the JVM's own, and Java's priorities do nothing.
+ * Has Linux run the loops, sockets and searches before the threads that compute for long stretches.
+ * On a busy node of few cores a deadline would otherwise wait behind a load, merges and the
+ * compiler. It goes by the threads' names, since some are the JVM's own, and Java's priorities do
+ * nothing.
  */
 @SuppressWarnings("restricted") // Only to call getpriority, setpriority and sched_setattr.
 final class Priorities {
@@ -34,8 +35,8 @@ final class Priorities {
   private static final Path THREADS = Path.of("/proc/self/task");
   private static final int BY_ID = 0;
 
-  /** Work that a request waits for gets a third of a loop's share. */
-  private static final Pattern WORK = Pattern.compile("index-(search|apply)|http-bulk|C2 Compiler");
+  /** Work that a put waits for gets a third of a loop's share. */
+  private static final Pattern WORK = Pattern.compile("index-apply|http-bulk|C2 Compiler");
 
   private static final int WORK_NICENESS = 5;
 
@@ -46,11 +47,11 @@ final class Priorities {
 
   /**
    * Shares decide only the long run. A thread that wakes still waits out the running one's turn, up
-   * to 4 ms at each hop, unless its own turns are shorter. Linux heeds this from 6.12 on.
+   * to 4 ms at each hop, unless its own turns are shorter. Linux heeds this from 6.12 on. Upkeep
+   * has short turns too: at its priority a long one earns a long wait, and a collection waits with
+   * it.
    */
   private static final long SHORT_TURN_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
-
-  private static final Pattern LONG_TURNS = Pattern.compile("C[12] Compiler|G1 Conc|" + UPKEEP);
 
   /** Few C libraries have a function for it. */
   private static final @Nullable Long SCHED_SETATTR =
@@ -111,11 +112,11 @@ final class Priorities {
     if (niceness > 0) {
       var _ = (int) set.invokeExact(BY_ID, id, nice);
     }
-    setTurn(id, nice, LONG_TURNS.matcher(name).lookingAt() ? 0 : SHORT_TURN_NANOS);
+    setTurn(id, nice, SHORT_TURN_NANOS);
     return true;
   }
 
-  /** A turn of 0 is the system's usual one. A new thread starts with its parent's. */
+  /** A new thread starts with its parent's. */
   private void setTurn(int id, int nice, long turnNanos) throws Throwable {
     if (SCHED_SETATTR == null) {
       return;

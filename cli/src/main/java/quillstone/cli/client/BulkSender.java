@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +31,10 @@ public final class BulkSender implements AutoCloseable {
   private static final int BULK_CHARS = 2 << 20;
 
   private static final int TAKEN_DOWN = 410;
+
+  /** A node that is full of other bulks leaves this one unread, and its timeout has not begun. */
+  private static final Duration LONGEST_WAIT = Duration.ofMinutes(5);
+
   private static final Executor OWN_THREAD = Thread::startVirtualThread;
 
   private record Item(String lines, String place) {}
@@ -119,7 +124,9 @@ public final class BulkSender implements AutoCloseable {
     byte[] body = items.stream().map(Item::lines).collect(joining()).getBytes(UTF_8);
     Response response =
         client
-            .send(Request.write("POST", client.collectionPath() + "/_bulk?timeout=20s", body))
+            .send(
+                Request.write("POST", client.collectionPath() + "/_bulk?timeout=20s", body)
+                    .withTimeout(LONGEST_WAIT))
             .join();
     if (Patience.isPassing(response.status())) {
       return items;
