@@ -49,3 +49,10 @@ The rest was want of processor time: priorities cannot help while a low-priority
 
 - We read the first trial on each fresh virtual machine as a result. Whatever its settings, threads took 200 to 500 ms to reach a safepoint, and a few percent of removals were late. Later trials on the same machine took under 100 ms. We take the cause to be memory that the host had not yet backed. Those trials are left out above, and the published figures touch the machine's memory first.
 - We thought that the index already counted by analyzed size. For tables of numbers it counted a fraction of what folding and packing then took. With 2 GB, 1.2 GB was live and each node had full collections, some two in a row. Charging for terms beyond what prose has brought that to 0.7 GB and none.
+
+## The result is a miss
+
+The trials above were of the index and the query path of `b975c48`. Both were replaced before the [comparison of three runs](../docs/performance-loads.md), in which 96 to 100% of removals and 94 to 100% of searches were in time.
+Removals and searches have the same tail, of 300 to 600 ms, with few marks or proofs by a peer, which points to whole nodes stalling and not to a queue.
+Collections took 3 to 9 s of each run over the three nodes, against 1 to 3 s in the last trials, and the machine's host was busier. We have not told those two apart.
+The next things to try are less garbage that survives in the new store, and the 64 KiB window while searches come.
