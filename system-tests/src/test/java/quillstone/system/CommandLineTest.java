@@ -377,6 +377,21 @@ class CommandLineTest {
         .isNotZero();
   }
 
+  @Test
+  void searchHonoursAFieldsNameOrRefusesIt() {
+    api.post("/archive/_doc/f1?timeout=30s", "{\"title\":\"Serval\",\"kind\":\"Sealed\"}");
+    api.post(
+        "/archive/_doc/f2?timeout=30s", "{\"body\":\"Serval: 9/11 at 10:30\",\"sealed\":true}");
+
+    assertThat(found("serval", "-kind:Sealed")).containsExactly("f2");
+    assertThat(found("title:serval")).containsExactly("f1");
+    assertThat(found("Serval:", "9/11", "10:30")).containsExactly("f2");
+    for (String unmapped : List.of("-sealed:true", "titel:serval")) {
+      assertThat(quillstone("search", "--dir", cluster.folder(), "serval", unmapped).exitCode())
+          .isEqualTo(1);
+    }
+  }
+
   private static List<String> found(String... words) {
     var command =
         new ArrayList<Object>(

@@ -24,9 +24,14 @@ import quillstone.cli.text.Terminal;
 public final class SearchCommand implements Callable<Integer> {
   private static final int PARTIAL = 3;
 
+  private static final Pattern PHRASE = Pattern.compile("[\"“„][^\"“”]*+[\"“”]");
+
   /** A phrase, or an operator that is spelled as a word. */
-  private static final Pattern OPERATOR =
-      Pattern.compile("[\"“„][^\"“”]*+[\"“”]|(?<!\\S)(AND|OR|NOT) +");
+  private static final Pattern OPERATOR = Pattern.compile(PHRASE + "|(?<!\\S)(AND|OR|NOT) +");
+
+  /** A field's name before a value, which neither a URL nor a title with a colon has. */
+  private static final Pattern FIELD =
+      Pattern.compile("(?<![^\\s(+-])[\\p{L}_][\\p{L}\\p{N}_.-]*:[^\\s/]");
 
   /** Lets {@code -word} stand among the words. */
   static final class MinusWords implements IModelTransformer {
@@ -43,7 +48,7 @@ public final class SearchCommand implements Callable<Integer> {
       arity = "1..*",
       paramLabel = "WORDS",
       description =
-          "What every hit must have, in any field. Takes \"a phrase\", -word, prefix*, a OR b and parentheses.")
+          "What every hit must have, in any field. Takes \"a phrase\", -word, field:word, prefix*, a OR b and parentheses.")
   List<String> words = List.of();
 
   @Option(names = "--size", paramLabel = "N", description = "How many hits.")
@@ -64,9 +69,12 @@ public final class SearchCommand implements Callable<Integer> {
     if (timeout != null) {
       body.put("timeout", timeout);
     }
+    String text = text();
+    // The simple syntax forgives any punctuation, but would search for a field's name as a word.
+    boolean namesField = FIELD.matcher(PHRASE.matcher(text).replaceAll("\"\"")).find();
     body.putObject("query")
-        .putObject("simple_query_string")
-        .put("query", query())
+        .putObject(namesField ? "query_string" : "simple_query_string")
+        .put("query", namesField ? text : withOperatorsAsSigns(text))
         .put("default_operator", "and")
         .put("words_in_any_field", true);
     if (!json) {
@@ -90,14 +98,18 @@ public final class SearchCommand implements Callable<Integer> {
     return 0;
   }
 
-  private String query() {
+  private String text() {
     for (String word : words) {
       if (word.matches("--\\p{Alpha}\\S*")) {
         throw new IllegalArgumentException("there is no option " + Terminal.safe(word));
       }
     }
+    return String.join(" ", words);
+  }
+
+  private static String withOperatorsAsSigns(String text) {
     return OPERATOR
-        .matcher(String.join(" ", words))
+        .matcher(text)
         .replaceAll(
             found ->
                 switch (found.group(1)) {
