@@ -58,6 +58,8 @@ class StatusApiTest {
     client.send("GET /_cluster/health?wait_for_status=yellow", new byte[0]);
     nodes = List.of(node("n1", true, ALL), node("n2", false, ALL), node("n3", true, ALL));
     assertThat(client.read().at("/status").asText()).isEqualTo("yellow");
+    assertThat(client.call("GET /_cluster/health").at("/warnings/0").asText())
+        .isEqualTo("These nodes hold replicas, and are away: n2.");
     nodes = List.of(node("n1", true, ALL), node("n2", true, ALL), node("n3", true, ALL));
     assertThat(client.call("GET /_cluster/health").at("/status").asText()).isEqualTo("green");
   }

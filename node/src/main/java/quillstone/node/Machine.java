@@ -9,8 +9,12 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import quillstone.control.client.MemoryFile;
+import quillstone.model.cluster.HealthProblem;
 import quillstone.model.runtime.Disk;
 import quillstone.model.runtime.DiskGate;
 import quillstone.model.runtime.Loop;
@@ -33,11 +37,15 @@ import quillstone.transport.thread.ThreadLoop;
  * them.
  */
 final class Machine {
+  /** A client's write has timed out by then. */
+  private static final Duration LONGEST_WRITE = Duration.ofSeconds(2);
+
   private final PrometheusMeterRegistry metrics =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final Faults faults = new Faults();
   private final int cores = Runtime.getRuntime().availableProcessors();
 
+  private final List<FileDisk> disks = new CopyOnWriteArrayList<>();
   private final DataFolder folder;
   private final TcpNetwork tcp;
   private final Network network;
@@ -103,7 +111,19 @@ final class Machine {
   }
 
   Disk disk(Path path) throws IOException {
-    return new FileDisk(path, diskGate());
+    var disk = new FileDisk(path, diskGate());
+    disks.add(disk);
+    return disk;
+  }
+
+  /** A node whose disk is stuck still sends heartbeats, and its replicas still seem started. */
+  List<HealthProblem> diskProblems() {
+    return disks.stream().anyMatch(disk -> disk.isStuck(LONGEST_WRITE))
+        ? List.of(
+            HealthProblem.yellow(
+                "The disk of %s has not finished a write in %d s, so the node acknowledges none."
+                    .formatted(tcp.self(), LONGEST_WRITE.toSeconds())))
+        : List.of();
   }
 
   ShardSearcher withFaults(ShardSearcher searcher) {

@@ -59,6 +59,7 @@ final class Membership {
             loop, machine.network(), disk, config.self(), controllers, settings, machine.metrics());
     TcpNetwork tcp = machine.tcp();
     client.watch(loop, new AddressWatcher(tcp));
+    client.reportProblemsFrom(machine::diskProblems);
     client.reportProblemsFrom(() -> tcp.nameClashes().stream().map(HealthProblem::yellow).toList());
     var _ = tcp.expelled().thenAccept(client::stop);
     return client;

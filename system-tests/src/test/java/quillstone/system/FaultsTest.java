@@ -43,6 +43,24 @@ class FaultsTest {
   }
 
   @Test
+  void healthNamesANodeWhoseDiskIsStalled() {
+    Http stalled = cluster.http("n6");
+    assertThat(stalled.post("/_faults", "{\"kind\": \"disk_stall\", \"ms\": 600000}").status())
+        .isEqualTo(200);
+    assertThat(api.put(HIGH.getFirst(), "filing amended").status()).isEqualTo(200);
+
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .untilAsserted(
+            () ->
+                assertThat(api.get("/_cluster/health").text())
+                    .contains("\"yellow\"", "The disk of n6"));
+
+    assertThat(stalled.send("DELETE", "/_faults", "").status()).isEqualTo(200);
+    assertThat(api.get("/_cluster/health?wait_for_status=green").status()).isEqualTo(200);
+  }
+
+  @Test
   void aReplicaThirtySecondsBehindServesNothingTakenDownOrSuperseded() {
     Http laggard = cluster.http("n6");
     assertThat(laggard.post("/_faults", "{\"kind\": \"lag\", \"ms\": 600000}").status())

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.BinaryOperator;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import quillstone.http.status.ClusterStatus.Node;
 import quillstone.http.status.ClusterStatus.ReplicaState;
@@ -116,7 +117,23 @@ final class Health {
         snapshot.problems().stream()
             .sorted(HealthProblem.WORST_FIRST)
             .map(HealthProblem::description);
-    return Stream.concat(problems, snapshot.warnings().stream()).distinct().toList();
+    return Stream.of(
+            problems,
+            nodesWith(ReplicaState.UNASSIGNED, "These nodes hold replicas, and are away: "),
+            nodesWith(ReplicaState.INITIALIZING, "Replicas on these nodes are catching up: "),
+            snapshot.warnings().stream())
+        .flatMap(Function.identity())
+        .distinct()
+        .toList();
+  }
+
+  private Stream<String> nodesWith(ReplicaState state, String sentence) {
+    List<String> names =
+        snapshot.nodes().stream()
+            .filter(node -> node.assigned().stream().anyMatch(s -> node.stateOf(s) == state))
+            .map(node -> node.id().name())
+            .toList();
+    return names.isEmpty() ? Stream.of() : Stream.of(sentence + String.join(", ", names) + ".");
   }
 
   private int replicas(ReplicaState state) {

@@ -11,11 +11,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -47,6 +49,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final ExecutorService reader;
   private final Map<String, FileChannel> appending = new HashMap<>();
   private final Set<String> durablyNamed = new HashSet<>();
+  private volatile OptionalLong changeBeganNanos = OptionalLong.empty();
 
   public FileDisk(Path folder, DiskGate gate) throws IOException {
     DurableFiles.createFolders(folder);
@@ -55,6 +58,12 @@ public final class FileDisk implements Disk, AutoCloseable {
     this.gate = gate;
     this.writer = thread(folder.getFileName() + "-write");
     this.reader = thread(folder.getFileName() + "-read");
+  }
+
+  /** Whether one write or sync has been under way for longer than this. Any thread may ask. */
+  public boolean isStuck(Duration longest) {
+    OptionalLong began = changeBeganNanos;
+    return began.isPresent() && System.nanoTime() - began.getAsLong() > longest.toNanos();
   }
 
   @Override
@@ -198,8 +207,13 @@ public final class FileDisk implements Disk, AutoCloseable {
     return submit(
         writer,
         () -> {
-          gate.pass();
-          step.run();
+          changeBeganNanos = OptionalLong.of(System.nanoTime());
+          try {
+            gate.pass();
+            step.run();
+          } finally {
+            changeBeganNanos = OptionalLong.empty();
+          }
           return null;
         });
   }
