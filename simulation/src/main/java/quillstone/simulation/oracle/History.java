@@ -136,19 +136,18 @@ final class History {
   }
 
   private void refused(Attempt attempt, Outcome.Reason reason) {
+    long external = attempt.write.externalVersion();
     switch (reason) {
       case TAKEN_DOWN -> vouchFor(attempt, Version::takenDown);
-      case VERSION_CONFLICT -> vouchFor(attempt, version -> conflicts(attempt.write, version));
+      case VERSION_CONFLICT ->
+          vouchFor(
+              attempt,
+              v ->
+                  (attempt.write.restored() && external == 0)
+                      ? !v.equals(Version.NONE)
+                      : (external != 0 && v.external() >= external));
       case NO_MAJORITY, OVERLOADED, DISK_FULL, RESTORING -> {}
     }
-  }
-
-  private static boolean conflicts(Write write, Version held) {
-    long external = write.externalVersion();
-    if (write.restored() && (external == 0 || held.external() == 0)) {
-      return !held.equals(Version.NONE);
-    }
-    return external != 0 && held.external() >= external;
   }
 
   /** A 409 or a 410 tells the client that some such version exists, and so it must stay. */
