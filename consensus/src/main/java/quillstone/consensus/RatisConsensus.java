@@ -109,6 +109,11 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   }
 
   @Override
+  public byte @Nullable [] entryAt(long index) {
+    return surveyed == null ? null : surveyed.entryAt(index);
+  }
+
+  @Override
   public @Nullable NodeId leader() {
     return surveyed == null || !readmission.admitted() ? null : surveyed.leader();
   }

@@ -6,6 +6,7 @@ import java.nio.file.AccessDeniedException;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientAsynchronousProtocol;
@@ -159,6 +160,16 @@ final class Session {
         leads ? Standing.Rank.LEADER : Standing.Rank.FOLLOWER,
         Math.max(term, floorTerm),
         leads ? committed : Math.max(committed, end.index()));
+  }
+
+  /** Ask only for the last few entries, which Ratis keeps in memory. */
+  byte @Nullable [] entryAt(long index) {
+    try {
+      LogEntryProto entry = division.getRaftLog().get(index);
+      return entry == null ? null : entry.getStateMachineLogEntry().getLogData().toByteArray();
+    } catch (IOException | IllegalStateException closed) {
+      return null;
+    }
   }
 
   @Nullable NodeId leader() {

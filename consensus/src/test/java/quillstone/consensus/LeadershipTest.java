@@ -7,6 +7,7 @@ import static quillstone.consensus.LiveCluster.COORDINATOR;
 import static quillstone.consensus.LiveCluster.eventually;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -14,7 +15,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import quillstone.control.Controllers.MarksRead;
+import quillstone.control.shards.Group;
+import quillstone.control.shards.ShardCommand;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.freshness.LogPosition;
+import quillstone.model.freshness.Mark;
 import quillstone.transport.fault.Fault;
 
 class LeadershipTest {
@@ -52,6 +58,32 @@ class LeadershipTest {
         .hasCauseInstanceOf(TimeoutException.class);
     cluster.heal();
     assertThat(cluster.revisionReadBy(old)).isGreaterThanOrEqualTo(revision);
+  }
+
+  @Test
+  void marksAreReadWhileALostLeadersLastEntryIsUndecided() {
+    NodeId old = cluster.leader();
+    List<NodeId> followers = cluster.followers();
+    Group group = cluster.front().state().groups().list().getFirst();
+    var end = LogPosition.START;
+    var mark = new Mark(group.shards(), old, followers.get(0), end, followers.get(1), end);
+    var command =
+        new ShardCommand.AddMarks(List.of(new ShardCommand.MarkInView(group.view(), mark)));
+    // The followers get the entry, and their answers are lost. Nor can they elect a leader.
+    cluster.drop((from, to) -> followers.contains(from) && CONTROLLERS.contains(to));
+    long before = cluster.node(old).standing().bound();
+    var _ = cluster.front().submit(command, LiveCluster.PATIENCE_NANOS);
+    eventually(
+        "they hold it",
+        () -> followers.stream().allMatch(id -> cluster.node(id).standing().bound() > before));
+    cluster.drop(
+        (from, to) -> from.equals(old) || (CONTROLLERS.contains(from) && CONTROLLERS.contains(to)));
+
+    MarksRead read = cluster.front().readMarks(LiveCluster.PATIENCE_NANOS).join();
+
+    assertThat(read.unapplied()).containsExactly(mark);
+    assertThatThrownBy(cluster.front().read(TimeUnit.MILLISECONDS.toNanos(300))::join)
+        .hasCauseInstanceOf(TimeoutException.class);
   }
 
   @Test

@@ -133,6 +133,11 @@ public final class ControlClient implements Controllers {
   }
 
   @Override
+  public CompletableFuture<MarksRead> readMarks(long timeoutNanos) {
+    return timed(readTimes, onLoop(result -> reads.beginOfMarks(result, timeoutNanos)));
+  }
+
+  @Override
   public CompletableFuture<Receipt> submit(ShardCommand command, long timeoutNanos) {
     return order(new Command.OnShards(command), timeoutNanos);
   }

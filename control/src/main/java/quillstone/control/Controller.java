@@ -14,6 +14,7 @@ import quillstone.control.server.Attendance;
 import quillstone.control.server.Caretaker;
 import quillstone.control.server.ControllerGroup;
 import quillstone.control.server.LedgerMachine;
+import quillstone.control.server.LogTail;
 import quillstone.control.server.Proposals;
 import quillstone.control.server.Publisher;
 import quillstone.control.server.StatusReport;
@@ -42,6 +43,7 @@ public final class Controller {
   private final Attendance attendance;
   private final ControllerGroup group;
   private final Publisher publisher;
+  private final LogTail tail;
   private final Proposals proposals;
   private final Caretaker caretaker;
   private final Counter termsLed;
@@ -70,6 +72,7 @@ public final class Controller {
     group = new ControllerGroup(self, controllers, attendance, settings);
     termsLed = meters.counter("quillstone.control.terms.led");
     publisher = new Publisher(loop, replies, attendance);
+    tail = new LogTail(consensus);
     proposals = new Proposals(loop, self, consensus, settings, meters);
     caretaker = new Caretaker(loop, founding, settings, attendance, proposals::add);
   }
@@ -112,7 +115,8 @@ public final class Controller {
       case Request.Heartbeat heartbeat -> heard(from, heartbeat);
       case Request.Read read -> {
         if (isOfThisCluster(read.cluster())) {
-          publisher.answer(from, read, consensus.standing());
+          Standing standing = consensus.standing();
+          publisher.answer(from, read, standing, tail.marksBetween(publisher.position(), standing));
         }
       }
       case Request.Submit submit -> {

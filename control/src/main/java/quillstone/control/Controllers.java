@@ -1,11 +1,13 @@
 package quillstone.control;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import quillstone.control.shards.ShardCommand;
 import quillstone.control.shards.ShardOutcome;
 import quillstone.control.state.ClusterState;
 import quillstone.model.freshness.LogPosition;
+import quillstone.model.freshness.Mark;
 import quillstone.model.runtime.Loop;
 
 /**
@@ -21,6 +23,9 @@ public interface Controllers {
    */
   record Receipt(ShardOutcome outcome, ClusterState state) {}
 
+  /** A state, and further marks that may or may not take effect. */
+  record MarksRead(ClusterState state, List<Mark> unapplied) {}
+
   /** The last state that this node heard of. It may be stale, but it never goes back. */
   ClusterState state();
 
@@ -29,6 +34,14 @@ public interface Controllers {
 
   /** Gives a state that includes every command that took effect before this call. */
   CompletableFuture<ClusterState> read(long timeoutNanos);
+
+  /**
+   * Gives every mark and every change of a seat that took effect before this call. Unlike {@link
+   * #read}, it need not wait for a leader to settle the last entries of the log.
+   */
+  default CompletableFuture<MarksRead> readMarks(long timeoutNanos) {
+    return read(timeoutNanos).thenApply(state -> new MarksRead(state, List.of()));
+  }
 
   /**
    * Says where this node's durable log ends, so that an older disk can be told at its next start.

@@ -50,7 +50,7 @@ final class CoordinatorRole {
             machine.newLoop("searches"),
             network,
             () -> controllers.state().shardMap(),
-            new MarkReader(controllers, settings, metrics),
+            new MarkReader(controllers, System::nanoTime, settings, metrics),
             scatter,
             metrics);
     var listings =
@@ -58,7 +58,7 @@ final class CoordinatorRole {
             writes,
             network,
             () -> controllers.state().shardMap(),
-            new MarkReader(controllers, settings, metrics));
+            new MarkReader(controllers, System::nanoTime, settings, metrics));
     var means =
         new Registrar.Means(
             controllers, documents, () -> controllers.status(STATUS_NANOS), InstantSource.system());

@@ -23,7 +23,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param historyBytes the memory for the log's ids and versions, which peers follow
  * @param checkpointBytes the size of a log segment, at which the index is checkpointed
  * @param checkpointNanos the longest that a change stays in the log before a checkpoint begins
- * @param followNanos how often a node follows its peers' logs while writes arrive
+ * @param followNanos how often a node follows its peers' logs while many writes arrive
  * @param reportNanos how often a node reports the end of its log, if it has moved
  * @param moveBytesPerSecond the rate at which one node takes in replicas that are moving to it
  */

@@ -195,7 +195,8 @@ final class Trio {
 
   /** The shards that the node proves fresh for a query that begins now. */
   ShardSet fresh(NodeId node) {
-    Evidence evidence = world.await(new MarkReader(controllers, settings, meters()).gather());
+    Evidence evidence =
+        world.await(new MarkReader(controllers, world::nanos, settings, meters()).gather());
     var result = new CompletableFuture<ShardSet>();
     var verdict =
         new Prover.Verdict() {

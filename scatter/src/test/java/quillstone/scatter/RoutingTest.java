@@ -81,7 +81,8 @@ class RoutingTest {
   @Test
   void markedReplicasAreNotAsked() {
     List<Mark> marks = List.of(markAgainst(0), markAgainst(1));
-    cluster.evidence = () -> CompletableFuture.completedFuture(new Evidence.ByMarks(1, marks));
+    cluster.evidence =
+        () -> CompletableFuture.completedFuture(new Evidence.ByMarks(1, List.of(), marks));
 
     searchExactly(20);
 

@@ -2,14 +2,22 @@ package quillstone.control.client;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import quillstone.control.ControlSettings;
+import quillstone.control.Controllers.MarksRead;
 import quillstone.control.log.Position;
+import quillstone.control.log.Standing;
 import quillstone.control.state.ClusterState;
 import quillstone.control.wire.Reply;
 import quillstone.control.wire.Request;
+import quillstone.control.wire.UnappliedMarks;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.freshness.Mark;
 import quillstone.model.runtime.Loop;
 
 /**
@@ -19,7 +27,19 @@ import quillstone.model.runtime.Loop;
  * no more than it can answer.
  */
 public final class Reads {
-  private record Pending(long round, ReadQuorum quorum, CompletableFuture<ClusterState> result) {}
+  /** One read. It has a set for unapplied marks if those may stand in for their entries. */
+  private record Pending(
+      long round, ReadQuorum quorum, @Nullable Set<Mark> unapplied, Consumer<ClusterState> finish) {
+    void add(int controller, Reply.Reading reading) {
+      Standing standing = reading.standing();
+      UnappliedMarks tail = reading.unapplied();
+      if (unapplied != null && tail != null) {
+        unapplied.addAll(tail.marks());
+        standing = new Standing(standing.rank(), standing.term(), tail.afterIndex());
+      }
+      quorum.add(controller, standing);
+    }
+  }
 
   /** At 300 reads a second, this holds none back while a controller answers within 10 ms. */
   private static final int MAX_UNANSWERED = 3;
@@ -78,7 +98,25 @@ public final class Reads {
   }
 
   public void begin(CompletableFuture<ClusterState> result, long timeoutNanos) {
-    var read = new Pending(queueRound(), new ReadQuorum(link.controllers().size()), result);
+    begin(null, result::complete, result, timeoutNanos);
+  }
+
+  public void beginOfMarks(CompletableFuture<MarksRead> result, long timeoutNanos) {
+    var unapplied = new LinkedHashSet<Mark>();
+    begin(
+        unapplied,
+        state -> result.complete(new MarksRead(state, List.copyOf(unapplied))),
+        result,
+        timeoutNanos);
+  }
+
+  private void begin(
+      @Nullable Set<Mark> unapplied,
+      Consumer<ClusterState> finish,
+      CompletableFuture<?> result,
+      long timeoutNanos) {
+    var read =
+        new Pending(queueRound(), new ReadQuorum(link.controllers().size()), unapplied, finish);
     pending.add(read);
     link.expire(result, timeoutNanos, () -> pending.remove(read));
   }
@@ -101,7 +139,7 @@ public final class Reads {
     }
     for (Pending read : pending) {
       if (read.round <= reading.round()) {
-        read.quorum.add(controller, reading.standing());
+        read.add(controller, reading);
       }
     }
   }
@@ -116,7 +154,7 @@ public final class Reads {
     if (!reached.isEmpty()) {
       backoff.answered();
     }
-    reached.forEach(read -> read.result.complete(copy.state()));
+    reached.forEach(read -> read.finish.accept(copy.state()));
   }
 
   private long queueRound() {

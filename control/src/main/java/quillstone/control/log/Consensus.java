@@ -26,6 +26,11 @@ public interface Consensus {
 
   Standing standing();
 
+  /** The entry that the log holds there, committed or not, or null if that is not at hand. */
+  default byte @Nullable [] entryAt(long index) {
+    return null;
+  }
+
   /** The leader that this controller follows or is, if it knows of one. */
   default @Nullable NodeId leader() {
     return null;

@@ -56,11 +56,8 @@ public final class LedgerMachine implements Consensus.Machine {
     }
     position = next;
     var results = new ArrayList<Result>();
-    if (entry.length > 0) {
-      for (byte[] encoded : ENTRY.decode(entry).orders()) {
-        Order order = ORDER.decode(encoded);
-        results.add(new Result(order.ticket(), apply(order.command())));
-      }
+    for (Order order : ordersIn(entry)) {
+      results.add(new Result(order.ticket(), apply(order.command())));
     }
     onStep.accept(new Step(position, ledger, true, results));
   }
@@ -76,6 +73,12 @@ public final class LedgerMachine implements Consensus.Machine {
     position = snapshot.position();
     ledger = snapshot.ledger();
     onStep.accept(new Step(position, ledger, false, List.of()));
+  }
+
+  static List<Order> ordersIn(byte[] entry) {
+    return entry.length == 0
+        ? List.of()
+        : ENTRY.decode(entry).orders().stream().map(ORDER::decode).toList();
   }
 
   private ShardOutcome apply(Command command) {

@@ -14,6 +14,7 @@ import quillstone.control.state.Ledger;
 import quillstone.control.wire.Order.Ticket;
 import quillstone.control.wire.Reply;
 import quillstone.control.wire.Request;
+import quillstone.control.wire.UnappliedMarks;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Loop;
@@ -104,9 +105,10 @@ public final class Publisher {
     }
   }
 
-  public void answer(NodeId node, Request.Read read, Standing standing) {
+  public void answer(
+      NodeId node, Request.Read read, Standing standing, @Nullable UnappliedMarks unapplied) {
     Delta delta = read.known().reaches(position) ? null : delta(node, read.known());
-    replies.send(node, new Reply.Reading(read.round(), standing, delta));
+    replies.send(node, new Reply.Reading(read.round(), standing, delta, unapplied));
     if (standing.bound() > Math.max(position.index(), read.known().index())) {
       readers.putIfAbsent(node, new Reader(read.known().max(position), standing.bound()));
     }

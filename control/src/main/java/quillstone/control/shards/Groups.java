@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardMap.Copyset;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.freshness.Evidence;
 import quillstone.model.freshness.Mark;
 
 /**
@@ -56,6 +57,16 @@ public record Groups(long revision, List<Group> list) {
         .map(Seat::mark)
         .filter(Objects::nonNull)
         .toList();
+  }
+
+  /** These marks and views. Any revision will do, but each view above it takes a few bytes. */
+  public Evidence.ByMarks evidence(long commonRevision) {
+    List<Evidence.NewView> newViews =
+        list.stream()
+            .filter(group -> group.view() > commonRevision)
+            .map(group -> new Evidence.NewView(group.shards(), group.view()))
+            .toList();
+    return new Evidence.ByMarks(commonRevision, newViews, marks());
   }
 
   /** This state, with the given groups in place of whatever held their shards. */

@@ -19,7 +19,9 @@ public sealed interface Reply {
 
   /** Answers a read. It has no delta if the controller has nothing newer than the node. */
   @Tag(2)
-  record Reading(long round, Standing standing, @Nullable Delta delta) implements Reply {}
+  record Reading(
+      long round, Standing standing, @Nullable Delta delta, @Nullable UnappliedMarks unapplied)
+      implements Reply {}
 
   /** A command has been applied, and the delta includes its effect. */
   @Tag(3)

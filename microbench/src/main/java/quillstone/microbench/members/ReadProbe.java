@@ -44,7 +44,7 @@ final class ReadProbe {
     var _ =
         member
             .client()
-            .read(PATIENCE_NANOS)
+            .readMarks(PATIENCE_NANOS)
             .whenComplete((_, _) -> times.recordValue(System.nanoTime() - began));
     member.loop().schedule(tickNanos, () -> read(member));
   }

@@ -13,19 +13,37 @@ public sealed interface Evidence {
   /** The shards of which the node is likely to be behind, for routing to avoid. */
   ShardSet doubts(NodeId node);
 
-  /** The marks as read from the controllers after the queries arrived. */
+  /** The view that some shards were in. */
+  record NewView(ShardSet shards, long view) {}
+
+  /**
+   * The marks and views as read from the controllers after the queries arrived.
+   *
+   * @param mapRevision no shard's view is above it, but for those of {@code newViews}. It trails
+   *     the latest revision, so that a change holds up only the replicas that it concerns.
+   */
   @Tag(1)
-  record ByMarks(long mapRevision, List<Mark> marks) implements Evidence {
+  record ByMarks(long mapRevision, List<NewView> newViews, List<Mark> marks) implements Evidence {
     @Override
     public Evidence about(ShardSet shards) {
-      return marks.isEmpty()
+      return marks.isEmpty() && newViews.isEmpty()
           ? this
           : new ByMarks(
               mapRevision,
+              newViews.stream().filter(v -> v.shards().intersects(shards)).toList(),
               marks.stream()
                   .filter(m -> m.shards().intersects(shards))
                   .map(m -> m.about(shards))
                   .toList());
+    }
+
+    /** The revision that a node must have heard of to know the views of all these shards. */
+    public long revisionFor(ShardSet shards) {
+      long revision = mapRevision;
+      for (NewView each : newViews) {
+        revision = each.shards().intersects(shards) ? Math.max(revision, each.view()) : revision;
+      }
+      return revision;
     }
 
     @Override

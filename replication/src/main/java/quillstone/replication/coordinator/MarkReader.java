@@ -2,7 +2,12 @@ package quillstone.replication.coordinator;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import quillstone.control.Controllers;
 import quillstone.control.shards.Groups;
 import quillstone.model.freshness.Evidence;
@@ -18,14 +23,35 @@ public final class MarkReader implements EvidenceSource {
    */
   private static final int PATIENCE_WITH_THE_LIVE = 3;
 
+  /** By this time after a coordinator, every live node has heard of a revision by heartbeat. */
+  private static final long SPREAD_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final Controllers controllers;
+  private final LongSupplier nanos;
   private final long patienceNanos;
   private final Counter byMarks;
   private final Counter byPeer;
   private volatile boolean answeredLastTime = true;
 
-  public MarkReader(Controllers controllers, ReplicationSettings settings, MeterRegistry meters) {
+  /** The revision that nodes should know, and the next, which was first seen at that time. */
+  private long commonRevision;
+
+  private long spreadingRevision;
+  private long spreadingSinceNanos;
+
+  /** Most reads find the groups unchanged. */
+  private @Nullable Groups lastGroups;
+
+  private Evidence.ByMarks lastEvidence = new Evidence.ByMarks(0, List.of(), List.of());
+
+  /** The clock bears only on the size of the evidence, and on how soon a replica can use it. */
+  public MarkReader(
+      Controllers controllers,
+      LongSupplier nanos,
+      ReplicationSettings settings,
+      MeterRegistry meters) {
     this.controllers = controllers;
+    this.nanos = nanos;
     this.patienceNanos = settings.evidenceNanos();
     this.byMarks = meters.counter("quillstone.evidence", "by", "marks");
     this.byPeer = meters.counter("quillstone.evidence", "by", "peer");
@@ -37,17 +63,36 @@ public final class MarkReader implements EvidenceSource {
     // Only a linearizable read will do. A write is acknowledged after its mark is committed, and
     // the state that this node last heard of may be from before that.
     return controllers
-        .read(waitNanos)
+        .readMarks(waitNanos)
         .handle(
-            (state, failure) -> {
+            (read, failure) -> {
               answeredLastTime = failure == null;
               if (failure != null) {
                 byPeer.increment();
                 return new Evidence.ByPeer();
               }
               byMarks.increment();
-              Groups groups = state.groups();
-              return new Evidence.ByMarks(groups.revision(), groups.marks());
+              return evidenceOf(read);
             });
+  }
+
+  private synchronized Evidence evidenceOf(Controllers.MarksRead read) {
+    Groups groups = read.state().groups();
+    long nowNanos = nanos.getAsLong();
+    if (lastGroups == null || nowNanos - spreadingSinceNanos >= SPREAD_NANOS) {
+      commonRevision = lastGroups == null ? groups.revision() : spreadingRevision;
+      spreadingRevision = groups.revision();
+      spreadingSinceNanos = nowNanos;
+    }
+    if (!groups.equals(lastGroups) || commonRevision != lastEvidence.mapRevision()) {
+      lastEvidence = groups.evidence(commonRevision);
+    }
+    lastGroups = groups;
+    return read.unapplied().isEmpty()
+        ? lastEvidence
+        : new Evidence.ByMarks(
+            commonRevision,
+            lastEvidence.newViews(),
+            Stream.concat(lastEvidence.marks().stream(), read.unapplied().stream()).toList());
   }
 }

@@ -7,12 +7,16 @@ import quillstone.model.runtime.Loop;
 import quillstone.replication.message.Scope;
 import quillstone.replication.replica.Conversation.Purpose;
 
-/**
- * Follows one serving peer's log: often while writes arrive, seldom when idle, at once if urged.
- */
+/** Follows one serving peer's log: the more often the more writes arrive, and at once if urged. */
 final class Follower {
   /** How many periods an idle follower lets pass. */
   private static final int IDLE_PERIODS = 30;
+
+  /** And one that few writes reach, as on a wide cluster. */
+  private static final int QUIET_PERIODS = 10;
+
+  /** An urged pull passes over so many changes about as quickly as over none. */
+  private static final int CHANGES_PER_PULL = 64;
 
   private final Local local;
   private final Scope scope;
@@ -24,6 +28,9 @@ final class Follower {
   private ShardSet caughtUp = ShardSet.EMPTY;
   private boolean urged;
   private boolean idle;
+
+  /** Between pulls while writes arrive. */
+  private int periods = 1;
 
   Follower(Local local, Scope scope, NodeId peer, Proofs proofs, Runnable onProgress) {
     this.local = local;
@@ -49,7 +56,7 @@ final class Follower {
   /** Notes that writes are arriving. */
   void wake() {
     if (idle) {
-      pullAfter(local.settings.followNanos());
+      pullAfter(periods);
     }
   }
 
@@ -62,12 +69,12 @@ final class Follower {
     }
   }
 
-  private void pullAfter(long delayNanos) {
+  private void pullAfter(int periodsToWait) {
     if (timer != null) {
       timer.cancel();
     }
-    idle = delayNanos > local.settings.followNanos();
-    timer = local.loop.schedule(delayNanos, this::pull);
+    idle = periodsToWait == IDLE_PERIODS;
+    timer = local.loop.schedule(periodsToWait * local.settings.followNanos(), this::pull);
   }
 
   private void pull() {
@@ -88,8 +95,15 @@ final class Follower {
     }
     if (urged || !complete) {
       pullAfter(0);
+    } else if (result.changes() == 0) {
+      pullAfter(IDLE_PERIODS);
     } else {
-      pullAfter(local.settings.followNanos() * (result.anyNews() ? 1 : IDLE_PERIODS));
+      periods =
+          Math.clamp(
+              periods * CHANGES_PER_PULL / result.changes(),
+              1,
+              Math.min(2 * periods, QUIET_PERIODS));
+      pullAfter(periods);
     }
     proofs.provenByPeer(result.withServingPeer(), latestQuery);
     onProgress.run();

@@ -63,7 +63,7 @@ final class Proofs implements Prover {
   @Override
   public void prove(ShardSet shards, Evidence evidence, long patienceNanos, Verdict verdict) {
     if (evidence instanceof Evidence.ByMarks marks) {
-      local.placement.catchUpWith(marks.mapRevision());
+      local.placement.catchUpWith(marks.revisionFor(shards));
     }
     var waiter = new Waiter(++latestQuery, shards, evidence, verdict);
     judge(waiter, freshByMarks(evidence));
@@ -112,14 +112,19 @@ final class Proofs implements Prover {
   }
 
   private ShardSet freshByMarks(Evidence evidence) {
-    // Behind the evidence's revision, this node may have lost its seat without knowing. Nobody
-    // marks a former member, so the lack of a mark would prove nothing.
-    if (!(evidence instanceof Evidence.ByMarks(long revision, List<Mark> marks))
-        || local.placement.groups().revision() < revision) {
+    // Behind a group's view, this node may have lost its seat there without knowing. Nobody marks a
+    // former member, so the lack of a mark would prove nothing.
+    long known = local.placement.groups().revision();
+    if (!(evidence instanceof Evidence.ByMarks read) || known < read.mapRevision()) {
       return ShardSet.EMPTY;
     }
     ShardSet fresh = local.holdings.held();
-    for (Mark mark : marks) {
+    for (Evidence.NewView changed : read.newViews()) {
+      if (known < changed.view()) {
+        fresh = fresh.minus(changed.shards());
+      }
+    }
+    for (Mark mark : read.marks()) {
       if (mark.against().equals(local.self)) {
         fresh = fresh.minus(local.vouched().shortOf(mark));
       }

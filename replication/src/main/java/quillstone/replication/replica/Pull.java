@@ -29,8 +29,9 @@ final class Pull {
    *
    * @param caughtUp the shards that now hold all that the peer did
    * @param withServingPeer those of them that the peer was serving at that moment
+   * @param changes how many the peer's log named
    */
-  record Result(ShardSet caughtUp, ShardSet withServingPeer, boolean anyNews) {}
+  record Result(ShardSet caughtUp, ShardSet withServingPeer, int changes) {}
 
   private final Conversation talk;
   private final Holdings holdings;
@@ -39,7 +40,7 @@ final class Pull {
   private final Consumer<Result> onEnd;
   private ShardSet caughtUp = ShardSet.EMPTY;
   private ShardSet withServingPeer = ShardSet.EMPTY;
-  private boolean anyNews;
+  private int changes;
 
   Pull(Local local, Scope scope, NodeId peer, Purpose purpose, Consumer<Result> onEnd) {
     this.talk = new Conversation(local, peer, scope.view(), purpose, this::end);
@@ -125,7 +126,7 @@ final class Pull {
 
   private void take(ShardSet followed, Followed page, Moment goal) {
     List<Head> heads = page.heads().stream().flatMap(packed -> packed.unpack().stream()).toList();
-    anyNews |= !heads.isEmpty();
+    changes += heads.size();
     Backfill.run(
         talk,
         followed,
@@ -151,6 +152,6 @@ final class Pull {
 
   private void end() {
     talk.close();
-    onEnd.accept(new Result(caughtUp, withServingPeer, anyNews));
+    onEnd.accept(new Result(caughtUp, withServingPeer, changes));
   }
 }

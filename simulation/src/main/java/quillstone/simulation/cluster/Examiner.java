@@ -29,8 +29,10 @@ public record Examiner(SimCluster cluster) {
   void audit(SimNode node) {
     Ledger ledger = cluster.register().ledger();
     if (ledger != null && node.data() != null) {
-      var evidence = new Evidence.ByMarks(ledger.groups().revision(), ledger.groups().marks());
-      challenge(node, evidence, cluster.oracle().floors(), 0);
+      // Once with every view listed, and once with none.
+      for (long common : new long[] {0, ledger.groups().revision()}) {
+        challenge(node, ledger.groups().evidence(common), cluster.oracle().floors(), 0);
+      }
     }
   }
 

@@ -167,6 +167,11 @@ public final class Register {
     }
 
     @Override
+    public byte[] entryAt(long index) {
+      return log.get((int) index).bytes();
+    }
+
+    @Override
     public @Nullable NodeId leader() {
       return knownLeader;
     }

@@ -149,7 +149,7 @@ public final class SimNode {
       SearchRelay.start(boot.newLoop(), boot.network(), maps, shape.scatter(), meters);
     }
     if (member.has(Role.COORDINATOR)) {
-      var evidence = new MarkReader(control, shape.replication(), meters);
+      var evidence = new MarkReader(control, machine::nanos, shape.replication(), meters);
       front =
           new Front(
               new RestoreGate(

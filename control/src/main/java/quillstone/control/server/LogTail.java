@@ -1,0 +1,69 @@
+package quillstone.control.server;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quillstone.control.log.Consensus;
+import quillstone.control.log.Position;
+import quillstone.control.log.Standing;
+import quillstone.control.shards.ShardCommand;
+import quillstone.control.state.Command;
+import quillstone.control.wire.Order;
+import quillstone.control.wire.UnappliedMarks;
+import quillstone.model.freshness.Mark;
+
+/**
+ * Finds the marks in the entries that this controller holds and has not applied. A leader that
+ * falls silent often leaves one behind, and only the next leader can say whether it counts.
+ */
+public final class LogTail {
+  /** A leader keeps one entry in flight, so a controller that is further behind is of no use. */
+  private static final int MAX_ENTRIES = 8;
+
+  private final Consensus consensus;
+  private Position appliedAtLastLook = Position.START;
+  private Standing standingAtLastLook = Standing.UNSURE;
+  private @Nullable UnappliedMarks found;
+
+  public LogTail(Consensus consensus) {
+    this.consensus = consensus;
+  }
+
+  /** Null if there are no such entries, or if a read must wait for them. */
+  public @Nullable UnappliedMarks marksBetween(Position applied, Standing standing) {
+    if (!applied.equals(appliedAtLastLook) || !standing.equals(standingAtLastLook)) {
+      appliedAtLastLook = applied;
+      standingAtLastLook = standing;
+      found = look(applied, standing);
+    }
+    return found;
+  }
+
+  private @Nullable UnappliedMarks look(Position applied, Standing standing) {
+    long entries = standing.bound() - applied.index();
+    if (entries <= 0 || entries > MAX_ENTRIES || applied.era() != Position.eraOf(standing.term())) {
+      return null;
+    }
+    var marks = new ArrayList<Mark>();
+    for (long index = applied.index() + 1; index <= standing.bound(); index++) {
+      byte[] entry = consensus.entryAt(index);
+      if (entry == null) {
+        return null;
+      }
+      for (Order order : LedgerMachine.ordersIn(entry)) {
+        if (!(order.command() instanceof Command.OnShards(ShardCommand command))) {
+          return null;
+        }
+        switch (command) {
+          case ShardCommand.AddMarks added -> added.marks().forEach(m -> marks.add(m.mark()));
+          // A clearing counts only once it is applied, since it may never be committed.
+          case ShardCommand.ClearMark _, ShardCommand.Reports _ -> {}
+          default -> {
+            return null;
+          }
+        }
+      }
+    }
+    return new UnappliedMarks(applied.index(), List.copyOf(marks));
+  }
+}
