@@ -64,14 +64,19 @@ class LeadershipTest {
   void marksAreReadWhileALostLeadersLastEntryIsUndecided() {
     NodeId old = cluster.leader();
     List<NodeId> followers = cluster.followers();
+    cluster.change();
     Group group = cluster.front().state().groups().list().getFirst();
     var end = LogPosition.START;
     var mark = new Mark(group.shards(), old, followers.get(0), end, followers.get(1), end);
     var command =
         new ShardCommand.AddMarks(List.of(new ShardCommand.MarkInView(group.view(), mark)));
     // The followers get the entry, and their answers are lost. Nor can they elect a leader.
-    cluster.drop((from, to) -> followers.contains(from) && CONTROLLERS.contains(to));
     long before = cluster.node(old).standing().bound();
+    cluster.drop(
+        (from, to) ->
+            followers.contains(from)
+                && CONTROLLERS.contains(to)
+                && cluster.node(from).consensus.entryAt(before + 1) != null);
     var _ = cluster.front().submit(command, LiveCluster.PATIENCE_NANOS);
     eventually(
         "they hold it",

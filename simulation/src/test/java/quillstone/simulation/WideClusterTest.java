@@ -30,6 +30,7 @@ class WideClusterTest {
                 usual.members(), 6, 2, usual.replication(), usual.control(), usual.scatter()));
     NodeId peer = script.group().members().getLast();
     NodeId stranger = script.cluster.groups().getLast().members().getFirst();
+    script.world.runFor(SECONDS);
     Evidence.ByMarks before = gather(script);
     script.fabric.cut(K, peer);
     script.fabric.cut(K, stranger);
