@@ -41,7 +41,7 @@ on the last two rows.
 ## What it does not do
 
 If the leader stops while a follower holds an entry that it does not know to be committed, reads wait
-for the election, and queries use the peer proof. To shorten that window the leader announces each
+for the election. Reads of the marks [mostly do not](unapplied-marks.md). To shorten that window the leader announces each
 commit at once, where Ratis would wait for its next heartbeat.
 
 ## Checked

@@ -3,21 +3,28 @@ package quillstone.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.simulation.Script.A;
 import static quillstone.simulation.Script.B;
+import static quillstone.simulation.Script.C;
 import static quillstone.simulation.Script.K;
 import static quillstone.simulation.Script.X;
+import static quillstone.simulation.Script.Y;
 import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import quillstone.control.wire.Reply;
+import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.Evidence;
 import quillstone.model.freshness.Prover;
 import quillstone.replication.message.Request;
 import quillstone.simulation.cluster.Shape;
 import quillstone.simulation.cluster.SimNode;
+import quillstone.testkit.world.Delay;
 
 /** What one group's life may cost the rest of a cluster. */
 class WideClusterTest {
@@ -47,6 +54,39 @@ class WideClusterTest {
       after = gather(script);
     }
     assertThat(after.newViews()).as("once the news has had time to spread").isEmpty();
+  }
+
+  @Test
+  void controllersThatHaveNotAppliedAMarkStillTellOfIt() {
+    Shape usual = Shape.withDefaults(3, 1);
+    var members = new ArrayList<>(usual.members());
+    Stream.of("l", "m")
+        .forEach(
+            name ->
+                members.add(
+                    new Member(new NodeId(name), name, List.of(Role.CONTROLLER), name, name)));
+    int readsByMarks = 0;
+    for (int trial = 1; trial <= 10; trial++) {
+      var script =
+          new Script(
+              new Shape(members, 3, 1, usual.replication(), usual.control(), usual.scatter()));
+      script.world.runFor(SECONDS + trial * 7 * MILLIS);
+      script.cluster.register().setLatency(Delay.between(0, trial * 20 * MILLIS));
+      script.fabric.drop(
+          Script.to(Y)
+              .and(
+                  sent ->
+                      !(sent.message() instanceof Reply.Reading reading
+                          && reading.delta() == null)));
+      script.acknowledgeWithout(C, script.takedown());
+
+      if (script.world.await(script.cluster.node(Y).front().evidence().gather())
+          instanceof Evidence.ByMarks read) {
+        assertThat(read.doubts(C)).isEqualTo(Script.SHARD);
+        readsByMarks++;
+      }
+    }
+    assertThat(readsByMarks).isPositive();
   }
 
   @Test
