@@ -70,8 +70,8 @@ class WideClusterTest {
       var script =
           new Script(
               new Shape(members, 3, 1, usual.replication(), usual.control(), usual.scatter()));
-      script.world.runFor(SECONDS + trial * 7 * MILLIS);
-      script.cluster.register().setLatency(Delay.between(0, trial * 20 * MILLIS));
+      script.world.runFor(SECONDS + trial * 7L * MILLIS);
+      script.cluster.register().setLatency(Delay.between(0, trial * 20L * MILLIS));
       script.fabric.drop(
           Script.to(Y)
               .and(
