@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import org.apache.lucene.document.LongField;
 import org.apache.lucene.index.IndexReader;
-import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.PrefixQuery;
@@ -40,10 +39,6 @@ final class LuceneIndex implements Contender {
   @Override
   public String name() {
     return "Lucene";
-  }
-
-  LeafReader onlyLeaf() {
-    return reader.leaves().getFirst().reader();
   }
 
   /** What a coordinator would send with the query. */

@@ -86,11 +86,6 @@ public final class RankingBenchmark implements Callable<Integer> {
   @Option(names = "--lucene-queries", description = "How many of them Lucene runs too.")
   private int luceneQueries = 2000;
 
-  @Option(
-      names = "--leaf-reader",
-      description = "Times Lucene's queries over our segment too. Needs --segments 1 --buffered 0.")
-  private boolean leafReader;
-
   @Option(names = "--worst", description = "Lists so many queries that do worst beside Lucene.")
   private int worst = 0;
 
@@ -113,11 +108,7 @@ public final class RankingBenchmark implements Callable<Integer> {
     Workload workload = workload();
     var lucene = new LuceneIndex(workload);
     EngineIndex ours = new EngineIndexer(workload).open(segments, buffered, out);
-    var contenders = new ArrayList<Contender>(List.of(ours, lucene));
-    if (leafReader) {
-      var reader = new SegmentLeafReader(ours.views().getFirst().segment(), lucene.onlyLeaf());
-      contenders.add(1, new LeafReaderIndex(reader));
-    }
+    List<Contender> contenders = List.of(ours, lucene);
     Corpus corpus = workload.corpus();
     var mix = new QueryMix(mixKind, corpus, workload.documents(), seed, Share.ALL, given(corpus));
     var random = new Random(seed);
