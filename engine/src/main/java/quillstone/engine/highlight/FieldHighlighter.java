@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import quillstone.engine.highlight.Matches.Word;
 import quillstone.engine.highlight.SnippetCutter.Span;
 import quillstone.model.search.Fetch.Highlight;
@@ -23,13 +24,17 @@ record FieldHighlighter(
   /** A word that fills a filing is not followed to its end: its first matches are choice enough. */
   private static final int MATCHES_PER_SNIPPET = 16;
 
+  /** No word is closer together than this in prose, so its first matches fill every snippet. */
+  private static final int CHARS_PER_MATCH = 8;
+
   /** How far beyond a snippet the rest of a phrase is looked for. */
   private static final int MARGIN_CHARS = 100;
 
   /** The text is the field's values, with {@link MatchFinder#BETWEEN_VALUES} between them. */
   List<String> snippets(String text) {
     int fragments = highlight.fragments();
-    int enough = fragments == 0 ? Integer.MAX_VALUE : MATCHES_PER_SNIPPET * fragments;
+    int perSnippet = Math.max(MATCHES_PER_SNIPPET, highlight.fragmentChars() / CHARS_PER_MATCH);
+    int enough = fragments == 0 ? Integer.MAX_VALUE : perSnippet * fragments;
     Matches matches = MatchFinder.find(sought, text, enough, poll);
     List<Word> words = matches.marked();
     if (words.isEmpty()) {
@@ -40,7 +45,7 @@ record FieldHighlighter(
         fragments == 0
             ? wholeValues(cutter, words)
             : new SnippetChooser(text, cutter, matches, words).choose(fragments);
-    boolean foundAll = words.stream().allMatch(word -> matches.count(word.clause()) < enough);
+    boolean foundAll = IntStream.range(0, sought.clauses()).noneMatch(matches::hasEnough);
     var snippets = new ArrayList<String>();
     int next = 0;
     for (Span span : spans) {

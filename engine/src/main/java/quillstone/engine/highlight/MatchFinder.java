@@ -32,7 +32,6 @@ final class MatchFinder {
 
   private final String text;
   private final Mapping.Field field;
-  private final int enough;
   private final Matches matches;
 
   /** Empty if every stretch must be analyzed. */
@@ -47,9 +46,8 @@ final class MatchFinder {
 
   private MatchFinder(SoughtTerms sought, String text, int enough) {
     this.text = text;
-    this.enough = enough;
     field = sought.field();
-    matches = new Matches(sought);
+    matches = new Matches(sought, enough);
     boolean skims =
         field.type() == Mapping.Type.TEXT
             && sought.prefixes().size() <= MAX_PREFIXES
@@ -93,7 +91,7 @@ final class MatchFinder {
     }
     int nearest = text.length();
     for (int i = 0; i < found.length; i++) {
-      if (matches.count(prefixes.get(i).clause()) < enough) {
+      if (!matches.hasEnough(prefixes.get(i).clause())) {
         found[i] = found[i] < from ? nextWordWith(prefixes.get(i).text(), from) : found[i];
         nearest = Math.min(nearest, found[i]);
       }

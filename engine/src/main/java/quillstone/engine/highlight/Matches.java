@@ -31,12 +31,15 @@ final class Matches {
   private final List<Word> words = new ArrayList<>();
   private final Map<String, List<Word>> phraseWords = new HashMap<>();
   private final int[] counts;
+  private final int enough;
 
   /** Up to here, a word may complete a phrase. */
   private long lastOpenPosition = -1;
 
-  Matches(SoughtTerms sought) {
+  /** A clause that has matched {@code enough} times may be left unmarked from there on. */
+  Matches(SoughtTerms sought, int enough) {
     this.sought = sought;
+    this.enough = enough;
     counts = new int[sought.clauses()];
   }
 
@@ -52,6 +55,10 @@ final class Matches {
     return counts[clause];
   }
 
+  boolean hasEnough(int clause) {
+    return counts[clause] >= enough;
+  }
+
   /** Whether a phrase may have begun that reaches this far, so that no word may be left out. */
   boolean awaits(int position) {
     return position <= lastOpenPosition;
@@ -60,7 +67,7 @@ final class Matches {
   void add(String term, int start, int end, int position) {
     int clause = sought.clauseOf(term);
     List<Phrase> phrases = sought.phrasesWith(term);
-    if (clause == SoughtTerms.NO_CLAUSE && phrases.isEmpty()) {
+    if (phrases.isEmpty() && (clause == SoughtTerms.NO_CLAUSE || hasEnough(clause))) {
       return;
     }
     var word = new Word(start, end, position);

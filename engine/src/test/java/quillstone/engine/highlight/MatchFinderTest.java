@@ -118,7 +118,7 @@ class MatchFinderTest {
   }
 
   private static Matches analyzeAll(SoughtTerms sought, String text) throws IOException {
-    var matches = new Matches(sought);
+    var matches = new Matches(sought, Integer.MAX_VALUE);
     int start = 0;
     int position = 0;
     for (String value : text.split("\0", -1)) {

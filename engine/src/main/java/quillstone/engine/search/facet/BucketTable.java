@@ -1,9 +1,12 @@
 package quillstone.engine.search.facet;
 
+import static quillstone.engine.search.facet.SegmentCounter.BLOCK_DOCS;
+
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.Column;
 import quillstone.model.search.Facet;
@@ -22,6 +25,10 @@ final class BucketTable {
   private static final char NO_VALUE = 1;
   private static final int FIRST_BUCKET = 2;
   private static final int MAX_BUCKETS = Character.MAX_VALUE - FIRST_BUCKET;
+
+  /** The counts of blocks then take at most a byte for each document. */
+  private static final int MAX_BLOCK_BUCKETS = BLOCK_DOCS / Integer.BYTES;
+
   private static final int MAX_KEPT_KEY_BYTES = 100;
 
   private final Facet facet;
@@ -33,6 +40,9 @@ final class BucketTable {
   private final char[] codes;
   private final AtomicReferenceArray<byte @Nullable []> keys;
 
+  /** The counts by code of each whole block, if there are few enough buckets to keep them. */
+  private final AtomicReferenceArray<int @Nullable []> blocks;
+
   private BucketTable(Facet facet, Column column, int documents, int @Nullable [] firstOrdinals) {
     this.facet = facet;
     this.column = column;
@@ -41,6 +51,8 @@ final class BucketTable {
     keys =
         new AtomicReferenceArray<>(
             firstOrdinals == null ? column.valueCount() : firstOrdinals.length);
+    blocks =
+        new AtomicReferenceArray<>(keys.length() > MAX_BLOCK_BUCKETS ? 0 : documents / BLOCK_DOCS);
   }
 
   /** Null if the column, which must be ordered, has too many buckets. */
@@ -61,7 +73,8 @@ final class BucketTable {
   }
 
   int heapBytes() {
-    return codes.length * Character.BYTES + keys.length() * MAX_KEPT_KEY_BYTES;
+    return codes.length * Character.BYTES
+        + keys.length() * (MAX_KEPT_KEY_BYTES + blocks.length() * Integer.BYTES);
   }
 
   SegmentCounter newCounter(boolean numeric, LongConsumer reserve) {
@@ -80,6 +93,47 @@ final class BucketTable {
       step = inside ? 2 * step : step / 2;
     }
     return last + 1;
+  }
+
+  private int[] countsOfBlock(int block) {
+    int[] counts = blocks.get(block);
+    if (counts == null) {
+      counts = new int[FIRST_BUCKET + keys.length()];
+      int[] docs = IntStream.range(block * BLOCK_DOCS, (block + 1) * BLOCK_DOCS).toArray();
+      add(docs, docs.length, 1, counts);
+      blocks.set(block, counts);
+    }
+    return counts;
+  }
+
+  /** Adds the amount to the counts of each document's buckets. */
+  private void add(int[] docs, int size, int amount, int[] counts) {
+    char[] known = codes;
+    for (int i = 0; i < size; i++) {
+      char code = known[docs[i]];
+      if (code == UNKNOWN) {
+        addFromColumn(docs[i], amount, counts);
+      } else {
+        counts[code] += amount;
+      }
+    }
+  }
+
+  /** A document's numbers ascend, so those of one bucket are neighbours. */
+  private void addFromColumn(int doc, int amount, int[] counts) {
+    int buckets = 0;
+    int last = NO_VALUE;
+    for (int i = column.start(doc), end = column.start(doc + 1); i < end; i++) {
+      int code = codeOf(column.ordinal(i));
+      if (code != last) {
+        counts[code] += amount;
+        buckets++;
+        last = code;
+      }
+    }
+    if (buckets <= 1) {
+      codes[doc] = (char) last;
+    }
   }
 
   private int codeOf(int ordinal) {
@@ -113,16 +167,21 @@ final class BucketTable {
 
     @Override
     public void count(int[] docs, int size) {
-      char[] known = codes;
-      int[] counts = byCode;
-      for (int i = 0; i < size; i++) {
-        char code = known[docs[i]];
-        if (code == UNKNOWN) {
-          countFromColumn(docs[i]);
-        } else {
-          counts[code]++;
-        }
+      add(docs, size, 1, byCode);
+    }
+
+    @Override
+    public boolean knowsBlocks() {
+      return blocks.length() > 0;
+    }
+
+    @Override
+    public void countAllBut(int block, int[] docs, int size) {
+      int[] whole = countsOfBlock(block);
+      for (int code = 0; code < byCode.length; code++) {
+        byCode[code] += whole[code];
       }
+      add(docs, size, -1, byCode);
     }
 
     @Override
@@ -145,23 +204,6 @@ final class BucketTable {
         }
       }
       return builder.build();
-    }
-
-    /** A document's numbers ascend, so those of one bucket are neighbours. */
-    private void countFromColumn(int doc) {
-      int buckets = 0;
-      int last = NO_VALUE;
-      for (int i = column.start(doc), end = column.start(doc + 1); i < end; i++) {
-        int code = codeOf(column.ordinal(i));
-        if (code != last) {
-          byCode[code]++;
-          buckets++;
-          last = code;
-        }
-      }
-      if (buckets <= 1) {
-        codes[doc] = (char) last;
-      }
     }
   }
 }

@@ -1,5 +1,7 @@
 package quillstone.engine.search.facet;
 
+import static quillstone.engine.search.facet.SegmentCounter.BLOCK_DOCS;
+
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +23,9 @@ public final class FacetCounter {
     void resultOf(long bytes);
   }
 
-  private static final int BATCH_DOCS = 1024;
+  private static final int BLOCK_WORDS = BLOCK_DOCS / Long.SIZE;
+  private static final ThreadLocal<int[]> BATCHES =
+      ThreadLocal.withInitial(() -> new int[BLOCK_DOCS + Long.SIZE]);
 
   private final Mapping mapping;
   private final List<Facet> facets;
@@ -29,8 +33,8 @@ public final class FacetCounter {
   private final Memory memory;
   private final FacetCounts[] totals;
   private final @Nullable SegmentCounter[] counters;
-  private final int[] batch = new int[BATCH_DOCS + Long.SIZE];
   private @Nullable Segment segment;
+  private boolean knowBlocks;
   private long segmentBytes;
 
   public FacetCounter(Mapping mapping, List<Facet> facets, BucketTables tables, Memory memory) {
@@ -43,27 +47,35 @@ public final class FacetCounter {
     counters = new SegmentCounter[facets.size()];
   }
 
-  /** Counts a window's documents. The windows of a segment come one after another. */
+  /**
+   * Counts a window's documents. The windows of a segment come one after another. Where most of a
+   * block match, it takes the others away from the block's own counts.
+   */
   public void count(Segment of, DocWindow matches) {
     if (!of.equals(segment)) {
       finishSegment();
       startSegment(of);
     }
-    long[] bits = matches.bits();
-    for (int word = 0; word < matches.words(); ) {
-      int size = 0;
-      for (; word < matches.words() && size < BATCH_DOCS; word++) {
-        size = decode(bits[word], matches.from() + word * Long.SIZE, size);
-      }
-      long held = totalBytes();
+    int[] batch = BATCHES.get();
+    for (int from = 0, to; from < matches.words(); from = to) {
+      int block = (matches.firstWord() + from) / BLOCK_WORDS;
+      to = Math.min(matches.words(), (block + 1) * BLOCK_WORDS - matches.firstWord());
+      boolean whole = to - from == BLOCK_WORDS && (block + 1) * BLOCK_DOCS <= of.size();
+      boolean byOthers = whole && knowBlocks && isMostlySet(matches.bits(), from, to);
+      int size = decode(matches, from, to, byOthers ? -1L : 0, batch);
       for (SegmentCounter counter : counters) {
-        if (counter != null) {
+        if (counter != null && byOthers) {
+          counter.countAllBut(block, batch, size);
+        } else if (counter != null) {
           counter.count(batch, size);
-          held += counter.heapBytes();
         }
       }
-      memory.holding(held);
     }
+    long held = totalBytes();
+    for (SegmentCounter counter : counters) {
+      held += counter == null ? 0 : counter.heapBytes();
+    }
+    memory.holding(held);
   }
 
   public List<FacetCounts> finish() {
@@ -71,29 +83,49 @@ public final class FacetCounter {
     return List.of(totals);
   }
 
-  /** Writes four documents at a time, even past the last, which spares most guesses of branches. */
-  private int decode(long word, int firstDoc, int at) {
-    int end = at + Long.bitCount(word);
-    long rest = word;
-    for (int i = at; i < end; i += 4) {
-      for (int j = 0; j < 4; j++) {
-        batch[i + j] = firstDoc + Long.numberOfTrailingZeros(rest);
-        rest &= rest - 1;
-      }
+  private static boolean isMostlySet(long[] bits, int from, int to) {
+    int set = 0;
+    for (int word = from; word < to; word++) {
+      set += Long.bitCount(bits[word]);
     }
-    return end;
+    return set > (to - from) * Long.SIZE / 2;
+  }
+
+  /**
+   * Lists the documents of some words, with these bits flipped, and returns how many they are. It
+   * writes four at a time, even past the last, which spares most wrong branches.
+   */
+  private static int decode(DocWindow window, int from, int to, long flipped, int[] docs) {
+    long[] bits = window.bits();
+    int size = 0;
+    for (int word = from; word < to; word++) {
+      int first = window.from() + word * Long.SIZE;
+      long rest = bits[word] ^ flipped;
+      int end = size + Long.bitCount(rest);
+      for (int i = size; rest != 0; i += 4) {
+        for (int j = 0; j < 4; j++) {
+          docs[i + j] = first + Long.numberOfTrailingZeros(rest);
+          rest &= rest - 1;
+        }
+      }
+      size = end;
+    }
+    return size;
   }
 
   private void startSegment(Segment next) {
     segment = next;
     segmentBytes = 0;
+    knowBlocks = true;
     for (int i = 0; i < counters.length; i++) {
       int number = mapping.numberOf(facets.get(i).field());
       FieldIndex field = number < 0 ? null : next.field(number);
       if (field != null) {
         boolean numeric = !mapping.fields().get(number).type().isTextual();
-        counters[i] =
+        SegmentCounter counter =
             tables.newCounter(facets.get(i), field.column(), next.size(), numeric, this::reserve);
+        counters[i] = counter;
+        knowBlocks &= counter.knowsBlocks();
       }
     }
   }
