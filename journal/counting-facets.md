@@ -1,0 +1,29 @@
+# Counting and sending facets
+
+A result page has two facets over all of its matches, often a fifth of the archive. Facets were also refused once a node met 65,535 values,
+even if only the commonest was asked for.
+
+## Counting
+
+| option | result |
+| --- | --- |
+| Read each match's ordinal, work out its bucket, and count in a hash table (c5d8e37) | Kept for write buffers, and for segments with over 65,533 buckets. |
+| A cached bucket code for each document | Kept. Counting a match is one read and one addition. Searches fill in the codes as they meet documents, so no search pays for a whole segment. |
+| And cached counts of each block of 4,096 documents, less the documents that do not match, where most do | Kept. A page's CPU fell from 2.2 times that of its bare ranking to 1.8 and 1.9 (two runs each by turns, `bin/searcher-benchmark`). |
+| A bitmap for each bucket, counted against the window | Not built. With 500 sources it reads 60 bytes for every document, matching or not. |
+| One numbering of buckets for all of a node's segments | Not built. It would save merging the segments' counts, which was 1% of a profile in which counting was 13%. |
+| Store the codes in the segment | Not built. A histogram's interval is the client's choice. |
+
+## Sending
+
+Counts were a map of boxed values, copied at each merge, and a wide cluster merges a hundred for each query. They are now three arrays in the order of the keys,
+so a merge is one pass and makes no object for a bucket. The coordinator picks the top buckets by their place in the arrays, and decodes only those keys.
+
+Each node could send only its top buckets, as OpenSearch's shards do. But then counts are not exact without a second round, and we promise that they are.
+So the limit is on bytes: 16 MiB for one search, about half a million names. A merge never shrinks the counts, so the same search is refused however its shards are spread.
+
+## Steps
+
+We had taken a window of 65,536 documents for a short step. Counting "of the court" in 64,068 opinions took 218 ms in one, during which the search could neither yield nor stop.
+Windows of a search that counts or sorts now start at 2,048 documents, and grow or shrink by the time that they take.
+Most of that time also went on counting every occurrence of the phrase where the first would do. With that gone, the slowest page in 1,000 fell from 139 to 50 ms (one run each).
