@@ -1,0 +1,57 @@
+# One matcher tree over windows of bits
+
+## The problem
+
+b975c48 had a fast ranker for plain queries and Lucene, shard by shard, for the rest. One `-word`, a prefix or a total cost a hundred times the CPU, and `title:v` read every tied row.
+A result page needs the exact set of matches, which a ranker that only nominates cannot give. So the question was whether one evaluator could serve both needs without losing the ranker's speed.
+
+## Options
+
+| option | for | against |
+| --- | --- | --- |
+| Passes driven by one word at a time over all segments, as in b975c48 and the prototype | The bar rises at once. The lowest median. | It gives no match set, so totals need a second evaluator. Its scorer reads rows, which are long on real text. |
+| **Windows of bits in document order, narrowed by a tree that is told the score to reach** | With no bar it leaves the matches, so one tree serves ranking, totals, facets and sorts. | The bar rises slowly, and each window has a fixed cost. |
+
+Only the second was built. The first is b975c48's, which the benchmark can time in the same process at 80f8ec7 (`--derived`).
+
+## What the measurements changed
+
+Mean µs of thread CPU on 500,000 standard documents in five segments, on a busy machine, so only figures of one line compare well.
+
+| step | before | after |
+| --- | --- | --- |
+| Score the survivors in batches, clause by clause, not one document at a time (f3266b5 to 80f8ec7): all queries | 819 | 358 |
+| The same with an exact total | 2,639 | 594 |
+| Add up postings when more than four clauses are essential: a pasted paragraph | 24,484 | 4,286 |
+| Short lists inside the dictionary, and smaller buckets of prefixes in the buffer: lawyers' queries on 5 of 500 shards of real opinions | 600 | 222 |
+| Score a window's few matches without pruning them first: totals on real passages | 397 | 347 |
+
+The first version was estimated at 10 ns for each document scored and took 200. An OR scored only 690 documents, but each waited in turn for its impact, its lengths and its id.
+In a batch those misses overlap. The same rewrite made each clause score in one way at three precisions, in place of a scorer and a bound.
+
+MaxScore runs over the flattened leaves, not the clauses as written. As one clause, `title:the` and `body:the` have the high bound of the first and the long list of the second.
+
+## What did not pay
+
+Each was timed in one process, alternating with the code without it, and moved the mean by under 3%.
+
+- Loading all of a query's dictionary slots in one loop before looking any up.
+- Filtering lists by impact with vectors.
+- Guessing a place in a list from its density before galloping.
+- Listing a window's occupied words without branches, and copying bitmaps before joining them.
+- Smaller batches, and slices that grow eightfold instead of fourfold.
+
+Huge pages gave 3% on full searches and 10% on searches of five shards. On ext4 with Linux 7.3 it is enough to write the file 2 MB at a time.
+They were left out, since a node short of memory would then evict and read 2 MB at a time.
+
+After those the profile was flat, with no method above 9%. What is left is memory latency.
+
+## Ties
+
+A rank of each id in its segment was planned, and not needed. Ids ascend within a shard, so once one document loses a tie, the rest of its shard does too.
+The bound from impacts and lengths is computed with the scorer's own operations, so it equals the score of a copy of a form, and that copy is dropped before its positions are read.
+
+## Where it loses
+
+Its median is over twice the old ranker's: see docs/performance-ranking.md. That ranker saw the rarest word's documents first in all segments, and skipped phrases by signatures of neighbouring words.
+A first pass over the rarest word could gain at most what a perfect floor does, about a third, and the coordinator's floor already gives most of that.
