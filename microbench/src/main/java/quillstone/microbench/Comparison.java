@@ -1,7 +1,6 @@
 package quillstone.microbench;
 
 import java.io.PrintStream;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -19,11 +18,13 @@ final class Comparison {
   /** The indexes take turns, so that a change in the machine's speed falls on all alike. */
   private static final int JOBS_PER_TURN = 500;
 
+  private final List<Contender> contenders;
   private final List<Job> jobs;
   private final List<Timings> timings;
 
   /** The other indexes run only the first {@code othersLimit} jobs. */
   Comparison(List<Contender> contenders, List<Job> jobs, int othersLimit) {
+    this.contenders = contenders;
     this.jobs = jobs;
     timings = contenders.stream().map(c -> new Timings(c.name(), new double[jobs.size()])).toList();
     var ours = new Contender.Answer[jobs.size()];
@@ -61,18 +62,34 @@ final class Comparison {
     printRow(out, "all", _ -> true);
   }
 
-  /** Lists the jobs on which ours took longest, beyond twice the time of the last index. */
+  /**
+   * Lists the jobs on which ours took longest beyond twice the time of the last index. Many times
+   * as many are first timed again, since one run can meet a stall of the machine.
+   */
   void printWorst(PrintStream out, int count) {
-    double[] ours = timings.getFirst().micros();
-    double[] theirs = Arrays.stream(timings.getLast().micros()).map(t -> t > 0 ? t : 0).toArray();
-    IntStream.range(0, jobs.size())
-        .boxed()
-        .sorted(Comparator.comparingDouble(i -> (timings.size() > 1 ? 2 * theirs[i] : 0) - ours[i]))
-        .limit(count)
-        .forEach(
-            i ->
-                out.printf(
-                    "%8.0f %8.0f %s%n", ours[i], theirs[i], jobs.get(i).task.search().query()));
+    double[] ours = timings.getFirst().micros().clone();
+    double[] theirs = timings.getLast().micros().clone();
+    Comparator<Integer> worstFirst = Comparator.comparingDouble(i -> 2 * theirs[i] - ours[i]);
+    List<Integer> suspects =
+        IntStream.range(0, jobs.size())
+            .filter(timings.getLast()::ran)
+            .boxed()
+            .sorted(worstFirst)
+            .limit(10L * count)
+            .toList();
+    for (int i : suspects) {
+      ours[i] = Math.min(ours[i], micros(contenders.getFirst(), jobs.get(i)));
+      theirs[i] = Math.min(theirs[i], micros(contenders.getLast(), jobs.get(i)));
+    }
+    for (int i : suspects.stream().sorted(worstFirst).limit(count).toList()) {
+      out.printf("%8.0f %8.0f %s%n", ours[i], theirs[i], jobs.get(i).task.search().query());
+    }
+  }
+
+  private static double micros(Contender contender, Job job) {
+    long start = CpuClock.threadNanos();
+    var _ = contender.search(job.task, job.shards);
+    return (CpuClock.threadNanos() - start) / 1e3;
   }
 
   private void printRow(PrintStream out, String label, IntPredicate wanted) {

@@ -86,6 +86,16 @@ final class GrowingPostings extends ListPostings {
       }
 
       @Override
+      public long mark() {
+        return position;
+      }
+
+      @Override
+      public void reset(long mark) {
+        position = (int) mark;
+      }
+
+      @Override
       public int at(int index) {
         return position >= 0 ? position : repeats[~position + 1 + index];
       }

@@ -45,6 +45,17 @@ final class MappedPositions implements Positions {
   }
 
   @Override
+  public long mark() {
+    return firstBit << Byte.SIZE | width;
+  }
+
+  @Override
+  public void reset(long mark) {
+    firstBit = mark >>> Byte.SIZE;
+    width = Byte.toUnsignedInt((byte) mark);
+  }
+
+  @Override
   public int at(int index) {
     return (int) section.getBits(firstBit + (long) index * width, width);
   }

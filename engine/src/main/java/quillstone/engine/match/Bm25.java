@@ -38,9 +38,8 @@ final class Bm25 {
     densityFactor = MARGIN * Math.max(1, averageLength / field.impactScale().averageLength()) / k1;
   }
 
-  /** The score of a document that has the term or phrase so often, which may be never. */
   float scoreDoc(int doc, float frequency) {
-    return frequency == 0 ? Matcher.NO_MATCH : score(frequency, field.norm(doc));
+    return score(frequency, field.norm(doc));
   }
 
   /** No posting of this density scores more. */

@@ -1,6 +1,7 @@
 package quillstone.engine.match;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.DocWindow;
@@ -67,11 +68,7 @@ final class ConjunctionMatcher extends Matcher {
     }
     narrow(window, need);
     if (pruner == null) {
-      var clauses = new ArrayList<>(List.of(required));
-      if (should != null && shouldIsOptional) {
-        clauses.add(should);
-      }
-      pruner = new SumPruner(clauses);
+      pruner = new SumPruner(addends());
     }
     pruner.prune(window, need, segmentSize);
   }
@@ -85,6 +82,15 @@ final class ConjunctionMatcher extends Matcher {
       }
     }
     exclude(window, false);
+  }
+
+  @Override
+  List<Matcher> addends() {
+    var clauses = new ArrayList<>(Arrays.asList(required));
+    if (should != null && shouldIsOptional) {
+      clauses.add(should);
+    }
+    return clauses;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package quillstone.engine.match;
 
+import java.util.Arrays;
 import java.util.List;
 import quillstone.engine.segment.DocWindow;
 
@@ -62,10 +63,8 @@ final class DisMaxMatcher extends Matcher {
   }
 
   @Override
-  void listAddends(List<Matcher> addends) {
-    for (Matcher clause : clauses) {
-      clause.listAddends(addends);
-    }
+  List<Matcher> addends() {
+    return Arrays.asList(clauses);
   }
 
   @Override

@@ -49,7 +49,7 @@ final class DisjunctionMatcher extends Matcher {
     narrowByIndispensable(window, need);
     narrowByCount(window);
     if (pruner == null) {
-      pruner = new SumPruner(Arrays.asList(clauses));
+      pruner = new SumPruner(addends());
     }
     pruner.prune(window, need, segmentSize);
   }
@@ -64,10 +64,8 @@ final class DisjunctionMatcher extends Matcher {
   }
 
   @Override
-  void listAddends(List<Matcher> addends) {
-    for (Matcher clause : clauses) {
-      clause.listAddends(addends);
-    }
+  List<Matcher> addends() {
+    return Arrays.asList(clauses);
   }
 
   @Override

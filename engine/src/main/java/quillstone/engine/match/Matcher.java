@@ -59,11 +59,9 @@ abstract class Matcher {
     }
   }
 
-  /** Lists the smallest clauses whose scores, added up, are no less than this one's. */
-  void listAddends(List<Matcher> addends) {
-    if (maxScore > 0) {
-      addends.add(this);
-    }
+  /** The clauses whose scores, added up, are no less than this one's. A leaf has none. */
+  List<Matcher> addends() {
+    return List.of();
   }
 
   /** Adds a bound on its score to the sum of each document of the window, and perhaps of others. */

@@ -1,6 +1,8 @@
 package quillstone.engine.match;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import quillstone.engine.segment.DocWindow;
 
 /** What the matchers with several clauses have in common. */
@@ -23,6 +25,20 @@ final class Matchers {
       remaining[i] = remaining[i + 1] + clauses[i].maxScore;
     }
     return remaining;
+  }
+
+  /** The clauses that can score, each replaced by its addends unless it is to stay whole. */
+  static List<Matcher> flatten(List<Matcher> clauses, Predicate<Matcher> staysWhole) {
+    var flat = new ArrayList<Matcher>();
+    for (Matcher clause : clauses) {
+      List<Matcher> addends = staysWhole.test(clause) ? List.of() : clause.addends();
+      if (!addends.isEmpty()) {
+        flat.addAll(flatten(addends, staysWhole));
+      } else if (clause.maxScore > 0) {
+        flat.add(clause);
+      }
+    }
+    return flat;
   }
 
   static long sumOfEstimates(List<Matcher> clauses) {

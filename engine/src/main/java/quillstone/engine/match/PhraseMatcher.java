@@ -22,7 +22,7 @@ final class PhraseMatcher extends Matcher {
   private final List<Postings> parts;
 
   private final Bm25 bm25;
-  private @Nullable PhrasePositions positions;
+  private @Nullable PhraseCounter counter;
 
   private PhraseMatcher(PhraseTerms phrase, Postings[] words, List<Postings> parts, Bm25 bm25) {
     super(bm25.boundOfImpact(maxImpact(parts)), parts.getFirst().size(), parts.size() == 1);
@@ -79,17 +79,17 @@ final class PhraseMatcher extends Matcher {
     } else if (precision == Precision.LENGTHS) {
       bm25.scoreImpacts(batch, null);
     } else if (narrowsExactly) {
-      bm25.scoreImpacts(batch, doc -> positions().exactFrequency(doc));
+      bm25.scoreImpacts(batch, doc -> counter().frequency(doc));
     } else {
-      positions().score(batch, unscored ? null : bm25);
+      counter().score(batch, unscored ? null : bm25);
     }
   }
 
-  private PhrasePositions positions() {
-    if (positions == null) {
-      positions = new PhrasePositions(phrase, words);
+  private PhraseCounter counter() {
+    if (counter == null) {
+      counter = PhraseCounter.of(phrase, words);
     }
-    return positions;
+    return counter;
   }
 
   private static int maxImpact(List<Postings> parts) {

@@ -18,7 +18,7 @@ final class ProximityMatcher extends Matcher {
   private final Postings[] rarestFirst;
   private final Bm25 bm25;
   private final boolean alternates;
-  private @Nullable PhrasePositions positions;
+  private @Nullable PhraseCounter counter;
 
   ProximityMatcher(PhraseTerms phrase, Postings[] words, Bm25 bm25) {
     super(
@@ -54,7 +54,7 @@ final class ProximityMatcher extends Matcher {
       }
     }
     if (precision.isExact()) {
-      positions().score(batch, precision == Precision.MATCHES || maxScore == 0 ? null : bm25);
+      counter().score(batch, precision == Precision.MATCHES || maxScore == 0 ? null : bm25);
     } else {
       for (int i = 0; i < batch.size; i++) {
         float density =
@@ -64,10 +64,10 @@ final class ProximityMatcher extends Matcher {
     }
   }
 
-  private PhrasePositions positions() {
-    if (positions == null) {
-      positions = new PhrasePositions(phrase, words);
+  private PhraseCounter counter() {
+    if (counter == null) {
+      counter = PhraseCounter.of(phrase, words);
     }
-    return positions;
+    return counter;
   }
 }

@@ -39,6 +39,7 @@ public final class SegmentSearch {
   private final @Nullable Matcher matcher;
 
   private DocWindow window = WINDOWS.get();
+  private @Nullable TiePruner ties;
   private boolean holdsOnlyMatches;
   private int range;
   private int nextDoc;
@@ -150,8 +151,12 @@ public final class SegmentSearch {
     return true;
   }
 
+  private static double need(Matcher root, float bar) {
+    return bar - ROUNDING * root.maxScore;
+  }
+
   private void narrow(Matcher root, DocWindow docs, float bar) {
-    double need = bar - ROUNDING * root.maxScore;
+    double need = need(root, bar);
     if (need > 0) {
       root.prune(docs, need, segment.size());
     } else {
@@ -160,10 +165,19 @@ public final class SegmentSearch {
   }
 
   private void rank(Matcher root, DocWindow slice, TopScores top) {
-    narrow(root, slice, top.barScore());
+    if (ties == null) {
+      ties = new TiePruner(root, segment);
+    }
+    Matcher tying = ties.tyingClause(top);
+    // Most of such a clause's documents reach the bar, so it is no use to add up their bounds.
+    if (tying == null) {
+      narrow(root, slice, top.barScore());
+    } else {
+      root.narrow(slice, need(root, top.barScore()));
+    }
     segment.retainShards(slice, shards);
-    if (root.maxScore == top.barScore()) {
-      top.retainTieWinners(segment, slice);
+    if (tying != null) {
+      ties.prune(slice, tying, top);
     }
     offer(root, slice, top);
   }

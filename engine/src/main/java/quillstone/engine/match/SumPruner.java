@@ -1,6 +1,5 @@
 package quillstone.engine.match;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -39,8 +38,8 @@ final class SumPruner {
   private final double[] remaining;
 
   SumPruner(List<Matcher> clauses) {
-    var list = new ArrayList<Matcher>();
-    clauses.forEach(clause -> clause.listAddends(list));
+    // An inner conjunction stays whole, since it is in far fewer documents than its clauses.
+    List<Matcher> list = Matchers.flatten(clauses, clause -> clause instanceof ConjunctionMatcher);
     addends = list.toArray(new Matcher[0]);
     Arrays.sort(addends, Comparator.comparingDouble(clause -> clause.estimate / clause.maxScore));
     remaining = Matchers.remainingScores(addends);

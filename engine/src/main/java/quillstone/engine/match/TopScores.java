@@ -48,12 +48,14 @@ public final class TopScores {
   private final byte @Nullable [] floorId;
   private final PriorityQueue<Entry> worstFirst = new PriorityQueue<>();
   private float barScore;
+  private boolean hasTied;
 
   /** How many documents have been searched for these hits. */
   long searched;
 
   public TopScores(int limit, ScoreFloor floor) {
     this.limit = limit;
+    hasTied = floor.lastId() != null;
     hasFloor = floor.score() > 0;
     barScore = limit == 0 ? Float.POSITIVE_INFINITY : floor.score();
     floorId = floor.lastId() == null ? null : floor.lastId().getBytes(UTF_8);
@@ -70,6 +72,11 @@ public final class TopScores {
 
   boolean hasFloor() {
     return hasFloor;
+  }
+
+  /** Whether any document has tied with the bar so far. */
+  boolean hasTied() {
+    return hasTied;
   }
 
   float barScore() {
@@ -117,6 +124,7 @@ public final class TopScores {
   }
 
   private boolean winsTie(Segment segment, int doc) {
+    hasTied = true;
     byte[] barId = worstFirst.size() == limit ? worstFirst.element().id() : floorId;
     return barId == null || segment.compareId(doc, barId) <= 0;
   }

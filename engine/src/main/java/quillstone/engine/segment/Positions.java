@@ -8,15 +8,9 @@ public interface Positions {
   /** One of that posting's positions, which ascend. */
   int at(int index);
 
-  /**
-   * Brings the first positions of the postings with these ranks into the processor's cache. The
-   * result means nothing, but the caller must keep it or the loads may be dropped.
-   */
-  default int touch(int[] ranks, int count) {
-    int touched = 0;
-    for (int i = 0; i < count; i++) {
-      touched += seek(ranks[i]) + at(0);
-    }
-    return touched;
-  }
+  /** Stands for the posting that it has turned to. */
+  long mark();
+
+  /** Turns back to a posting, at less cost than {@link #seek}. */
+  void reset(long mark);
 }

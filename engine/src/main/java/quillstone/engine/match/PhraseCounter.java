@@ -1,0 +1,51 @@
+package quillstone.engine.match;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import quillstone.engine.segment.Postings;
+
+/** Counts a phrase from the positions of its words, in documents that hold them all. */
+abstract class PhraseCounter {
+  private final int[] docs = new int[PhraseWord.MAX_DOCS];
+  private final float[] frequencies = new float[PhraseWord.MAX_DOCS];
+
+  static PhraseCounter of(PhraseTerms phrase, Postings[] postings) {
+    var words = new PhraseWord[postings.length];
+    Arrays.setAll(words, i -> new PhraseWord(postings[i], phrase.offsets()[i]));
+    return phrase.slop() == 0
+        ? new ExactPhraseCounter(words)
+        : new SloppyPhraseCounter(phrase, words);
+  }
+
+  /**
+   * Sets the phrase's frequency in each of so many documents, whose array it may overwrite.
+   *
+   * @param firstOnly whether it matters only that a frequency is not 0
+   */
+  abstract void count(int[] docs, int count, boolean firstOnly, float[] frequencies);
+
+  final int frequency(int doc) {
+    docs[0] = doc;
+    count(docs, 1, false, frequencies);
+    return (int) frequencies[0];
+  }
+
+  /** Scores the batch's documents that have an impact. With no scorer, a match gets 0. */
+  final void score(DocBatch batch, @Nullable Bm25 bm25) {
+    batch.setScores(Matcher.NO_MATCH);
+    int present = batch.listPresent();
+    for (int done = 0; done < present; done += docs.length) {
+      int count = Math.min(docs.length, present - done);
+      for (int i = 0; i < count; i++) {
+        docs[i] = batch.docs[batch.indexes[done + i]];
+      }
+      count(docs, count, bm25 == null, frequencies);
+      for (int i = 0; i < count; i++) {
+        int index = batch.indexes[done + i];
+        if (frequencies[i] > 0) {
+          batch.scores[index] = bm25 == null ? 0 : bm25.scoreDoc(batch.docs[index], frequencies[i]);
+        }
+      }
+    }
+  }
+}
