@@ -60,8 +60,8 @@ final class ConjunctionMatcher extends Matcher {
       if (only.maxScore == maxScore) {
         // The others score nothing, or less than a rounding error.
         if (narrowByRequired(window, 0, only)) {
-          only.prune(window, need, segmentSize);
           exclude(window, true);
+          only.prune(window, need, segmentSize);
         }
         return;
       }

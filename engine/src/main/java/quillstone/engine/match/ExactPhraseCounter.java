@@ -9,12 +9,17 @@ final class ExactPhraseCounter extends PhraseCounter {
   /** A binary search costs about as much as stepping over this many positions. */
   private static final int SEARCH_COST = 4;
 
+  /** To learn only whether a phrase occurs, so many starts are tried before the rest. */
+  private static final int FIRST_STARTS = 8;
+
   private final PhraseWord[] rarestFirst;
 
   /** The starts that are left, one document's after another's. */
   private int[] starts = new int[PhraseWord.MAX_DOCS];
 
-  // For each document that has starts left: its place among those given, and where its starts end.
+  // The documents that have starts left, their places among those given, and where their starts
+  // end.
+  private final int[] openDocs = new int[PhraseWord.MAX_DOCS];
   private final int[] places = new int[PhraseWord.MAX_DOCS];
   private final int[] ends = new int[PhraseWord.MAX_DOCS];
 
@@ -25,35 +30,40 @@ final class ExactPhraseCounter extends PhraseCounter {
 
   @Override
   void count(int[] docs, int count, boolean firstOnly, float[] frequencies) {
-    readStarts(rarestFirst[0], docs, count);
-    int left = count;
-    for (int next = 1; next < rarestFirst.length && left > 0; next++) {
-      left = retainAgreeing(rarestFirst[next], docs, left);
-    }
     Arrays.fill(frequencies, 0, count, 0);
+    rarestFirst[0].locate(docs, count);
+    if (firstOnly) {
+      countStarts(docs, count, 0, FIRST_STARTS, frequencies);
+    }
+    countStarts(docs, count, firstOnly ? FIRST_STARTS : 0, Integer.MAX_VALUE, frequencies);
+  }
+
+  /** Tries the rarest word's starts from one index up to another, where none has agreed so far. */
+  private void countStarts(int[] docs, int count, int from, int to, float[] frequencies) {
+    int left = 0;
+    for (int i = 0, end = 0; i < count; i++) {
+      int last = frequencies[i] > 0 ? 0 : Math.min(to, rarestFirst[0].turnTo(i));
+      if (from < last) {
+        starts = ArrayUtil.grow(starts, end + last - from);
+        for (int own = from; own < last; own++) {
+          starts[end++] = rarestFirst[0].start(own);
+        }
+        openDocs[left] = docs[i];
+        places[left] = i;
+        ends[left++] = end;
+      }
+    }
+    for (int next = 1; next < rarestFirst.length && left > 0; next++) {
+      left = retainAgreeing(rarestFirst[next], left);
+    }
     for (int i = 0; i < left; i++) {
       frequencies[places[i]] = ends[i] - (i == 0 ? 0 : ends[i - 1]);
     }
   }
 
-  private void readStarts(PhraseWord word, int[] docs, int count) {
-    word.locate(docs, count);
-    for (int i = 0, end = 0; i < count; i++) {
-      int frequency = word.turnTo(i);
-      if (starts.length < end + frequency) {
-        starts = ArrayUtil.grow(starts, end + frequency);
-      }
-      for (int own = 0; own < frequency; own++) {
-        starts[end++] = word.start(own);
-      }
-      places[i] = i;
-      ends[i] = end;
-    }
-  }
-
   /** Returns how many documents still have starts, and moves those to the front. */
-  private int retainAgreeing(PhraseWord word, int[] docs, int count) {
-    word.locate(docs, count);
+  private int retainAgreeing(PhraseWord word, int count) {
+    word.locate(openDocs, count);
     int left = 0;
     for (int i = 0, from = 0, kept = 0; i < count; i++) {
       int frequency = word.turnTo(i);
@@ -62,7 +72,7 @@ final class ExactPhraseCounter extends PhraseCounter {
           frequency > (to - from) * SEARCH_COST
               ? retainBySearch(word, frequency, from, to, kept)
               : retainByMerge(word, frequency, from, to, kept);
-      docs[left] = docs[i];
+      openDocs[left] = openDocs[i];
       places[left] = places[i];
       ends[left] = end;
       left += (kept - end) >>> 31;

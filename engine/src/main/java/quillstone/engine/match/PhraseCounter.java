@@ -18,7 +18,7 @@ abstract class PhraseCounter {
   }
 
   /**
-   * Sets the phrase's frequency in each of so many documents, whose array it may overwrite.
+   * Sets the phrase's frequency in each of so many documents.
    *
    * @param firstOnly whether it matters only that a frequency is not 0
    */
