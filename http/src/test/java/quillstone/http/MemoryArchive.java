@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
@@ -38,6 +39,12 @@ final class MemoryArchive implements Documents, Searches {
   /** If set, what every write and read comes to. */
   volatile Outcome forcedOutcome;
 
+  /** If set, writes take effect at once and are answered when this completes. */
+  volatile CompletableFuture<Void> slowness;
+
+  final List<CompletableFuture<List<Outcome>>> slowWrites = new CopyOnWriteArrayList<>();
+  volatile long lastWriteTimeoutNanos;
+
   /** If set, what every search comes to. */
   volatile CompletableFuture<Answer> forcedAnswer;
 
@@ -57,10 +64,14 @@ final class MemoryArchive implements Documents, Searches {
 
   @Override
   public synchronized CompletableFuture<List<Outcome>> write(List<Write> writes, long timeout) {
-    return completedFuture(
-        writes.stream()
-            .map(write -> forcedOutcome == null ? apply(write) : forcedOutcome)
-            .toList());
+    lastWriteTimeoutNanos = timeout;
+    List<Outcome> outcomes =
+        writes.stream().map(write -> forcedOutcome == null ? apply(write) : forcedOutcome).toList();
+    if (slowness == null) {
+      return completedFuture(outcomes);
+    }
+    slowWrites.add(slowness.thenApply(_ -> outcomes));
+    return slowWrites.getLast();
   }
 
   @Override

@@ -55,6 +55,21 @@ class BulkLoadTest {
   }
 
   @Test
+  void aLoadThatItsCallerAbandonsBeginsNoMoreWrites() {
+    holdPuts(true, A, B, C);
+    var writes = documents("d", 500);
+    var load = trio.documents.load(writes, TIMEOUT_NANOS);
+    trio.world.runFor(50 * MILLIS);
+
+    load.cancel(false);
+    holdPuts(false, A, B, C);
+    trio.world.runFor(10 * SECONDS);
+
+    assertThat(trio.heldBy(A, writes.getFirst().id()).action()).isEqualTo(Action.PUT);
+    assertThat(trio.heldBy(A, writes.getLast().id()).action()).isNotEqualTo(Action.PUT);
+  }
+
+  @Test
   void theRemovalsOfABulkDoNotWaitForItsOtherIdsPuts() {
     holdPuts(true, A, B, C);
     var writes = new ArrayList<>(documents("d", 500));

@@ -12,9 +12,11 @@ import quillstone.http.document.BulkParser.Invalid;
 import quillstone.http.document.BulkParser.Item;
 import quillstone.http.document.BulkParser.Valid;
 import quillstone.http.server.Access;
+import quillstone.http.server.ApiException;
 import quillstone.http.server.Request;
 import quillstone.http.server.Response;
 import quillstone.http.server.Route;
+import quillstone.http.server.Sender;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
@@ -63,14 +65,33 @@ public final class BulkApi {
                 .expecting(ITEM_RESPONSE_BYTES * items.size()));
   }
 
-  /** A bulk that names no timeout waits for as long as the cluster is getting on with the load. */
   private CompletableFuture<List<Outcome>> submit(Request request, List<Write> writes) {
     if (writes.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
-    return request.parameters().text("timeout") == null
-        ? documents.load(writes, Timeouts.patienceNanos(request, writes.size()))
-        : documents.write(writes, Timeouts.remainingNanos(request, writes.size()));
+    // One that names no timeout waits for as long as the cluster is getting on with the load.
+    boolean patient = request.parameters().text("timeout") == null;
+    long nanos =
+        patient
+            ? Timeouts.patienceNanos(request, writes.size())
+            : Timeouts.remainingNanos(request, writes.size());
+    long askedNanos = System.nanoTime();
+    Sender sender = request.sender();
+    return sender
+        .keepWaiting()
+        .thenCompose(
+            _ -> {
+              var outcomes =
+                  patient
+                      ? documents.load(writes, nanos)
+                      : documents.write(writes, nanos - (System.nanoTime() - askedNanos));
+              var _ = sender.hungUp().thenRun(() -> outcomes.completeExceptionally(abandoned()));
+              return outcomes;
+            });
+  }
+
+  private static ApiException abandoned() {
+    return new ApiException(500, "write_outcome_unknown_exception", "the client hung up");
   }
 
   private List<Row> rows(List<Item> items, Iterator<Outcome> outcomes) {

@@ -92,8 +92,12 @@ public final class WriteApi {
   }
 
   private CompletableFuture<Response> submit(Request request, Write write) {
+    long timeoutNanos =
+        request.parameters().text("id") == null
+            ? Timeouts.remainingBeforeResendNanos(request)
+            : Timeouts.remainingNanos(request, 1);
     return documents
-        .write(List.of(write), Timeouts.remainingNanos(request, 1))
+        .write(List.of(write), timeoutNanos)
         .thenApply(outcomes -> respond(write, outcomes.getFirst()));
   }
 

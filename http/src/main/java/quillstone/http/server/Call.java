@@ -11,6 +11,7 @@ final class Call {
   private final Upload upload;
   private final long arrivalNanos;
   private final Channel channel;
+  private final Sender sender;
   private final Resources resources;
   private final Executor workers;
   private final Consumer<Reply> onReply;
@@ -31,12 +32,14 @@ final class Call {
       Upload upload,
       long arrivalNanos,
       Channel channel,
+      Sender sender,
       Resources resources,
       Consumer<Reply> onReply) {
     this.pass = pass;
     this.upload = upload;
     this.arrivalNanos = arrivalNanos;
     this.channel = channel;
+    this.sender = sender;
     this.resources = resources;
     this.workers = resources.workers(pass.route(), upload);
     this.onReply = onReply;
@@ -56,11 +59,13 @@ final class Call {
 
   private void handle() {
     try {
+      sender.requirePresent();
       var request =
           new Request(
               pass.parameters(),
               upload.bytes(),
               pass.caller(),
+              sender,
               arrivalNanos,
               pass.elapsedMillis(),
               channel.eventLoop());

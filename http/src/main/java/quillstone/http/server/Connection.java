@@ -263,7 +263,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       reply.response().release();
     }
     HttpUtil.setKeepAlive(response.headers(), first.version, !last);
-    ChannelFuture written = channel.write(response);
+    ChannelFuture written =
+        channel.write(first.sender == null ? response : first.sender.restOf(response));
     if (reply.heldBytes() > 0) {
       var _ = written.addListener(_ -> resources.responseBytes.giveBack(reply.heldBytes()));
     }
@@ -284,7 +285,16 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
           return;
         }
         exchange.stage = new Running(safe);
-        new Call(pass, upload, arrivalNanos, channel, resources, reply -> answer(exchange, reply))
+        var sender = new Sender(channel, exchange, upload.firstWaitNanos().orElse(arrivalNanos));
+        exchange.sender = sender;
+        new Call(
+                pass,
+                upload,
+                arrivalNanos,
+                channel,
+                sender,
+                resources,
+                reply -> answer(exchange, reply))
             .start();
       }
       if ((exchange.stage instanceof Running(boolean safe) && !safe)

@@ -1,9 +1,12 @@
 package quillstone.http.server;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import org.jspecify.annotations.Nullable;
 
 /** One request's place in its connection's queue. Owned by the connection's event loop. */
 final class Exchange {
@@ -27,6 +30,9 @@ final class Exchange {
 
   Stage stage;
 
+  /** Set when the request starts to run. */
+  @Nullable Sender sender;
+
   Exchange(HttpRequest head, Stage stage) {
     this.version = head.protocolVersion();
     this.headOnly = head.method().equals(HttpMethod.HEAD);
@@ -40,7 +46,7 @@ final class Exchange {
     switch (stage) {
       case Receiving receiving -> receiving.upload.release();
       case Waiting waiting -> waiting.upload.release();
-      case Running _ -> {}
+      case Running _ -> requireNonNull(sender).noteHangUp();
       case Answered(Call.Reply reply) -> {
         reply.response().release();
         resources.responseBytes.giveBack(reply.heldBytes());

@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
@@ -56,14 +57,18 @@ record Renderer(ByteBufAllocator allocator, boolean pretty) {
     var rendered =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()), content);
-    rendered
-        .headers()
-        .add(HttpHeaderNames.CONTENT_TYPE, response.contentType())
-        // A cache in between would go on serving a document that has been taken down.
-        .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
-        .addInt(HttpHeaderNames.CONTENT_LENGTH, content.readableBytes());
+    describe(rendered, response.contentType());
+    rendered.headers().addInt(HttpHeaderNames.CONTENT_LENGTH, content.readableBytes());
     response.headers().forEach(rendered.headers()::set);
     return rendered;
+  }
+
+  /** Adds the headers that every response has. */
+  static void describe(HttpResponse head, CharSequence contentType) {
+    head.headers()
+        .add(HttpHeaderNames.CONTENT_TYPE, contentType)
+        // A cache in between would go on serving a document that has been taken down.
+        .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
   }
 
   private ByteBuf content(Response response) throws IOException {

@@ -15,6 +15,7 @@ public record Request(
     Parameters parameters,
     byte[] body,
     Caller caller,
+    Sender sender,
     long arrivalNanos,
     long elapsedMillis,
     ScheduledExecutorService loop) {}

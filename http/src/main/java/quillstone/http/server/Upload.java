@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.Locale;
+import java.util.OptionalLong;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,7 @@ final class Upload {
   private UploadBudget.@Nullable Share share;
   private boolean modest;
   private long lines;
+  private OptionalLong firstWaitNanos = OptionalLong.empty();
 
   /** The listener hears, on any thread, when the upload no longer {@link #mustWait}. */
   Upload(HttpRequest head, int routeLimitBytes, Resources resources, Runnable onRoom) {
@@ -64,6 +66,14 @@ final class Upload {
 
   void add(ByteBuf chunk, boolean last) {
     append(ByteBufUtil.getBytes(chunk), gzip, !last);
+    if (firstWaitNanos.isEmpty() && mustWait()) {
+      firstWaitNanos = OptionalLong.of(System.nanoTime());
+    }
+  }
+
+  /** When it first had to wait. Its sender may by then have handed all of it to the network. */
+  OptionalLong firstWaitNanos() {
+    return firstWaitNanos;
   }
 
   /** Whether the node has no room for more of it yet. */

@@ -5,7 +5,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * A coordinator's writes and linearizable reads. Any thread may call it. Each future completes
- * normally within the timeout, with one outcome for each item, in order.
+ * normally within the timeout, with one outcome for each item, in order. A caller that has lost
+ * interest may fail the future, and writes that have not begun may then be dropped.
  */
 public interface Documents {
   /** Writes of one id apply in the order given. */

@@ -96,6 +96,15 @@ public final class Coordinator implements Documents {
       Errand errand, BiConsumer<Quorums, Operation> begin) {
     if (errand.admit()) {
       loop.execute(() -> errand.start(loop, next -> begin.accept(quorums.resultNow(), next)));
+      var _ =
+          errand
+              .outcomes()
+              .whenComplete(
+                  (_, abandoned) -> {
+                    if (abandoned != null) {
+                      loop.execute(errand::giveUp);
+                    }
+                  });
     } else {
       errand.giveUp();
     }
