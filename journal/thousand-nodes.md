@@ -19,6 +19,7 @@ The causes were found by reading, and were fixed together. They were not timed o
 
 Afterwards, on the same overloaded machine (a load average of 150 to 250 on 32 cores, one run), the cluster was green 33 s after its founding,
 26 s after a restart of all data nodes and 16 s after one of all controllers, with no needless election.
+A second run, as overloaded, took 55 s and 35 s for the first two.
 
 ## What we did not choose
 

@@ -17,5 +17,6 @@ We did not apply the entries to a scratch ledger. That would have covered every 
 
 `LeadershipTest` shows it on Ratis: with an undecided entry and no leader, the marks are read while a full read times out.
 In the simulation controllers hear of entries before they apply them, and the patch `unapplied-marks-are-dropped` removes the rule.
+Random seeds had not caught it after some minutes, so a script in `WideClusterTest` does.
 Its log never holds an entry that is later lost, so that case rests on the argument above.
 The 130 trials were not repeated.
