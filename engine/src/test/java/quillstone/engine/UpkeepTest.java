@@ -8,10 +8,15 @@ import static quillstone.engine.TestIndex.await;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import quillstone.engine.store.StoreSettings;
+import quillstone.model.document.Change;
+import quillstone.model.runtime.Disk.Space;
 import quillstone.model.runtime.DiskGate;
 import quillstone.model.search.Query;
 
@@ -59,6 +64,39 @@ class UpkeepTest {
       index.checkpoint();
       index.restart();
       assertThat(index.ids(SEALED)).hasSize(59);
+    }
+  }
+
+  @Test
+  void smallSegmentsAreMergedWhileALargeMergeRunsHoweverManyWait() throws IOException {
+    var largeMerge = new StallingGate();
+    DiskGate gate =
+        () -> {
+          if (Thread.currentThread().getName().matches("index-merge-[0-9]+")) {
+            largeMerge.pass();
+          }
+        };
+    // A large merge takes some 20 of the segments below, and a small one 3.
+    var store = new StoreSettings(2, 2, 1, 0.8, ROOMY, 100 << 10, Duration.ofDays(1));
+    try (var index = new TestIndex(folder, changes.archive, new IndexSettings(1, 1, store), gate)) {
+      Space roomy = index.space;
+      index.space = new Space(roomy.reserveBytes(), roomy.totalBytes());
+      List<Change> puts = changes.puts(40 * 20, "sealed");
+      for (int from = 0; from < puts.size(); from += 20) {
+        index.apply(puts.subList(from, from + 20));
+        index.checkpoint();
+      }
+
+      var _ = largeMerge.stall();
+      index.space = roomy;
+      try {
+        for (int waits = 0; index.mergedVersions() == 0 && waits < 3_000; waits++) {
+          LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+        }
+        assertThat(index.mergedVersions()).isPositive();
+      } finally {
+        largeMerge.resume();
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package quillstone.engine.store.upkeep;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import quillstone.engine.store.state.MaskedSource;
 
 /**
@@ -27,23 +28,39 @@ record MergePolicy(int fanIn, MergeLimit limit, long expiredBeforeMillis, long n
 
   /** The segments to merge next, or none. Only a merge that wins room back may borrow any. */
   List<MaskedSource> choose(List<MaskedSource> segments, MergeRoom room) {
+    return ofEitherKind(
+        segments,
+        bySize -> {
+          List<MaskedSource> chosen = room.lendsTo(limit.firstOf(expired(bySize)));
+          chosen = chosen.isEmpty() ? peersThatFit(bySize, room) : chosen;
+          return chosen.isEmpty() ? room.lendsTo(limit.firstOf(wasteful(bySize))) : chosen;
+        });
+  }
+
+  /** Like {@link #choose}, but only a merge that makes the segments fewer. */
+  List<MaskedSource> choosePeers(List<MaskedSource> segments, MergeRoom room) {
+    return ofEitherKind(segments, bySize -> peersThatFit(bySize, room));
+  }
+
+  private static List<MaskedSource> ofEitherKind(
+      List<MaskedSource> segments, UnaryOperator<List<MaskedSource>> choice) {
     for (boolean ofDocuments : List.of(true, false)) {
-      List<MaskedSource> bySize =
-          segments.stream()
-              .filter(masked -> masked.hasIndex() == ofDocuments)
-              .sorted(Comparator.comparingInt(MaskedSource::keptVersions))
-              .toList();
-      List<MaskedSource> chosen = room.lendsTo(limit.firstOf(expired(bySize)));
-      if (chosen.isEmpty()) {
-        List<MaskedSource> peers = peers(bySize);
-        boolean worthIt = peers.size() > 1 && room.spares(peers);
-        chosen = worthIt ? peers : room.lendsTo(limit.firstOf(wasteful(bySize)));
-      }
+      List<MaskedSource> chosen =
+          choice.apply(
+              segments.stream()
+                  .filter(masked -> masked.hasIndex() == ofDocuments)
+                  .sorted(Comparator.comparingInt(MaskedSource::keptVersions))
+                  .toList());
       if (!chosen.isEmpty()) {
         return chosen;
       }
     }
     return List.of();
+  }
+
+  private List<MaskedSource> peersThatFit(List<MaskedSource> bySize, MergeRoom room) {
+    List<MaskedSource> peers = peers(bySize);
+    return peers.size() > 1 && room.spares(peers) ? peers : List.of();
   }
 
   /** A time in the future means that the clock has gone back, and then the age is unknown. */

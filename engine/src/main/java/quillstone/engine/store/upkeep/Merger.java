@@ -130,20 +130,17 @@ public final class Merger implements AutoCloseable {
   }
 
   private Choice byPolicy(int fanIn) {
-    return (free, room) -> {
-      long now = System.currentTimeMillis();
-      return new MergePolicy(fanIn, limit, now - deadTextMillis, now).choose(free, room);
-    };
+    return (free, room) -> policy(fanIn, limit).choose(free, room);
   }
 
+  /** Waste and old text are left to the thread that can take any segment. */
   private Choice admittedBy(MergeLimit small) {
-    Choice any = byPolicy(fanIn());
-    return (free, room) -> {
-      // Waste is judged over all segments, so it is left to the thread that sees them all.
-      List<MaskedSource> chosen =
-          any.among(free.stream().filter(masked -> !small.isFull(masked)).toList(), room);
-      return chosen.size() > 1 && small.admits(chosen) ? chosen : List.of();
-    };
+    return (free, room) -> policy(fanIn(), small).choosePeers(free, room);
+  }
+
+  private MergePolicy policy(int fanIn, MergeLimit most) {
+    long now = System.currentTimeMillis();
+    return new MergePolicy(fanIn, most, now - deadTextMillis, now);
   }
 
   private List<MaskedSource> firstToRewrite(
