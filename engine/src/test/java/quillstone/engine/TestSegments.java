@@ -65,7 +65,9 @@ public final class TestSegments {
     var top = new TopScores(1000, ScoreFloor.NONE);
     for (SegmentView view : views) {
       var search = new SegmentSearch(plan, view, ShardSet.range(0, archive.shardCount()));
-      while (search.rankNextWindow(top)) {}
+      while (search.nextWindow()) {
+        search.rankWindow(top);
+      }
     }
     return describe(top);
   }

@@ -26,13 +26,9 @@ record EngineIndex(Archive archive, List<SegmentView> views) implements Contende
     long total = 0;
     for (SegmentView view : views) {
       var segment = new SegmentSearch(plan, view, shards);
-      if (search.countUpTo() == 0) {
-        while (segment.rankNextWindow(top)) {}
-      } else {
-        while (segment.nextWindow()) {
-          total += segment.retainMatches().count();
-          segment.rankWindow(top);
-        }
+      while (segment.nextWindow()) {
+        total += search.countUpTo() == 0 ? 0 : segment.retainMatches().count();
+        segment.rankWindow(top);
       }
     }
     return new Answer(top.hits().stream().map(ScoredDoc::score).toList(), total);

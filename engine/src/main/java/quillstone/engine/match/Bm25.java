@@ -90,11 +90,11 @@ final class Bm25 {
 
   /** The same for a clause that may occur so many times as often as the posting's term. */
   int minImpact(double need, int times) {
-    if (need >= weight) {
-      return need > 0 ? ImpactScale.MAX : ImpactScale.MIN;
-    }
-    return need > 0
-        ? ImpactScale.impactOf((float) (need / (weight - need) / densityFactor / times))
+    // However small a score is, its rounding error is a share of the weight.
+    double least = need - 4 * Math.ulp(weight);
+    return least > 0
+        ? ImpactScale.impactOf(
+            (float) (least / Math.max(0, weight - least) / densityFactor / times))
         : ImpactScale.MIN;
   }
 

@@ -62,7 +62,7 @@ public final class QueryPlan {
       case Query.Range range -> range(range, boost);
       case Query.Ids(List<String> ids) -> ids(ids, boost);
       case Query.Exists(String name) -> exists(name, boost);
-      case Query.MatchAll _ -> scope -> new ConstantMatcher.All(scope.segment().size(), boost);
+      case Query.MatchAll _ -> scope -> new DocSetMatcher.All(scope.segment().size(), boost);
       case Query.MatchNone _ -> Clause.NONE;
     };
   }
@@ -156,7 +156,7 @@ public final class QueryPlan {
         query.field(),
         (field, _) -> {
           NumberRange range = field.column().range(query.min(), query.max());
-          return range.estimate() == 0 ? null : new ConstantMatcher.OfRange(range, score);
+          return range.estimate() == 0 ? null : new DocSetMatcher.OfRange(range, score);
         });
   }
 
@@ -164,7 +164,7 @@ public final class QueryPlan {
     return onField(
         name,
         (field, scope) ->
-            new ConstantMatcher.OfSet(field.withValue(), scope.segment().size(), score));
+            new DocSetMatcher.OfSet(field.withValue(), scope.segment().size(), score));
   }
 
   private Clause ids(List<String> ids, float score) {
@@ -177,7 +177,7 @@ public final class QueryPlan {
           set.add(doc);
         }
       }
-      return set.isEmpty() ? null : new ConstantMatcher.OfSet(set, keys.size(), score);
+      return set.isEmpty() ? null : new DocSetMatcher.OfSet(set, keys.size(), score);
     };
   }
 

@@ -80,7 +80,7 @@ record TermSetClause(Expansion expansion, float score, BooleanSupplier abandoned
   public @Nullable Matcher bind(FieldIndex field, Clause.Scope scope) {
     var union = new Union(scope);
     expansion.forEach(field, this::poll, union);
-    return union.set == null ? null : new ConstantMatcher.OfSet(union.set, union.postings, score);
+    return union.set == null ? null : new DocSetMatcher.OfSet(union.set, union.postings, score);
   }
 
   private void poll() {

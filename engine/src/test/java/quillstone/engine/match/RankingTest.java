@@ -173,7 +173,9 @@ class RankingTest {
     long total = 0;
     for (SegmentView view : views) {
       var ranking = new SegmentSearch(plan, view, shards);
-      while (ranking.rankNextWindow(ranked)) {}
+      while (ranking.nextWindow()) {
+        ranking.rankWindow(ranked);
+      }
       var counting = new SegmentSearch(plan, view, shards);
       while (counting.nextWindow()) {
         total += counting.retainMatches().count();

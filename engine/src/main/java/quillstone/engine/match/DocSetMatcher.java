@@ -4,8 +4,8 @@ import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.NumberRange;
 
 /** Some documents, which all have the same score. */
-abstract class ConstantMatcher extends Matcher {
-  private ConstantMatcher(float score, long estimate, boolean narrowsExactly) {
+abstract class DocSetMatcher extends Matcher {
+  private DocSetMatcher(float score, long estimate, boolean narrowsExactly) {
     super(score, estimate, narrowsExactly);
   }
 
@@ -19,7 +19,7 @@ abstract class ConstantMatcher extends Matcher {
   }
 
   /** Every document. */
-  static final class All extends ConstantMatcher {
+  static final class All extends DocSetMatcher {
     All(int documents, float score) {
       super(score, documents, true);
     }
@@ -34,7 +34,7 @@ abstract class ConstantMatcher extends Matcher {
   }
 
   /** A set that was found beforehand, over all the documents that are searched. */
-  static final class OfSet extends ConstantMatcher {
+  static final class OfSet extends DocSetMatcher {
     private final DocWindow set;
 
     OfSet(DocWindow set, long estimate, float score) {
@@ -54,7 +54,7 @@ abstract class ConstantMatcher extends Matcher {
   }
 
   /** The documents with a date or number in a range. */
-  static final class OfRange extends ConstantMatcher {
+  static final class OfRange extends DocSetMatcher {
     private final NumberRange range;
 
     OfRange(NumberRange range, float score) {

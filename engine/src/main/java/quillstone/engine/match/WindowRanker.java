@@ -1,0 +1,91 @@
+package quillstone.engine.match;
+
+import quillstone.engine.segment.DocWindow;
+import quillstone.engine.segment.Segment;
+import quillstone.model.cluster.ShardSet;
+
+/** Offers the documents of a segment's windows that may be hits, and scores as few as it can. */
+final class WindowRanker {
+  /** A need is below the bar by this share of the highest score, which outweighs all rounding. */
+  private static final double ROUNDING = 1e-4;
+
+  /** So many matches are scored sooner than they are pruned. */
+  private static final int FEW_MATCHES = 64;
+
+  /** A slice is this many times as long as all that was searched before it. */
+  private static final int SLICE_GROWTH = 3;
+
+  private final Matcher root;
+  private final Segment segment;
+  private final ShardSet shards;
+  private final TiePruner ties;
+
+  WindowRanker(Matcher root, Segment segment, ShardSet shards) {
+    this.root = root;
+    this.segment = segment;
+    this.shards = shards;
+    ties = new TiePruner(root, segment);
+  }
+
+  /** Nothing is pruned until the bar has risen, so a search with no floor starts with slices. */
+  void rank(DocWindow window, TopScores top) {
+    long firstSlice = FEW_MATCHES * (segment.size() / Math.max(1, root.estimate) + 1);
+    for (int done = 0; done < window.words() && root.maxScore >= top.barScore(); ) {
+      long docs =
+          top.hasFloor() ? DocWindow.MAX_DOCS : Math.max(firstSlice, SLICE_GROWTH * top.searched);
+      int words = (int) Math.min(window.words() - done, docs / Long.SIZE);
+      rankSlice(words == window.words() ? window : window.spareSlice(done, words), top);
+      top.searched += (long) words * Long.SIZE;
+      done += words;
+    }
+  }
+
+  /** Like {@link #rank}, for a window that has only matches of the wanted shards. */
+  void rankMatches(DocWindow matches, TopScores top) {
+    if (matches.count() <= FEW_MATCHES) {
+      offer(matches, top);
+    } else {
+      rank(matches, top);
+    }
+  }
+
+  /** Removes documents that surely do not match with this score or more. */
+  void narrow(DocWindow window, float bar) {
+    if (need(bar) > 0) {
+      root.prune(window, need(bar), segment.size());
+    } else {
+      root.narrow(window, 0);
+    }
+  }
+
+  private void rankSlice(DocWindow slice, TopScores top) {
+    Matcher tying = ties.tyingClause(top);
+    if (tying == null) {
+      narrow(slice, top.barScore());
+    } else {
+      // Most of that clause's documents reach the bar, so it is no use to add up their bounds.
+      root.narrow(slice, need(top.barScore()));
+      ties.prune(slice, tying, top);
+    }
+    segment.retainShards(slice, shards);
+    offer(slice, top);
+  }
+
+  private void offer(DocWindow window, TopScores top) {
+    DocBatch batch = DocBatch.ofThread();
+    for (batch.start(); batch.takeNext(window); ) {
+      if (!root.narrowsExactly) {
+        root.score(batch, Precision.LENGTHS);
+        top.retainWanted(segment, batch);
+      }
+      if (batch.size > 0) {
+        root.score(batch, Precision.EXACT);
+        top.offer(segment, batch);
+      }
+    }
+  }
+
+  private double need(float bar) {
+    return bar - ROUNDING * root.maxScore;
+  }
+}
