@@ -26,7 +26,7 @@ sealed interface Aggregation permits TermsAggregation, DateHistogram {
   /** What the shards must count: nothing, if the mapping lacks the field. */
   Optional<Facet> facet();
 
-  /** How many buckets {@link #write} will show at most, counted up to one past the limit. */
+  /** How many buckets {@link #write} will show at most. It is quick enough for an event loop. */
   long shown(FacetCounts counts);
 
   /** Chooses the buckets, and writes the aggregation's fields. */

@@ -4,8 +4,10 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.time.Period;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -49,9 +51,19 @@ record DateHistogram(
 
   @Override
   public long shown(FacetCounts counts) {
-    return minCount > 0
-        ? Arrays.stream(counts.counts()).filter(count -> count >= minCount).count()
-        : starts(counts).limit(MAX_BUCKETS + 1).count();
+    if (minCount > 0 || counts.size() == 0) {
+      return Arrays.stream(counts.counts()).filter(count -> count >= minCount).count();
+    }
+    long first = start(counts, 0);
+    long last = start(counts, counts.size() - 1);
+    if (facet.orElseThrow() instanceof Facet.ByInterval fixed) {
+      return 1 + Math.min(MAX_BUCKETS, Long.divideUnsigned(last - first, fixed.intervalMillis()));
+    }
+    Period step = calendarStep();
+    return 1
+        + (step.toTotalMonths() == 0
+            ? ChronoUnit.WEEKS.between(inUtc(first), inUtc(last))
+            : ChronoUnit.MONTHS.between(inUtc(first), inUtc(last)) / step.toTotalMonths());
   }
 
   @Override
@@ -113,14 +125,19 @@ record DateHistogram(
     if (facet.orElseThrow() instanceof Facet.ByInterval fixed) {
       return startMillis + fixed.intervalMillis();
     }
-    Period step =
-        switch (((Facet.ByCalendar) facet.orElseThrow()).unit()) {
-          case WEEK -> Period.ofWeeks(1);
-          case MONTH -> Period.ofMonths(1);
-          case QUARTER -> Period.ofMonths(3);
-          case YEAR -> Period.ofYears(1);
-        };
-    return Instant.ofEpochMilli(startMillis).atZone(ZoneOffset.UTC).plus(step).toEpochSecond()
-        * 1000;
+    return inUtc(startMillis).plus(calendarStep()).toInstant().toEpochMilli();
+  }
+
+  private Period calendarStep() {
+    return switch (((Facet.ByCalendar) facet.orElseThrow()).unit()) {
+      case WEEK -> Period.ofWeeks(1);
+      case MONTH -> Period.ofMonths(1);
+      case QUARTER -> Period.ofMonths(3);
+      case YEAR -> Period.ofYears(1);
+    };
+  }
+
+  private static OffsetDateTime inUtc(long millis) {
+    return Instant.ofEpochMilli(millis).atOffset(ZoneOffset.UTC);
   }
 }

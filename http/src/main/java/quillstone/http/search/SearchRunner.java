@@ -3,7 +3,6 @@ package quillstone.http.search;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -30,16 +29,13 @@ record SearchRunner(Searches searches, Door door, int shardCount) {
   /** A node that stalls for longer in overload keeps up to this many times as much. */
   private static final int MOST_MARGINS = 3;
 
-  /** Going through thousands of buckets is too slow for an event loop. */
-  private static final Executor FOR_FACETS = Thread::startVirtualThread;
-
   /** Whether to refuse the request unread. A body that may ask for more time is always read. */
   boolean turnsAway(Request request, SearchRequest.Policy policy) {
     return !door.admitsSearch(request.arrivalNanos(), policy.timeout().toNanos(), System.nanoTime())
         && !new String(request.body(), ISO_8859_1).contains("\"timeout\"");
   }
 
-  /** Runs the search, and turns what was found into a result on a thread that has time for it. */
+  /** Runs the search, and turns what was found into a result on the request's loop. */
   CompletableFuture<Result> run(
       Request request,
       Search search,
@@ -82,7 +78,7 @@ record SearchRunner(Searches searches, Door door, int shardCount) {
           long dueNanos = System.nanoTime() + Math.max(leftNanos - graceNanos, graceNanos);
           return resultOf(done, policy, present).dueBy(dueNanos);
         },
-        search.facets().isEmpty() ? request.loop() : FOR_FACETS);
+        request.loop());
   }
 
   private Answer nothing(Search search) {
