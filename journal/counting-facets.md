@@ -25,5 +25,5 @@ So the limit is on bytes: 16 MiB for one search, about half a million names. A m
 ## Steps
 
 We had taken a window of 65,536 documents for a short step. Counting "of the court" in 64,068 opinions took 218 ms in one, during which the search could neither yield nor stop.
-Windows of a search that counts or sorts now start at 2,048 documents, and grow or shrink by the time that they take.
+Windows now start at 2,048 documents, and grow or shrink by the time that they take.
 Most of that time also went on counting every occurrence of the phrase where the first would do. With that gone, the slowest page in 1,000 fell from 139 to 50 ms (one run each).

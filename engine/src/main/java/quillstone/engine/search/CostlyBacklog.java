@@ -71,8 +71,7 @@ final class CostlyBacklog {
   }
 
   /**
-   * Whether a search of this kind should have no first turn. One that is not plain must earn it:
-   * even a cheap one may spend 200 ms loading classes, and two would hold a small node's threads.
+   * Whether a search of this kind should have no first turn. One that is not plain must earn it.
    */
   boolean suspects(SearchKind kind) {
     Line line = lines.get(kind);

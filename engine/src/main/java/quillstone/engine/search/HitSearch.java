@@ -37,7 +37,7 @@ final class HitSearch implements SteppedTask {
   private final HitCollector collector;
   private final @Nullable FacetCounter facets;
   private final List<Hit> hits = new ArrayList<>();
-  private final WindowSizer windows;
+  private final WindowSizer windows = new WindowSizer();
   private final boolean hasFloor;
 
   private int nextView;
@@ -63,7 +63,6 @@ final class HitSearch implements SteppedTask {
     this.abandoned = abandoned;
     mapping = context.archive().mapping();
     search = task.search();
-    windows = new WindowSizer(search);
     hasFloor = task.floor().score() > 0 || task.floor().lastId() != null;
     memory.add(search.limit() * Finding.ITEM_BYTES);
     plan =

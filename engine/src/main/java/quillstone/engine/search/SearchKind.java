@@ -46,7 +46,7 @@ record SearchKind(int features, int terms, int shards, int patience) {
 
   /** Whether it is known to be cheap as a rule, before any of it has been tried. */
   boolean isPlain() {
-    return measures() || ((features & ~POSITIONS) == 0 && terms <= PLAIN_TERMS);
+    return measures() || terms <= PLAIN_TERMS;
   }
 
   private static int bits(long number) {

@@ -60,9 +60,9 @@ final class SearchScheduler implements AutoCloseable {
   SearchScheduler(int threads, double costlyCores, MeterRegistry meters) {
     maxCostlyRunning = Math.max(1, (int) costlyCores);
     pausePerTurn = Math.max(0, 1 / costlyCores - 1);
-    demoted = meters.counter("quillstone.engine.searches.costly");
-    shed = meters.counter("quillstone.engine.searches.costly.shed");
-    refused = meters.counter("quillstone.engine.searches.refused");
+    demoted = meters.counter("quillstone.index.searches.costly");
+    shed = meters.counter("quillstone.index.searches.costly.shed");
+    refused = meters.counter("quillstone.index.searches.refused");
     workers =
         Executors.newThreadPerTaskExecutor(
             Thread.ofPlatform().name("index-search-", 1).daemon().factory());

@@ -2,28 +2,22 @@ package quillstone.engine.search;
 
 import java.util.concurrent.TimeUnit;
 import quillstone.engine.segment.DocWindow;
-import quillstone.model.search.Search;
 
 /**
  * Chooses the length of a search's next window. Long ones are cheapest, but a search can yield or
- * stop only between two, and counting a phrase in long filings takes microseconds for each.
+ * stop only between two, and counting a phrase in long filings takes microseconds for each. A sort
+ * also prunes only from its second window on.
  */
 final class WindowSizer {
   private static final int MIN_DOCS = 512;
 
-  /** For a search that may look at every match. A sort also prunes only from its second window. */
-  private static final int CAUTIOUS_DOCS = 2048;
-
+  private static final int FIRST_DOCS = 2048;
   private static final int FACTOR = 4;
   private static final long SHORT_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
   private static final long LONG_NANOS = 2 * FACTOR * SHORT_NANOS;
 
-  private int docs;
+  private int docs = FIRST_DOCS;
   private long startNanos;
-
-  WindowSizer(Search search) {
-    docs = search.ranksOnly() ? DocWindow.MAX_DOCS : CAUTIOUS_DOCS;
-  }
 
   /** Returns the most documents that the window may have. */
   int start() {
