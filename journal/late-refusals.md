@@ -24,3 +24,30 @@ The figures are single runs on three local nodes, on a machine that other work k
 - **Admission was too lenient,** since 6% of the answers served were partial. A stricter rule changed nothing. Queries with a new term stood in each leaf's queue twice, and running surveys first took partial answers from 6,400-7,100 to 2,500.
 
 Refusing puts whenever they queue was not built. They must wait out a change of the controllers' leader.
+
+## With ticks and the new index
+
+Measured on three nodes of two cores ([the table](../docs/overload.md#measured)), the aim is missed. At three times
+capacity more than the goodput is served, but 3 to 5% of the queries are partial. At ten times, almost nothing is served, and the nodes'
+own histograms show 31 to 62% of the 429s late.
+
+Alone on a compiled loop a refusal costs 15.5 µs, of which two thirds is four system calls, and a whole search 49 µs. Four patterns that were
+compiled for each search made those 16.1 and 52 (one run each). So the guess that refusals had only to be cheaper was wrong: 10,000 a second
+should need a sixth of a core. A profile of a barely warm node under that load, on a busy machine, shows what else goes on:
+
+| threads | share of the node's processor time |
+| --- | --- |
+| the one client thread, much of it not yet compiled | 24% |
+| the compiler | 23% |
+| writing, applying, merging and marking, mostly for deletes and takedowns | about 45% |
+| searching | none |
+
+The workload's deletes and takedowns are a fifth of its writes, so at ten times the rate they are twice all its usual writes. The client thread
+falls behind, every search has waited, and the door refuses them all.
+
+| option | outcome |
+| --- | --- |
+| In lasting overload, refuse any search that has waited a tenth of its time | Built, and in these runs. It was not measured apart. |
+| Shed deletes too | Not built. A delete must get through an overload. |
+| Lower the priority of the loops that write | Not built. Leaves share the replica's loop. |
+| Coordinators on machines of their own | Not measured. |

@@ -16,6 +16,12 @@
   </appender>
   <shutdownHook/>
 
+  <turboFilter class="ch.qos.logback.classic.turbo.MDCFilter">
+    <MDCKey>warm-up</MDCKey>
+    <Value>true</Value>
+    <OnMatch>DENY</OnMatch>
+  </turboFilter>
+
   <logger name="org.apache.ratis" level="error"/>
   <root level="info">
     <appender-ref ref="queue"/>

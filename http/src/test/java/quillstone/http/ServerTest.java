@@ -2,7 +2,6 @@ package quillstone.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
 import java.io.ByteArrayOutputStream;
@@ -291,11 +290,6 @@ class ServerTest {
       assertThat(served.client.read().status()).isEqualTo(200);
       closed.join();
     }
-  }
-
-  @Test
-  void everyWarmUpRequestSucceeds() {
-    assertThatCode(WarmUp::run).doesNotThrowAnyException();
   }
 
   private static void awaitHeld(Served served, String of, long bytes) {

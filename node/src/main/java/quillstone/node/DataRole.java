@@ -2,6 +2,7 @@ package quillstone.node;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import quillstone.control.ControlClient;
 import quillstone.engine.IndexSettings;
 import quillstone.engine.NodeIndex;
@@ -22,7 +23,11 @@ final class DataRole {
 
   /** Returns once the node takes searches. Its replicas may still be catching up. */
   static void start(
-      Machine machine, ControlClient controllers, Archive archive, Duration eraseWithin)
+      Machine machine,
+      ControlClient controllers,
+      Archive archive,
+      Duration eraseWithin,
+      CompletableFuture<?> warmUp)
       throws IOException {
     var network = machine.network();
     var metrics = machine.metrics();
@@ -47,6 +52,8 @@ final class DataRole {
         () -> replica.status().alarms().stream().map(HealthProblem::yellow).toList());
     PageReader.start(loop, network, replica, index.store(), () -> controllers.state().groups());
 
+    // A cold node is a hundred times slower. Until it listens, queries are routed around it.
+    warmUp.join();
     SearchLeaf.start(loop, network, replica, machine.withFaults(index.searcher()), metrics);
     var copies = new Copies(index.store(), replica::inUse, replica::trimLog);
     var eraser =

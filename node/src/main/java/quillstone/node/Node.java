@@ -1,7 +1,6 @@
 package quillstone.node;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
@@ -10,14 +9,15 @@ import quillstone.console.Console;
 import quillstone.control.ControlClient;
 import quillstone.control.Operator;
 import quillstone.engine.search.SearchWarmUp;
-import quillstone.http.WarmUp;
 import quillstone.http.server.HttpServer;
 import quillstone.http.status.FaultsApi;
 import quillstone.http.status.RackPauseApi;
 import quillstone.http.status.StatusApi;
+import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.schema.Archive;
+import quillstone.node.warmup.WarmUp;
 import quillstone.records.erasure.Purger;
 import quillstone.scatter.SearchRelay;
 import quillstone.transport.fault.Pause;
@@ -45,12 +45,11 @@ public final class Node {
     http.serve(StatusApi.routes(config.self().id(), new StatusView(control, config.archive())));
     http.serve(MembershipApi.beforeJoining(control));
     log.info("{} is waiting to join through {}", config.self().id(), config.controllers());
-    var apiWarmUp = warmUp(config.self().has(Role.COORDINATOR), Node::warmUpApi);
-    var searchWarmUp = warmUp(config.self().has(Role.DATA), SearchWarmUp::run);
+    var warmUp = warmUp(config.self());
     Archive archive = Membership.awaitJoined(control, machine).archive();
 
     if (config.self().has(Role.DATA)) {
-      DataRole.start(machine, control, archive, config.eraseWithin());
+      DataRole.start(machine, control, archive, config.eraseWithin(), warmUp);
     } else {
       NodeId self = config.self().id();
       Purger.start(
@@ -77,30 +76,25 @@ public final class Node {
     if (config.faults()) {
       serveRackPauses(machine, control, http);
     }
-    apiWarmUp.join();
-    searchWarmUp.join();
+    warmUp.join();
     Priorities.keep();
     http.ready();
     log.info("{} is ready at {}", config.self().id(), config.self().http());
     new CountDownLatch(1).await();
   }
 
-  /**
-   * Compiles a hot path beside the rest of the start, which mostly waits for the disk and for
-   * peers.
-   */
-  private static CompletableFuture<Void> warmUp(boolean needed, Runnable exercise) {
+  /** Runs beside the rest of the start, which mostly waits for the disk and for peers. */
+  private static CompletableFuture<Void> warmUp(Member self) {
+    boolean searches = self.has(Role.DATA) || self.has(Role.RELAY) || self.has(Role.COORDINATOR);
+    return CompletableFuture.allOf(
+        inBackground(searches, () -> WarmUp.run(self.has(Role.RELAY))),
+        inBackground(self.has(Role.DATA), SearchWarmUp::run));
+  }
+
+  private static CompletableFuture<Void> inBackground(boolean needed, Runnable exercise) {
     return needed
         ? CompletableFuture.runAsync(exercise, Thread.ofPlatform().name("warm-up").daemon()::start)
         : CompletableFuture.completedFuture(null);
-  }
-
-  private static void warmUpApi() {
-    try {
-      WarmUp.run();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   private static void serveRackPauses(Machine machine, ControlClient control, HttpServer http) {

@@ -24,13 +24,14 @@ public final class ReportText {
             ? format("%8.1f q/s %s", step.offeredRate(), step.met() ? "met   " : "MISSED")
             : format("%8.1f q/s closed", step.throughput());
     return format(
-        "%-13s %s %s good%s, p50 %.1f p99 %.1f ms%s%s",
+        "%-13s %s %s good%s, p50 %.1f p99 %.1f max %.0f ms%s%s",
         step.name(),
         pace,
         goodShare(queries),
         misses(queries),
         queries.p50Millis(),
         queries.p99Millis(),
+        queries.maxMillis(),
         step.writes().count() == 0
             ? ""
             : format(", write p99 %.0f ms%s", step.writes().p99Millis(), misses(step.writes())),

@@ -1,0 +1,45 @@
+# Warming up
+
+A new JVM is slow for far longer than a deadline. The HTTP side of a search cost 213 to 224 µs over its first 20,000 requests, and about 50 once compiled.
+After 40 s of load the optimizing compiler still took 29% of a node's processor time.
+
+The warm-up reached only the HTTP server and the searcher. It left out `scatter` and its codecs, a node without the coordinator's role skipped
+the first part, and a leaf took searches before its searcher was warm.
+
+## What to exercise
+
+| option | outcome |
+| --- | --- |
+| Searches of the real cluster | Kept, as `ReadinessProbe`, for the connections and the marks. They cannot make a shard slow, and a thousand nodes cannot all send many. |
+| A miniature cluster in the process, over sockets | Not built. It would open ports that no certificate guards. |
+| The same, passing encoded messages in memory | Chosen. Its shards are slow, unproven or silent in turn, so hedges, reroutes and partial answers all run. |
+
+With it, a node loaded 9,961 classes before it was ready and 124 under the load that followed, about 70 of them for writes. The write path below HTTP is not warmed.
+
+`benchmarks/cold-start --rate 3000 --seconds 38` on a quiet 32-core machine, three alternating runs:
+
+| queries not complete in time | before (`bf43490`) | with the miniature cluster |
+| --- | --- | --- |
+| while three nodes restart in turn | 0 of 179,625 | 0 of 188,907 |
+| after a restart of all, from the second after the last is ready | 0 of 63,137 | 0 of 54,239 |
+| seconds until all are ready | 7.9, 9.0, 7.1 | 8.2, 8.5, 6.9 |
+
+So this benchmark shows no gain: with ten cores a node, the readiness probe was already enough. The change is kept for data nodes and relays, which
+that probe does not hold back, and its worth on small machines is unmeasured. Under a load that never stops, both builds miss
+queries for two or three seconds while only some nodes are ready, and that is left out of the second row.
+
+## The ahead-of-time cache and the compiler's settings
+
+Three nodes with the former index, from their start through 40 s at 600 queries a second. The variants ran side by side on a machine that was
+overloaded, so only processor time means anything. Seconds for each node, in two runs, each beside its own baseline:
+
+| | until ready | in all | of that, compiling |
+| --- | --- | --- | --- |
+| as it is | 12.8, 11.8 | 94, 93 | 38, 40 |
+| JDK 25's cache, trained on the same load | 11.7, 10.4 | 82, 84 | 33, 35 |
+| as it is | 13.1, 12.6 | 99, 101 | 40, 42 |
+| `InlineSmallCode=1000`, `FreqInlineSize=150`, `MaxInlineLevel=9` | 11.8, 11.5 | 89, 89 | 33, 33 |
+
+Neither is used. The cache holds profiles and no compiled code, so the compiler's work comes sooner and hardly shrinks. The incubating vector module
+also turns off its linking of classes, which we had hoped most from. For a tenth it would need a training run and 72 MB for each build and JDK.
+Less inlining saves as much for nothing, but its cost to the ranker's compiled speed was not measured, and that lasts for good.
