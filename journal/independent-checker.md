@@ -112,6 +112,18 @@ mid-restore, so some copies reached only the third node. Everything was killed, 
 `DELETE /_cluster/restoring` ended the restore. Plain puts then found those ids absent. When the third node
 returned, its copies won by their external version. Two runs without the stall lost nothing.
 
+## After the new index and query path
+
+No run broke a promise. Using the product as its manual says found what the load could not:
+
+| finding | why the checker missed it |
+| --- | --- |
+| At 020f79d, 200 npm clients on their defaults each sent one bulk of 50 large documents with no ids. Bulks wait in a long queue, the client sends again after 30 s of silence, and the server also ran the bulks of closed connections. Of 10,000 documents, 17,168 copies were stored. | It never sends a request twice, and every put has an id. |
+| `quillstone search` took `field:word` as text, so `-sealed:true` excluded nothing. | It searches over HTTP. |
+| Health stayed green while stalled disks failed every write. | It asks for health only after a fault. |
+
+One new check was wrong. It demanded an exact total of partial answers too, whose total is rightly a lower bound.
+
 ## Gaps in the checker itself
 
 Reading the promises again, and running mutants, showed four ways to pass without having been tested.
