@@ -21,6 +21,7 @@ record BufferedField(
     int[] lengths,
     TermTable table,
     PrefixIndex prefixes,
+    long[] firsts,
     int[][] lists,
     int[] repeats,
     Column column)
@@ -43,7 +44,7 @@ record BufferedField(
   @Override
   public @Nullable Postings postings(BytesRef term) {
     int number = table.find(term);
-    return number < 0 ? null : GrowingPostings.of(lists, number, docs, repeats);
+    return number < 0 ? null : GrowingPostings.of(firsts, lists, number, docs, repeats);
   }
 
   @Override
@@ -104,7 +105,7 @@ record BufferedField(
 
     @Override
     public Postings postings() {
-      return GrowingPostings.of(field.lists, terms[at], field.docs, field.repeats);
+      return GrowingPostings.of(field.firsts, field.lists, terms[at], field.docs, field.repeats);
     }
   }
 }

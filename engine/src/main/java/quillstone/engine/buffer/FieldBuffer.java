@@ -21,6 +21,7 @@ final class FieldBuffer {
 
   private final TermTable terms = new TermTable(0);
   private final PrefixIndex prefixes = new PrefixIndex();
+  private long[] firsts = new long[0];
   private int[][] lists = new int[0][];
   private final IntArrayList repeats = new IntArrayList();
   private long postingsBytes;
@@ -51,7 +52,7 @@ final class FieldBuffer {
   long heapBytes() {
     return postingsBytes
         + terms.heapBytes()
-        + 8L * (lists.length + lengths.buffer.length)
+        + 8L * (firsts.length + lists.length + lengths.buffer.length)
         + 4L * (ordinals.buffer.length + repeats.buffer.length)
         + 32L * numbers.size();
   }
@@ -67,7 +68,7 @@ final class FieldBuffer {
             numbers.buffer,
             numbers.size());
     return new BufferedField(
-        type, scale, docs, lengths.buffer, table, prefixes, lists, repeats.buffer, column);
+        type, scale, docs, lengths.buffer, table, prefixes, firsts, lists, repeats.buffer, column);
   }
 
   private void addTerms(int doc, AnalyzedDocument.Terms field) {
@@ -77,6 +78,7 @@ final class FieldBuffer {
     for (int term = known; term < terms.list().size(); term++) {
       prefixes.add(term, terms.list().textOf(term, text));
     }
+    firsts = ArrayUtil.grow(firsts, terms.list().size());
     lists = ArrayUtil.grow(lists, terms.list().size());
     touched = GrowingPostings.touch(lists, added, known);
     int norm = ImpactScale.norm(type, field.length());
@@ -90,7 +92,11 @@ final class FieldBuffer {
         repeats.add(field.positions(), starts[i], frequency);
       }
       int entry = ListPostings.entryOf(doc, scale.impact(frequency, norm));
-      postingsBytes += GrowingPostings.append(lists, added[i], entry, position);
+      if (added[i] >= known) {
+        firsts[added[i]] = GrowingPostings.first(entry, position);
+      } else {
+        postingsBytes += GrowingPostings.append(firsts, lists, added[i], entry, position);
+      }
     }
     if (type == Mapping.Type.KEYWORD) {
       ordinals.add(added);

@@ -14,6 +14,10 @@ import quillstone.engine.segment.Positions;
  * <em>repeats</em>, where its frequency and positions stand. The writer goes on appending to it, or
  * to a longer copy, while it is read. So the array and its count are stored with release and loaded
  * with acquire.
+ *
+ * <p>A term gets that array only with its second posting. Its first stands among the field's
+ * <em>firsts</em>, as one long. Most terms occur once, and in tables of numbers nearly all, so an
+ * object for each would be most of what a collection has to copy.
  */
 final class GrowingPostings extends ListPostings {
   private static final VarHandle LISTS = MethodHandles.arrayElementVarHandle(int[][].class);
@@ -34,8 +38,11 @@ final class GrowingPostings extends ListPostings {
   }
 
   /** The term's postings in the first so many documents. */
-  static GrowingPostings of(int[][] lists, int term, int docs, int[] repeats) {
+  static GrowingPostings of(long[] firsts, int[][] lists, int term, int docs, int[] repeats) {
     int[] list = (int[]) LISTS.getAcquire(lists, term);
+    if (list == null) {
+      return new GrowingPostings(listOf(firsts[term], 1), 1, repeats);
+    }
     int size = (int) INTS.getAcquire(list, COUNT);
     while (docOf(list[slot(size - 1)]) >= docs) {
       size--;
@@ -47,20 +54,26 @@ final class GrowingPostings extends ListPostings {
   static int touch(int[][] lists, int[] terms, int known) {
     int touched = 0;
     for (int i = 0; i < terms.length && known > 0; i++) {
-      touched += lists[Math.min(terms[i], known - 1)][COUNT];
+      int[] list = lists[Math.min(terms[i], known - 1)];
+      touched += list == null ? 0 : list[COUNT];
     }
     return touched;
   }
 
-  /** Returns by how many bytes the heap grew. */
-  static int append(int[][] lists, int term, int entry, int position) {
+  /** A term's first posting, as it stands among the firsts. */
+  static long first(int entry, int position) {
+    return (long) entry << Integer.SIZE | Integer.toUnsignedLong(position);
+  }
+
+  /** Adds a posting other than the term's first, and returns by how many bytes the heap grew. */
+  static int append(long[] firsts, int[][] lists, int term, int entry, int position) {
     int[] list = lists[term];
-    int count = list == null ? 0 : list[COUNT];
+    int count = list == null ? 1 : list[COUNT];
     int grown = 0;
     if (list == null || slot(count) == list.length) {
-      list = list == null ? new int[slot(1)] : Arrays.copyOf(list, slot(count * 2 + 1));
+      list = list == null ? listOf(firsts[term], 3) : Arrays.copyOf(list, slot(count * 2 + 1));
       LISTS.setRelease(lists, term, list);
-      grown = count == 0 ? ARRAY_HEADER_BYTES + 4 * list.length : 4 * STRIDE * (count + 1);
+      grown = count == 1 ? ARRAY_HEADER_BYTES + 4 * list.length : 4 * STRIDE * (count + 1);
     }
     list[slot(count)] = entry;
     list[slot(count) + 1] = position;
@@ -100,6 +113,16 @@ final class GrowingPostings extends ListPostings {
         return position >= 0 ? position : repeats[~position + 1 + index];
       }
     };
+  }
+
+  private static int[] listOf(long first, int capacity) {
+    int[] list = new int[slot(capacity)];
+    int entry = (int) (first >>> Integer.SIZE);
+    list[COUNT] = 1;
+    list[MAX_IMPACT] = impactOf(entry);
+    list[slot(0)] = entry;
+    list[slot(0) + 1] = (int) first;
+    return list;
   }
 
   private static int slot(int rank) {
