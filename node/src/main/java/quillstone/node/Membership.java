@@ -20,12 +20,15 @@ import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
+import quillstone.model.runtime.Disk;
 import quillstone.model.runtime.Loop;
 import quillstone.transport.net.Address;
 import quillstone.transport.net.TcpNetwork;
 
 /** Joins the node to its cluster, and runs its controller if it has one. */
 final class Membership {
+  private static final long PROBE_GAP_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
   private static final int REMINDER_SECONDS = 10;
 
@@ -60,6 +63,7 @@ final class Membership {
     TcpNetwork tcp = machine.tcp();
     client.watch(loop, new AddressWatcher(tcp));
     client.reportProblemsFrom(machine::diskProblems);
+    loop.execute(() -> probe(loop, disk));
     client.reportProblemsFrom(() -> tcp.nameClashes().stream().map(HealthProblem::yellow).toList());
     var _ = tcp.expelled().thenAccept(client::stop);
     return client;
@@ -105,5 +109,13 @@ final class Membership {
         known.forEach(member -> tcp.learn(member.id(), Address.parse(member.address())));
       }
     }
+  }
+
+  /**
+   * Keeps a write under way now and then, so that a stalled disk shows though no change reaches it.
+   */
+  private static void probe(Loop loop, Disk disk) {
+    Runnable later = () -> loop.schedule(PROBE_GAP_NANOS, () -> probe(loop, disk));
+    loop.when(disk.replace("probe", new byte[1]), _ -> later.run(), _ -> later.run());
   }
 }

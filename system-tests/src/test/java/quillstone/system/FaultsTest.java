@@ -47,7 +47,6 @@ class FaultsTest {
     Http stalled = cluster.http("n6");
     assertThat(stalled.post("/_faults", "{\"kind\": \"disk_stall\", \"ms\": 600000}").status())
         .isEqualTo(200);
-    assertThat(api.put(HIGH.getFirst(), "filing amended").status()).isEqualTo(200);
 
     await()
         .atMost(Duration.ofSeconds(30))
