@@ -141,6 +141,11 @@ public final class SearchLeaf implements RequestServer.Worker {
     }
 
     @Override
+    public boolean urgent() {
+      return job.isRepeated();
+    }
+
+    @Override
     public void spent(ShardSet searched, long nanos) {
       if (job.task().task() instanceof Task.Rank) {
         cost.add(searched.size(), nanos);

@@ -227,6 +227,18 @@ class RoutingTest {
     }
   }
 
+  @Test
+  void aShortTimeoutIsKeptWhileATickWaitsForEarlierEvidence() {
+    var wide = new SearchCluster(1, 120, 40);
+    wide.evidence = CompletableFuture::new;
+    var _ = wide.start(ALL);
+    wide.world.runFor(100 * MICROS);
+
+    var found = (Answer.Found) wide.world.await(wide.start(ALL, 2 * MILLIS));
+
+    assertThat(found.coverage().covered().isEmpty()).isTrue();
+  }
+
   private void searchExactly(int times) {
     for (int i = 0; i < times; i++) {
       cluster.assertExact(ALL, cluster.search(ALL));

@@ -4,24 +4,23 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 
 /**
- * The searches that have had no turn yet, in order of arrival. Surveys go first: their queries have
- * yet to be ranked, and would otherwise stand in a long queue twice. Guarded by the scheduler's
- * lock.
+ * The searches that have had no turn yet, in order of arrival. Surveys and hedges go first: their
+ * queries would otherwise stand in a long queue twice. Guarded by the scheduler's lock.
  */
 final class ArrivalQueue {
-  private final Queue<ScheduledWork> surveys = new ArrayDeque<>();
-  private final Queue<ScheduledWork> rankings = new ArrayDeque<>();
+  private final Queue<ScheduledWork> urgent = new ArrayDeque<>();
+  private final Queue<ScheduledWork> others = new ArrayDeque<>();
 
   void add(ScheduledWork work) {
-    (work.kind().measures() ? surveys : rankings).add(work);
+    (work.kind().measures() || work.urgent() ? urgent : others).add(work);
   }
 
   ScheduledWork remove() {
-    return (surveys.isEmpty() ? rankings : surveys).remove();
+    return (urgent.isEmpty() ? others : urgent).remove();
   }
 
   int size() {
-    return surveys.size() + rankings.size();
+    return urgent.size() + others.size();
   }
 
   boolean isEmpty() {

@@ -44,6 +44,11 @@ final class JobExecution implements ScheduledWork {
   }
 
   @Override
+  public boolean urgent() {
+    return job.urgent();
+  }
+
+  @Override
   public long remainingNanos() {
     return job.remainingNanos();
   }

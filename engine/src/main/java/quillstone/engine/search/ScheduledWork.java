@@ -11,6 +11,11 @@ interface ScheduledWork {
 
   SearchKind kind();
 
+  /** Whether it is a hedge, or otherwise asked for again. */
+  default boolean urgent() {
+    return false;
+  }
+
   /** Until its answer is of no use. */
   long remainingNanos();
 

@@ -4,8 +4,17 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Work whose turns a test supplies. */
-record FakeWork(SearchKind kind, LongSupplier remaining, Supplier<Progress> turn, Runnable onGiveUp)
+record FakeWork(
+    SearchKind kind,
+    boolean urgent,
+    LongSupplier remaining,
+    Supplier<Progress> turn,
+    Runnable onGiveUp)
     implements ScheduledWork {
+  FakeWork(SearchKind kind, LongSupplier remaining, Supplier<Progress> turn, Runnable onGiveUp) {
+    this(kind, false, remaining, turn, onGiveUp);
+  }
+
   @Override
   public long remainingNanos() {
     return remaining.getAsLong();

@@ -65,6 +65,18 @@ class SearchSchedulerTest {
     assertThat(Stream.generate(arrivals::remove).limit(3)).containsExactly(survey, first, second);
   }
 
+  @Test
+  void aHedgePassesTheQueue() {
+    ScheduledWork waiting = work(() -> true).getFirst();
+    ScheduledWork hedge =
+        new FakeWork(
+            waiting.kind(), true, () -> 0, () -> ScheduledWork.Progress.ANSWERED, () -> {});
+    var arrivals = new ArrivalQueue();
+    List.of(waiting, hedge).forEach(arrivals::add);
+
+    assertThat(Stream.generate(arrivals::remove).limit(2)).containsExactly(hedge, waiting);
+  }
+
   private List<ScheduledWork> work(BooleanSupplier turn) {
     return List.of(
         new FakeWork(

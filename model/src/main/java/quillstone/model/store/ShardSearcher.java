@@ -24,6 +24,11 @@ public interface ShardSearcher {
       return Long.MAX_VALUE;
     }
 
+    /** Whether its query has stood in some queue already, so that it should pass this one. */
+    default boolean urgent() {
+      return false;
+    }
+
     /** Hears how long a thread worked on these shards, before they are answered. */
     default void spent(ShardSet searched, long nanos) {}
 

@@ -3,10 +3,15 @@ package quillstone.scatter.dispatch;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.search.ScoreFloor;
+import quillstone.model.search.Task;
 
 /** Some of a gather's shards, asked of one peer. */
 final class Attempt {
   final Gather gather;
+
+  /** Whether it follows another attempt. */
+  final boolean repeated;
+
   ShardSet asked;
 
   /** The shards that are neither answered nor declined. */
@@ -24,8 +29,9 @@ final class Attempt {
   /** Whether the peer has answered some of the shards, so that the others are slow. */
   boolean partlyAnswered;
 
-  Attempt(Gather gather, ShardSet shards) {
+  Attempt(Gather gather, ShardSet shards, boolean repeated) {
     this.gather = gather;
+    this.repeated = repeated;
     asked = shards;
     pending = shards;
     unrepeated = shards;
@@ -36,6 +42,11 @@ final class Attempt {
     asked = asked.union(more);
     pending = asked;
     unrepeated = asked;
+  }
+
+  /** Surveys and repeated attempts have a queue of their own at a leaf, ahead of the other. */
+  boolean isUrgent() {
+    return repeated || gather.task().task() instanceof Task.Measure;
   }
 
   boolean isWanted() {

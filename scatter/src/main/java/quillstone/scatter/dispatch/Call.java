@@ -7,11 +7,4 @@ import java.util.List;
  *
  * @param sentNanos on the {@link Ticker#awakeNanos} clock
  */
-record Call(long id, long sentNanos, List<Attempt> attempts) {
-  /** Notes that the peer has got as far as this item. */
-  void overtake(int item) {
-    for (int i = 0; i < item; i++) {
-      attempts.get(i).overtaken = true;
-    }
-  }
-}
+record Call(long id, long sentNanos, List<Attempt> attempts) {}

@@ -48,23 +48,27 @@ final class CallTracker {
     }
     Call call = peer.call(reply.call());
     int reached = -1;
+    int reachedUrgent = -1;
     for (ShardReply.Result result : reply.results()) {
       if (result.finding() instanceof Finding.Ranked) {
-        // Only rankings run in order of arrival.
-        reached = Math.max(reached, result.item());
+        peer.finishedWork();
       }
       if (call != null && result.item() < call.attempts().size()) {
-        more |= take(call.attempts().get(result.item()), result, peer, call, nowNanos);
-      }
-    }
-    if (reached >= 0) {
-      peer.finishedWork(call, nowNanos);
-      for (Call earlier : peer.calls()) {
-        if (earlier.id() <= reply.call()) {
-          int size = earlier.attempts().size();
-          earlier.overtake(earlier.id() < reply.call() ? size : Math.min(size, reached));
+        Attempt attempt = call.attempts().get(result.item());
+        more |= take(attempt, result, peer, call, nowNanos);
+        if (result.finding() != null && attempt.isUrgent()) {
+          reachedUrgent = Math.max(reachedUrgent, result.item());
+        } else if (result.finding() != null) {
+          reached = Math.max(reached, result.item());
         }
       }
+    }
+    if (call != null && reachedUrgent >= 0) {
+      peer.overtake(call, reachedUrgent, Attempt::isUrgent);
+    }
+    if (call != null && reached >= 0) {
+      peer.overtake(call, reached, _ -> true);
+      peer.timed(call, nowNanos);
     }
     return more;
   }

@@ -43,7 +43,7 @@ final class Outbox {
       attempt.widen(shards);
       return;
     }
-    attempt = new Attempt(gather, shards);
+    attempt = new Attempt(gather, shards, reason != Reason.FIRST);
     latest.put(gather, attempt);
     if (reason == Reason.FIRST) {
       gather.noteFirstAttempt();
@@ -84,6 +84,7 @@ final class Outbox {
         attempt.gather.task(),
         attempt.asked.equals(usual) ? null : attempt.asked,
         attempt.floor,
-        NANOSECONDS.toMicros(attempt.gather.remainingNanos(nowNanos)));
+        NANOSECONDS.toMicros(attempt.gather.remainingNanos(nowNanos)),
+        attempt.repeated);
   }
 }

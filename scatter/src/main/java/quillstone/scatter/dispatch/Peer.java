@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
@@ -150,15 +151,29 @@ final class Peer {
     unanswered = false;
   }
 
-  /** It has finished a ranking of this call, or of one that is no longer awaited. */
-  void finishedWork(@Nullable Call call, long nowNanos) {
-    if (call != null && call.id() > timedCall) {
+  /** It has finished a ranking, so whatever it seemed to sit on was only slow to come. */
+  void finishedWork() {
+    sitting = false;
+  }
+
+  /** It has finished this item of the call, and so has begun the earlier ones of the same queue. */
+  void overtake(Call call, int item, Predicate<Attempt> sameQueue) {
+    for (Call earlier : calls) {
+      List<Attempt> attempts = earlier.attempts();
+      int end = earlier.id() < call.id() ? attempts.size() : earlier.id() == call.id() ? item : 0;
+      for (Attempt attempt : attempts.subList(0, end)) {
+        attempt.overtaken |= sameQueue.test(attempt);
+      }
+    }
+  }
+
+  /** Notes that the call has had its turn in the queue. */
+  void timed(Call call, long nowNanos) {
+    if (call.id() > timedCall) {
       timedCall = call.id();
       timedNanos = nowNanos;
       waitedNanos = nowNanos - call.sentNanos();
     }
-    // Whatever it seemed to sit on was only slow to come.
-    sitting = false;
   }
 
   /** A peer that declines again as soon as it is asked again is left alone for twice as long. */

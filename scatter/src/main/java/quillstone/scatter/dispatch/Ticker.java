@@ -25,7 +25,10 @@ final class Ticker {
   private long stalledNanos;
   private long latenessNanos;
   private boolean ticking;
+
+  // What was asked for while it was ticking.
   private boolean requested;
+  private long requestedWithinNanos = Long.MAX_VALUE;
 
   /** Each call of {@code onTick} must be followed by {@link #finish}, then or soon after. */
   Ticker(Loop loop, Runnable onTick) {
@@ -59,8 +62,10 @@ final class Ticker {
   void request(long withinNanos) {
     long nowNanos = loop.nanos();
     long waitNanos = Math.max(0, Math.min(withinNanos, untilFree(nowNanos)));
-    requested |= ticking;
-    if (!ticking && nowNanos + waitNanos - dueNanos < 0) {
+    if (ticking) {
+      requestedWithinNanos = Math.min(requestedWithinNanos, withinNanos);
+      requested = true;
+    } else if (nowNanos + waitNanos - dueNanos < 0) {
       timer.cancel();
       tickAfter(waitNanos, nowNanos);
     }
@@ -80,8 +85,10 @@ final class Ticker {
     stalledNanos += overrun(nowNanos);
     ticking = false;
     long leftNanos = requested ? 0 : dueNanos + restNanos - nowNanos;
+    long waitNanos = Math.min(Math.max(leftNanos, untilFree(nowNanos)), requestedWithinNanos);
     requested = false;
-    tickAfter(Math.max(leftNanos, untilFree(nowNanos)), nowNanos);
+    requestedWithinNanos = Long.MAX_VALUE;
+    tickAfter(Math.max(0, waitNanos), nowNanos);
   }
 
   private long untilFree(long nowNanos) {

@@ -43,6 +43,7 @@ final class QueryRun {
   private final Admission.Ticket ticket;
   private final CompletableFuture<Answer> answer;
   private final List<Round> rounds = new ArrayList<>(2);
+  private final Loop.Timer waiting;
   private Evidence evidence = new Evidence.ByPeer();
   private Statistics statistics = Statistics.NONE;
   private ShardSet shards = ShardSet.EMPTY;
@@ -61,6 +62,9 @@ final class QueryRun {
     this.ticket = ticket;
     this.answer = answer;
     widest = Part.none(task(search, ScoreFloor.NONE));
+    // Each round ends by the deadline, but a tick can outlast a short one before any has begun.
+    waiting =
+        context.loop.schedule(Math.max(0, deadlineNanos() - context.loop.nanos()), this::finish);
   }
 
   Search search() {
@@ -87,6 +91,7 @@ final class QueryRun {
 
   /** Ranks these shards. They are all of them, unless the statistics come from only these. */
   void rank(Statistics statistics, ShardSet shards, Evidence evidence) {
+    waiting.cancel();
     this.statistics = statistics;
     this.shards = shards;
     this.evidence = evidence;
@@ -204,6 +209,7 @@ final class QueryRun {
     if (answer.isDone()) {
       return;
     }
+    waiting.cancel();
     rounds.forEach(Round::cancel);
     long nowNanos = context.loop.nanos();
     ticket.release(nowNanos);

@@ -25,10 +25,12 @@ public record ShardRequest(
    *
    * @param floor one above the task's own, if the asker has hits enough to raise it
    * @param remainingMicros a duration, because clocks differ
+   * @param repeated whether the shards were asked for before, so that it should not queue again
    */
   public record Item(
       EncodedTask task,
       @Nullable ShardSet shards,
       @Nullable ScoreFloor floor,
-      long remainingMicros) {}
+      long remainingMicros,
+      boolean repeated) {}
 }

@@ -24,6 +24,7 @@ public final class ShardJob {
   private final ShardSet shards;
   private final ScoreFloor floor;
   private final long cutoffNanos;
+  private final boolean repeated;
   private final ReplyBatcher batcher;
   private volatile EncodedTask task;
   private volatile boolean cancelled;
@@ -41,6 +42,7 @@ public final class ShardJob {
         requireNonNullElse(
             item.floor(), task.task() instanceof Task.Rank rank ? rank.floor() : ScoreFloor.NONE);
     this.cutoffNanos = nowNanos + MICROSECONDS.toNanos(item.remainingMicros());
+    this.repeated = item.repeated();
     this.batcher = batcher;
   }
 
@@ -60,6 +62,10 @@ public final class ShardJob {
 
   public long cutoffNanos() {
     return cutoffNanos;
+  }
+
+  public boolean isRepeated() {
+    return repeated;
   }
 
   public boolean isCancelled() {

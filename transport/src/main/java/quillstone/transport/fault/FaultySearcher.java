@@ -58,6 +58,11 @@ public record FaultySearcher(ShardSearcher searcher, Faults faults, ScheduledExe
     }
 
     @Override
+    public boolean urgent() {
+      return whole.urgent();
+    }
+
+    @Override
     public void spent(ShardSet searched, long nanos) {
       whole.spent(searched, nanos);
     }
