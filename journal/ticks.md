@@ -46,7 +46,8 @@ runs above, and the others from the start, for cases that `RoutingTest` holds.
 
 The old query gave the ranking 75% of its time and the text round the rest. If text was late it ranked again, with no time left, and returned nothing.
 Cutting the rounds shorter would have made costly queries partial. Keeping every part apart, to drop only the late one, loses a whole copyset
-for one shard. So nothing is cut short: at half time a *backup* round starts over the shards that are not late, and the widest answer wins.
+for one shard. So nothing is cut short: at half time a *backup* round starts over the shards that are not late, and the answer with most hits, and then most shards, wins.
+We first went by shards alone, and a review found the case in which that chose an empty page.
 It costs a second ranking only for queries that are already slow.
 
 ## Admission

@@ -184,6 +184,29 @@ class ExactAnswersTest {
         .isEqualTo(documents.stream().filter(c -> !missing.contains(c.key().shard())).count());
   }
 
+  @Test
+  void aLeafThatAnswersTooLateForATextRoundCostsNoOtherLeafItsHits() {
+    var cluster = new SearchCluster(1, 30, 40);
+    List<Change> documents = ofFallingScore(40, 1);
+    cluster.write(documents);
+    ShardSet withHit = cluster.copysetOf(documents.getFirst().key().shard()).shards();
+    Set<NodeId> late =
+        Set.copyOf(cluster.replicasOf(cluster.map.allShards().minus(withHit).next(0)));
+    cluster.replicasOf(withHit.next(0)).stream()
+        .map(cluster.searchers::get)
+        .forEach(searcher -> searcher.setLatency(Delay.fixed(25 * MILLIS)));
+    Fabric.Rule ranking =
+        cluster.world.fabric().hold(e -> late.contains(e.to()) && asksToRank(e, _ -> true));
+
+    var answer = cluster.start(Search.top(WRIT.query(), 20, Fetch.SOURCE));
+    cluster.world.runFor(235 * MILLIS);
+    ranking.lift();
+
+    var found = (Answer.Found) cluster.world.await(answer);
+    assertThat(found.ranked().hits()).extracting(Hit::id).containsExactly("d000");
+    assertBestOfCovered(cluster, documents, found);
+  }
+
   enum Lateness {
     WITH_THE_RANKING,
     WITH_TEXT,

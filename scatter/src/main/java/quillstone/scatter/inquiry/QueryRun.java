@@ -1,6 +1,7 @@
 package quillstone.scatter.inquiry;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -25,7 +26,7 @@ import quillstone.scatter.message.Part;
  * <p>A round with a floor, or without text, is no answer until it is complete or followed by
  * another. So that a late shard costs only its own hits, such a round gets a <i>backup</i> once it
  * stalls or has used half of its time: a round over the shards that are not late. Both run to the
- * deadline, and the widest answer wins.
+ * deadline, and the best answer wins.
  */
 final class QueryRun {
   /** What all of a coordinator's queries share. */
@@ -36,6 +37,11 @@ final class QueryRun {
       FloorGuesser floors,
       TextPolicy text,
       Outcomes outcomes) {}
+
+  /** A late text round can leave a part that covers more shards, but none of those with hits. */
+  private static final Comparator<Part> USEFULNESS =
+      Comparator.<Part>comparingInt(part -> part.hits().size())
+          .thenComparingInt(part -> part.shards().size());
 
   private final Context context;
   private final Search search;
@@ -48,7 +54,7 @@ final class QueryRun {
   private Statistics statistics = Statistics.NONE;
   private ShardSet shards = ShardSet.EMPTY;
   private int running;
-  private Part widest;
+  private Part best;
 
   QueryRun(
       Context context,
@@ -61,7 +67,7 @@ final class QueryRun {
     this.freshStatistics = freshStatistics;
     this.ticket = ticket;
     this.answer = answer;
-    widest = Part.none(task(search, ScoreFloor.NONE));
+    best = Part.none(task(search, ScoreFloor.NONE));
     // Each round ends by the deadline, but a tick can outlast a short one before any has begun.
     waiting =
         context.loop.schedule(Math.max(0, deadlineNanos() - context.loop.nanos()), this::finish);
@@ -196,11 +202,11 @@ final class QueryRun {
   }
 
   private void offer(Part part) {
-    boolean rejected = part.finding() instanceof Finding.Rejected;
-    if (rejected || part.shards().size() > widest.shards().size()) {
-      widest = part;
+    boolean last = part.finding() instanceof Finding.Rejected || part.shards().equals(shards);
+    if (last || USEFULNESS.compare(part, best) > 0) {
+      best = part;
     }
-    if (rejected || widest.shards().equals(shards)) {
+    if (last) {
       finish();
     }
   }
@@ -214,12 +220,12 @@ final class QueryRun {
     long nowNanos = context.loop.nanos();
     ticket.release(nowNanos);
     Answer result =
-        switch (widest.finding()) {
+        switch (best.finding()) {
           case Finding.Ranked ranked -> {
             context.text.learn(search.fetch(), ranked);
             context.floors.remember(search, ranked.hits());
             int shardCount = context.dispatcher.allShards().size();
-            yield new Answer.Found(ranked, new Coverage(shardCount, widest.shards()), statistics);
+            yield new Answer.Found(ranked, new Coverage(shardCount, best.shards()), statistics);
           }
           case Finding.Rejected(String reason) -> new Answer.Rejected(reason);
           case Finding.Measured _ -> throw new IllegalStateException("a ranking was measured");
