@@ -26,6 +26,10 @@
       <groupId>quillstone</groupId>
       <artifactId>quillstone-transport</artifactId>
     </dependency>
+    <dependency>
+      <groupId>quillstone</groupId>
+      <artifactId>quillstone-http</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

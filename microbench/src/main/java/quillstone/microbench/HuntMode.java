@@ -1,0 +1,57 @@
+package quillstone.microbench;
+
+import java.util.List;
+import java.util.Locale;
+import quillstone.model.search.Facet;
+import quillstone.model.search.Fetch;
+import quillstone.model.search.Query;
+import quillstone.model.search.Search;
+import quillstone.model.search.SortKey;
+
+/** What is asked about a query's matches. */
+enum HuntMode {
+  TOP,
+  COUNT,
+  DEEP,
+  NEWEST,
+  OLDEST,
+  BY_DOCKET,
+  BY_PARTY,
+  BY_PAGES,
+  LAST_ID,
+  PARTIES,
+  DOCKETS;
+
+  private static final int PAGE = 20;
+
+  static HuntMode of(String label) {
+    return valueOf(label.toUpperCase(Locale.ROOT).replace('-', '_'));
+  }
+
+  Search search(Query query) {
+    return switch (this) {
+      case TOP -> Search.top(query, PAGE, Fetch.NOTHING);
+      case DEEP -> Search.top(query, 10_000, Fetch.NOTHING);
+      case COUNT ->
+          new Search(query, PAGE, List.of(), null, Long.MAX_VALUE, List.of(), Fetch.NOTHING);
+      case NEWEST -> sorted(query, "published", true);
+      case OLDEST -> sorted(query, "published", false);
+      case BY_DOCKET -> sorted(query, "docket", false);
+      case BY_PARTY -> sorted(query, "party", true);
+      case BY_PAGES -> sorted(query, "pages", true);
+      case LAST_ID -> sorted(query, SortKey.ID, true);
+      case PARTIES -> counted(query, "party");
+      case DOCKETS -> counted(query, "docket");
+    };
+  }
+
+  private static Search sorted(Query query, String field, boolean descending) {
+    List<SortKey> sort = List.of(new SortKey(field, descending));
+    return new Search(query, PAGE, sort, null, 0, List.of(), Fetch.NOTHING);
+  }
+
+  private static Search counted(Query query, String field) {
+    return new Search(
+        query, 0, List.of(), null, 0, List.of(new Facet.ByValue(field)), Fetch.NOTHING);
+  }
+}
