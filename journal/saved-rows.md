@@ -15,7 +15,7 @@ Microseconds and bytes are for one document.
 | Store packed segments whole, and map them | 0.12 | 1,792 | Lost |
 | The same, compressed | 1.4 | 1,326 | Lost |
 
-The first three are [whole restorations](../docs/performance-store.md#a-restart). The last two are lower bounds, from `WholeSegmentTrial 65536 store`
+The first three are whole restorations. The last two are lower bounds, from `WholeSegmentTrial 65536 store`
 (added in `c186b5c`, removed in `f0c30df`). It only checksums or decompresses the bytes, and does not ask which documents are still live.
 
 Whole segments would start fastest. But the store itself takes about 1,900 bytes, so they would add 70 to 94%, where the aim is at most 1.5 times OpenSearch's disk.

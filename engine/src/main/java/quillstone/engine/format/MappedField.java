@@ -44,6 +44,10 @@ final class MappedField implements FieldIndex {
     section.check(norms, directory.readVLong());
   }
 
+  int termCount() {
+    return terms.size();
+  }
+
   @Override
   public int length(int doc) {
     return lengths.getInt(doc) + ABSENT;

@@ -1,6 +1,7 @@
 package quillstone.engine.format;
 
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.io.CorruptSectionException;
 import quillstone.engine.io.Section;
@@ -44,6 +45,11 @@ public final class MappedSegment implements Segment {
       fields[i] = new MappedField(section, size, mapping, i, directory);
     }
     ids = new IdTable(section, directory);
+  }
+
+  /** How many different terms its fields have, added up. */
+  public long termCount() {
+    return Arrays.stream(fields).mapToLong(MappedField::termCount).sum();
   }
 
   public Section section() {

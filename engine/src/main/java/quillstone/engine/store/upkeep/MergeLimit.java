@@ -12,6 +12,9 @@ record MergeLimit(long heapBytes, int documents, int tombstones) {
   /** The writer's heap is about two thirds of the index that it writes, and this a document. */
   private static final int HEAP_BYTES_PER_DOCUMENT = 160;
 
+  /** And this for each different term, which dominates in tables of numbers. */
+  private static final int HEAP_BYTES_PER_TERM = 24;
+
   /** For the thread that may be busy for minutes. */
   static MergeLimit large(long mergeBytes) {
     return new MergeLimit(mergeBytes / 8 * 7, 1 << 21, 1 << 30);
@@ -34,7 +37,9 @@ record MergeLimit(long heapBytes, int documents, int tombstones) {
       } else {
         documentCount += source.keptVersions();
         bytes += MergeRoom.keptBytes(source);
-        heap += (long) (index.section().memory().byteSize() * source.keptShare() * 2 / 3);
+        long whole =
+            index.section().memory().byteSize() * 2 / 3 + index.termCount() * HEAP_BYTES_PER_TERM;
+        heap += (long) (whole * source.keptShare());
       }
     }
     return heap + documentCount * HEAP_BYTES_PER_DOCUMENT <= heapBytes
