@@ -28,6 +28,8 @@ record HuntCorpus(Shape shape, List<String> lines) {
     FORMS,
     /** Most are a few words, one in 500 is a hundred documents long, and some repeat a table. */
     SKEWED,
+    /** Roll calls, made of five words. */
+    VOTES,
     /** Two in three are deleted after the load. */
     DELETED
   }
@@ -45,6 +47,8 @@ record HuntCorpus(Shape shape, List<String> lines) {
               .toList(),
           Mapping.DEFAULT.k1(),
           Mapping.DEFAULT.b());
+
+  private static final List<String> VOTES = List.of("aye", "no", "absent", "paired", "present");
 
   static HuntCorpus read(Shape shape, Path file, int limit) throws IOException {
     try (Stream<String> lines = Files.lines(file)) {
@@ -92,6 +96,10 @@ record HuntCorpus(Shape shape, List<String> lines) {
       document.put("published", LocalDate.of(2020, 1, 1 + random.nextInt(3)).toString());
     } else if (shape == Shape.SKEWED) {
       document.put("body", skewed(body, random));
+    } else if (shape == Shape.VOTES) {
+      Stream<String> votes =
+          random.ints(1 + random.nextInt(30), 0, VOTES.size()).mapToObj(VOTES::get);
+      document.put("body", String.join(" ", votes.toList()));
     }
     document.put("docket", docket(number));
     var parties = document.putArray("party");
