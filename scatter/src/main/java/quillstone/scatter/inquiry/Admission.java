@@ -27,6 +27,15 @@ final class Admission {
   private static final double USED_TARGET = 0.42;
   private static final double QUEUE_TARGET_NANOS = MILLISECONDS.toNanos(25);
 
+  /**
+   * While it refuses queries anyway, the share also falls until no more than this part of the others
+   * run out of time. The mean does not show that where some queries cost far more than others.
+   */
+  private static final double LATE_TARGET = 0.002;
+
+  /** Refusals for each finished query that no passing stall explains. */
+  private static final double REFUSING_SHARE = 0.5;
+
   /** How fast the share falls at twice the targets. A passing stall hardly moves it. */
   private static final double SHARE_PER_NANO = 1.5 / SECONDS.toNanos(1);
 
@@ -85,8 +94,10 @@ final class Admission {
   private double share = 1;
   private double meanUsed;
 
-  /** Recent queries that finished in time, each fading with its age. */
+  // Recent queries that finished in time, that did not, and that were refused. Each fades with age.
   private double finished;
+  private double late;
+  private double refused;
 
   private long fadedNanos;
   private long observedNanos;
@@ -110,6 +121,7 @@ final class Admission {
                 * Math.max(drainable + share * DEVIATIONS * Math.sqrt(drainable), share * ALLOWANCE)
             : Math.max(drainable, Math.max(ALLOWANCE, BURST_PER_NANO * timeoutNanos));
     if (inFlight >= Math.min(limit, MAX_IN_FLIGHT)) {
+      refused++;
       return null;
     }
     var ticket = new Ticket(arrivedNanos, deadlineNanos);
@@ -121,6 +133,9 @@ final class Admission {
   /** Hears how long work waits at the busiest copyset. */
   void observe(long queueNanos, long nowNanos) {
     double pressure = Math.min(queueNanos / QUEUE_TARGET_NANOS, meanUsed / USED_TARGET);
+    if (refused > REFUSING_SHARE * finished) {
+      pressure = Math.max(pressure, Math.min(2, late / (LATE_TARGET * finished + 1)));
+    }
     double step = SHARE_PER_NANO * Math.min(nowNanos - observedNanos, MAX_STEP_NANOS);
     share = Math.clamp(share + step * (1 - pressure), MIN_SHARE, 1);
     observedNanos = nowNanos;
@@ -129,9 +144,11 @@ final class Admission {
   private void learn(Ticket ticket, long nowNanos) {
     double usedShare =
         (nowNanos - ticket.arrivedNanos) / (double) (ticket.deadlineNanos - ticket.arrivedNanos);
+    fade(nowNanos);
     if (usedShare < 0.95) {
-      fade(nowNanos);
       finished++;
+    } else {
+      late++;
     }
     meanUsed += (Math.min(1, usedShare) - meanUsed) / QUERIES_IN_MEAN;
     while (!ticket.overtaken) {
@@ -140,7 +157,10 @@ final class Admission {
   }
 
   private void fade(long nowNanos) {
-    finished *= StrictMath.exp((fadedNanos - nowNanos) / RATE_MEMORY_NANOS);
+    double kept = StrictMath.exp((fadedNanos - nowNanos) / RATE_MEMORY_NANOS);
+    finished *= kept;
+    late *= kept;
+    refused *= kept;
     fadedNanos = nowNanos;
   }
 }
