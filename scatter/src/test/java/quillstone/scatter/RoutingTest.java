@@ -239,6 +239,31 @@ class RoutingTest {
     assertThat(found.coverage().covered().isEmpty()).isTrue();
   }
 
+  @Test
+  void aHurriedQueryCostsItsBatchNoMarks() {
+    var marks = new CompletableFuture<Evidence>();
+    cluster.evidence = () -> marks;
+    var _ = cluster.start(ALL, MILLIS);
+    var patient = cluster.start(ALL);
+    cluster.world.runFor(20 * MILLIS);
+    assertThat(patient).isNotDone();
+
+    marks.complete(new Evidence.ByMarks(1, List.of(), List.of()));
+
+    cluster.assertExact(ALL, cluster.world.await(patient));
+  }
+
+  @Test
+  void aQueryWithTimeOutwaitsReplicasThatAllDecline() {
+    replicas.forEach(node -> cluster.unproven.put(node, ShardSet.of(3)));
+    var answer = cluster.start(ALL, 10 * SECONDS);
+    cluster.world.runFor(SECONDS);
+
+    cluster.unproven.clear();
+
+    cluster.assertExact(ALL, cluster.world.await(answer));
+  }
+
   private void searchExactly(int times) {
     for (int i = 0; i < times; i++) {
       cluster.assertExact(ALL, cluster.search(ALL));

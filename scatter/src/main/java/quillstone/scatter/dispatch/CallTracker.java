@@ -122,7 +122,8 @@ final class CallTracker {
     attempt.pending = attempt.pending.minus(shards);
     Gather gather = attempt.gather;
     Finding finding = result.finding();
-    if (finding == null) {
+    // A node with no room for a hedge says nothing of the one that has the first attempt.
+    if (finding == null || (attempt.repeated && finding.equals(Finding.Rejected.BUSY))) {
       return declined(attempt, shards, peer, nowNanos);
     }
     attempt.partlyAnswered = true;

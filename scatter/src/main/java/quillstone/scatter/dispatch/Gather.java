@@ -35,6 +35,11 @@ public final class Gather {
   /** A replica that declined may have caught up after this long, and is asked once more. */
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(30);
 
+  /** Only a query with more than the usual time asks a third time. */
+  private static final int RETRY_GROWTH = 8;
+
+  private static final long MAX_RETRY_NANOS = MILLISECONDS.toNanos(1_000);
+
   private static final int MAX_NAMED_LAGGARDS = 8;
 
   /** An attempt that was declined or given up on. */
@@ -185,22 +190,17 @@ public final class Gather {
     return count;
   }
 
-  /** Whether the peer has just declined any of these shards, or has done so twice. */
-  boolean isRefusedBy(Peer peer, ShardSet shards, long nowNanos) {
-    boolean once = false;
+  /** How long until the peer may be asked for these shards again, after declining any. */
+  long refusalNanos(Peer peer, ShardSet shards, long nowNanos) {
+    long gapNanos = RETRY_NANOS;
+    long leftNanos = 0;
     for (Failure failure : failures) {
       if (failure.declined && failure.peer.equals(peer) && failure.shards.intersects(shards)) {
-        if (once || nowNanos - failure.atNanos < RETRY_NANOS) {
-          return true;
-        }
-        once = true;
+        leftNanos = Math.max(0, failure.atNanos + gapNanos - nowNanos);
+        gapNanos = Math.min(MAX_RETRY_NANOS, RETRY_GROWTH * gapNanos);
       }
     }
-    return false;
-  }
-
-  boolean isRefusedForGoodBy(Peer peer, ShardSet shards, long nowNanos) {
-    return isRefusedBy(peer, shards, nowNanos + RETRY_NANOS);
+    return leftNanos;
   }
 
   /**

@@ -109,12 +109,12 @@ final class ShardQueue {
   }
 
   /** Whether some peer is worth waiting for, though none can be asked now. */
-  boolean mayRecover(Entry entry, long nowNanos) {
+  boolean mayRecover(Entry entry, long remainingNanos, long nowNanos) {
     return peers.stream()
         .anyMatch(
             peer ->
                 !peer.isGone(nowNanos)
-                    && !entry.gather.isRefusedForGoodBy(peer, entry.shards, nowNanos));
+                    && entry.gather.refusalNanos(peer, entry.shards, nowNanos) < remainingNanos);
   }
 
   /**
@@ -172,7 +172,7 @@ final class ShardQueue {
     long least = Long.MAX_VALUE;
     for (int i = 0; i < peers.size(); i++) {
       Peer peer = peers.get((turn + i) % peers.size());
-      if (peer.isSilent(nowNanos) || entry.gather.isRefusedBy(peer, entry.shards, nowNanos)) {
+      if (peer.isSilent(nowNanos) || entry.gather.refusalNanos(peer, entry.shards, nowNanos) > 0) {
         continue;
       }
       boolean doubtful =

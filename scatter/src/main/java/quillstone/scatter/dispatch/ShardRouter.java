@@ -128,7 +128,9 @@ final class ShardRouter {
               enqueue(entry.gather(), entry.shards(), entry.reason(), false);
               return false;
             }
-            entry.gather().strand(entry.shards(), queue.mayRecover(entry, nowNanos), tick);
+            Gather gather = entry.gather();
+            long remainingNanos = gather.remainingNanos(loop.nanos());
+            gather.strand(entry.shards(), queue.mayRecover(entry, remainingNanos, nowNanos), tick);
             return true;
           }
         };

@@ -28,8 +28,9 @@ final class Admission {
   private static final double QUEUE_TARGET_NANOS = MILLISECONDS.toNanos(25);
 
   /**
-   * While it refuses queries anyway, the share also falls until no more than this part of the others
-   * run out of time. The mean does not show that where some queries cost far more than others.
+   * While it refuses queries anyway, the share also falls until no more than this part of the
+   * others run out of time. The mean does not show that where some queries cost far more than
+   * others.
    */
   private static final double LATE_TARGET = 0.002;
 
@@ -108,7 +109,7 @@ final class Admission {
   }
 
   @Nullable Ticket admit(long arrivedNanos, long deadlineNanos, long nowNanos) {
-    double timeoutNanos = (double) (deadlineNanos - arrivedNanos);
+    double timeoutNanos = (double) Math.max(1, deadlineNanos - arrivedNanos);
     fade(nowNanos);
     double drainable = finished / RATE_MEMORY_NANOS * timeoutNanos;
 
@@ -142,6 +143,10 @@ final class Admission {
   }
 
   private void learn(Ticket ticket, long nowNanos) {
+    if (ticket.deadlineNanos - ticket.arrivedNanos <= 0) {
+      standing.remove(ticket); // It had no time at all, and so says nothing of any queue.
+      return;
+    }
     double usedShare =
         (nowNanos - ticket.arrivedNanos) / (double) (ticket.deadlineNanos - ticket.arrivedNanos);
     fade(nowNanos);

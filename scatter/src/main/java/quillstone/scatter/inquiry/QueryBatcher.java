@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import quillstone.model.freshness.Evidence;
 import quillstone.model.freshness.EvidenceSource;
 import quillstone.model.runtime.Allowance;
@@ -20,6 +21,9 @@ import quillstone.scatter.dispatch.Dispatcher;
 public final class QueryBatcher {
   private static final Answer OVERLOADED =
       new Answer.Overloaded("more searches are waiting than the cluster can finish in time");
+
+  /** Queries with less time than this give up on the marks apart from the others. */
+  private static final long HURRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final Loop loop;
   private final Dispatcher dispatcher;
@@ -78,23 +82,31 @@ public final class QueryBatcher {
     }
     List<QueryRun> queries = batch;
     batch = new ArrayList<>();
-    long nowNanos = loop.nanos();
-    long soonestNanos = Long.MAX_VALUE;
-    for (QueryRun query : queries) {
-      soonestNanos = Math.clamp(query.deadlineNanos() - nowNanos, 0, soonestNanos);
-    }
-    var ticking = new Once<Boolean>(_ -> tick.run());
-    ticking.orAfter(loop, Math.min(dispatcher.tickNanos(), soonestNanos) / 2, false);
-    var sending =
-        new Once<Evidence>(
-            evidence -> {
-              surveyor.prepare(queries, evidence);
-              ticking.accept(true);
-            });
-    // Asking a peer is always a valid proof, so a query with little time need not wait for marks.
-    sending.orAfter(loop, soonestNanos / 2, new Evidence.ByPeer());
     // Invariant: the evidence is gathered after every query of the batch has arrived. Older
     // evidence could lack the mark of a write that was acknowledged before one of them.
-    loop.when(evidenceSource.gather(), sending, _ -> sending.accept(new Evidence.ByPeer()));
+    CompletableFuture<Evidence> gathering = evidenceSource.gather();
+    var ticking = new Once<Boolean>(_ -> tick.run());
+    ticking.orAfter(loop, Math.min(dispatcher.tickNanos(), leastTimeLeft(queries)) / 2, false);
+    long nowNanos = loop.nanos();
+    var hurried = new ArrayList<QueryRun>();
+    queries.removeIf(query -> query.deadlineNanos() - nowNanos < HURRY_NANOS && hurried.add(query));
+    sendWhenGathered(hurried, gathering);
+    sendWhenGathered(queries, gathering);
+    // Behind the tasks that send the queries, in whichever order the future runs them.
+    loop.when(gathering, _ -> loop.execute(() -> ticking.accept(true)), _ -> {});
+  }
+
+  private void sendWhenGathered(List<QueryRun> queries, CompletableFuture<Evidence> gathering) {
+    if (!queries.isEmpty()) {
+      var sending = new Once<Evidence>(evidence -> surveyor.prepare(queries, evidence));
+      // Asking a peer is always a valid proof, so a query with little time need not wait for marks.
+      sending.orAfter(loop, leastTimeLeft(queries) / 2, new Evidence.ByPeer());
+      loop.when(gathering, sending, _ -> sending.accept(new Evidence.ByPeer()));
+    }
+  }
+
+  private long leastTimeLeft(List<QueryRun> queries) {
+    long nowNanos = loop.nanos();
+    return queries.stream().mapToLong(query -> query.deadlineNanos() - nowNanos).min().orElse(0);
   }
 }
