@@ -29,7 +29,6 @@ Parsing, surveys and message size were suspected, and were not among the causes 
 | Forbid the compiler to speculate (`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`) | 55 deoptimizations in a run against 398, but no fewer misses, and it served 84% of goodput in overload against 101%. |
 
 Since a node's warm-up runs every kind of search, none loads classes any more, and only a kind with over 63 terms starts in the backlog.
-A costly search is also no longer split between threads by shards: a segment spans them, and few searches take long enough to gain.
 
 The price is that a cheap search of the same kind as a flood shares its refusals. And a kind that is
 cheap with a few costly members still wastes a first turn on each of those.

@@ -6,9 +6,12 @@ import static quillstone.engine.TestIndex.ROOMY;
 import static quillstone.engine.TestIndex.await;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,6 +25,7 @@ import quillstone.model.runtime.DiskGate;
 import quillstone.model.search.Facet;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Finding;
+import quillstone.model.search.Hit;
 import quillstone.model.search.Query;
 import quillstone.model.search.Search;
 import quillstone.model.search.Statistics;
@@ -125,6 +129,44 @@ class SearchLimitsTest {
         .isNotEmpty()
         .allMatch(hit -> hit.shard() == 1);
     assertThat(job.declined()).isEqualTo(ShardSet.of(0));
+  }
+
+  @Test
+  void aSearchThatIsSplitAnswersEachShardOnce(@TempDir Path other) throws IOException {
+    var many = new Changes(7);
+    try (var quiet = new TestIndex(other, many.archive, ROOMY)) {
+      quiet.apply(many.puts(12_000, "sealed"));
+      quiet.checkpoint();
+      var count =
+          new Search(new Query.MatchAll(), 20, List.of(), null, 99_000, List.of(), Fetch.SOURCE);
+      var pieces = new AtomicInteger();
+      var slow =
+          new TestJob(new Task.Rank(count, Statistics.NONE, 0), quiet.all) {
+            // Uses up the trial within the first window.
+            @Override
+            public boolean abandoned() {
+              ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+              long end = threads.getCurrentThreadCpuTime() + 2_000_000;
+              while (threads.getCurrentThreadCpuTime() < end) {
+                Thread.onSpinWait();
+              }
+              return false;
+            }
+
+            @Override
+            public void spent(ShardSet searched, long nanos) {
+              pieces.incrementAndGet();
+            }
+          };
+      quiet.node.searcher().search(List.of(slow));
+      var found = (Finding.Ranked) await(slow.finding);
+
+      assertThat(pieces).hasValue(4);
+      assertThat(found.total()).isEqualTo(12_000);
+      assertThat(found.hits())
+          .map(Hit::id)
+          .isEqualTo(quiet.ids(new Query.MatchAll()).subList(0, 20));
+    }
   }
 
   @Test

@@ -101,7 +101,7 @@ final class CostlyBacklog {
       line.limit = Integer.MAX_VALUE;
     }
     line.flooded &= nowNanos - line.refusedNanos < MEMORY_NANOS;
-    if (line.hopeful >= line.limit) {
+    if (line.hopeful >= line.limit && !work.isPart()) {
       line.flooded = true;
       line.refusedNanos = nowNanos;
       line.troubledNanos = nowNanos;

@@ -26,6 +26,9 @@ import quillstone.model.search.Task;
  * Otherwise only what may be a hit is looked at.
  */
 final class HitSearch implements SteppedTask {
+  /** A search that is split starts again. Past this share of its documents, it goes on instead. */
+  private static final double MAX_SHARE_THROWN_AWAY = 0.25;
+
   private final Mapping mapping;
   private final Search search;
   private final Snapshot snapshot;
@@ -43,6 +46,7 @@ final class HitSearch implements SteppedTask {
   private int nextView;
   private boolean opening;
   private @Nullable SegmentSearch open;
+  private long searchedDocs;
   private long total;
   private boolean countedAll = true;
   private List<Candidate> candidates = List.of();
@@ -93,6 +97,16 @@ final class HitSearch implements SteppedTask {
     return null;
   }
 
+  @Override
+  public boolean isWorthSplitting() {
+    long documents = 0;
+    for (SegmentView view : snapshot.views()) {
+      documents += view.segment().size();
+    }
+    double wanted = documents * (shards.size() / (double) snapshot.held().size());
+    return fetcher == null && searchedDocs < MAX_SHARE_THROWN_AWAY * wanted;
+  }
+
   /** Expanding a pattern cannot pause. If it outlasts the turn, it starts again in a longer one. */
   private void openNextView() {
     SegmentView view = snapshot.views().get(nextView);
@@ -113,6 +127,7 @@ final class HitSearch implements SteppedTask {
     if (!segment.nextWindow(windows.start())) {
       return false;
     }
+    searchedDocs += (long) segment.window().words() * Long.SIZE;
     if (facets == null && (search.countUpTo() == 0 || total > search.countUpTo())) {
       countedAll = false;
       collector.collectAmong(segment);

@@ -1,5 +1,8 @@
 package quillstone.engine.search;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +29,7 @@ final class JobExecution implements ScheduledWork {
   private final SearchKind kind;
   private final CpuBudget budget = new CpuBudget();
   private @Nullable SteppedTask task;
+  private boolean isPart;
   private long spentNanos;
 
   /** Closes the snapshot when it is over. */
@@ -83,6 +87,29 @@ final class JobExecution implements ScheduledWork {
   }
 
   @Override
+  public List<ScheduledWork> split(int most) {
+    int[] all = shards.stream().toArray();
+    int count = Math.min(most, all.length);
+    if (count < 2 || task == null || !task.isWorthSplitting()) {
+      return List.of();
+    }
+    var parts = new ArrayList<ScheduledWork>(count);
+    for (int i = 0; i < count; i++) {
+      int[] some = Arrays.copyOfRange(all, i * all.length / count, (i + 1) * all.length / count);
+      var part = new JobExecution(context, job, ShardSet.of(some), snapshot.pinAgain());
+      part.isPart = true;
+      parts.add(part);
+    }
+    release();
+    return parts;
+  }
+
+  @Override
+  public boolean isPart() {
+    return isPart;
+  }
+
+  @Override
   public void giveUp() {
     finish(null);
   }
@@ -105,9 +132,13 @@ final class JobExecution implements ScheduledWork {
     return task;
   }
 
-  private void finish(@Nullable Finding finding) {
+  private void release() {
     snapshot.close();
     memory.close();
+  }
+
+  private void finish(@Nullable Finding finding) {
+    release();
     try {
       if (finding == null) {
         job.decline(shards);

@@ -1,5 +1,7 @@
 package quillstone.engine.search;
 
+import java.util.List;
+
 /** A search, as the {@link SearchScheduler} sees it. */
 interface ScheduledWork {
   /** How a turn ended. */
@@ -21,6 +23,19 @@ interface ScheduledWork {
 
   /** Runs until it is over or has had this much processor time. */
   Progress runFor(long nanos);
+
+  /**
+   * Ends this work, and returns up to so many parts that start again and together replace it. If
+   * that would gain nothing, it returns none and can go on.
+   */
+  default List<ScheduledWork> split(int parts) {
+    return List.of();
+  }
+
+  /** Whether it came from {@link #split}, so that its search has been let in already. */
+  default boolean isPart() {
+    return false;
+  }
 
   /** Leaves its shards to other replicas. */
   void giveUp();

@@ -15,6 +15,9 @@ import quillstone.engine.search.ScheduledWork.Progress;
  * more is <i>costly</i>: it goes on in short turns from the {@link CostlyBacklog}, mostly while no
  * other search waits, and on at most a bounded number of cores. A fraction of a core is kept to by
  * pausing between turns.
+ *
+ * <p>On a node with little else to do, a search that is still far from done after a short trial is
+ * split between half of the threads. That costs more processor time, and less waiting.
  */
 final class SearchScheduler implements AutoCloseable {
   /** Far more than a node can answer within a deadline. Later searches are declined. */
@@ -39,6 +42,13 @@ final class SearchScheduler implements AutoCloseable {
   private static final int FIRST_TURN_IN_MEANS = 10;
   private static final int SEARCHES_IN_MEAN = 64;
 
+  private static final long TRIAL_NANOS = TimeUnit.MICROSECONDS.toNanos(700);
+
+  /** A node is quiet while its threads have lately worked less than this share of their time. */
+  private static final double QUIET_SHARE = 0.1;
+
+  private final RecentLoad load = new RecentLoad();
+  private final int threads;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition workCame = lock.newCondition();
   private final ArrivalQueue fresh = new ArrivalQueue();
@@ -58,6 +68,7 @@ final class SearchScheduler implements AutoCloseable {
   private boolean closed;
 
   SearchScheduler(int threads, double costlyCores, MeterRegistry meters) {
+    this.threads = threads;
     maxCostlyRunning = Math.max(1, (int) costlyCores);
     pausePerTurn = Math.max(0, 1 / costlyCores - 1);
     demoted = meters.counter("quillstone.index.searches.costly");
@@ -117,7 +128,7 @@ final class SearchScheduler implements AutoCloseable {
         if (dueForNanos >= (fresh.isEmpty() ? 0 : MAX_NEGLECT_NANOS)) {
           runCostly(backlog.next());
         } else if (!fresh.isEmpty()) {
-          runFresh(fresh.remove());
+          runFreshOrSplit(fresh.remove());
         } else if (costlyWaits) {
           var _ = workCame.awaitNanos(-dueForNanos);
         } else {
@@ -139,21 +150,45 @@ final class SearchScheduler implements AutoCloseable {
     return Math.clamp(FIRST_TURN_IN_MEANS * meanNanos, MIN_FIRST_TURN_NANOS, MAX_FIRST_TURN_NANOS);
   }
 
+  private boolean isQuiet() {
+    return freshRunning + fresh.size() + backlog.size() == 0
+        && load.busyThreads(System.nanoTime()) < QUIET_SHARE * threads;
+  }
+
+  private void runFreshOrSplit(ScheduledWork work) {
+    if (threads < 4 || work.isPart() || !isQuiet()) {
+      runFresh(work);
+    } else if (runFirstTurn(work, TRIAL_NANOS) == Progress.UNFINISHED) {
+      List<ScheduledWork> parts = isQuiet() ? work.split(threads / 2) : List.of();
+      for (ScheduledWork part : parts) {
+        fresh.add(part);
+        workCame.signal();
+      }
+      if (parts.isEmpty()) {
+        runFresh(work);
+      }
+    }
+  }
+
+  private Progress runFirstTurn(ScheduledWork work, long nanos) {
+    startedNanos = System.nanoTime();
+    freshRunning++;
+    if (needsHelp()) {
+      workCame.signal();
+    }
+    Progress progress = runUnlocked(work, nanos);
+    freshRunning--;
+    return progress;
+  }
+
   private void runFresh(ScheduledWork work) {
     long turnNanos = firstTurnNanos();
     long countedNanos = turnNanos;
-    if (backlog.suspects(work.kind())) {
+    if (!work.isPart() && backlog.suspects(work.kind())) {
       countedNanos = demote(work, 0) ? turnNanos : meanNanos;
     } else {
       long start = System.nanoTime();
-      startedNanos = start;
-      freshRunning++;
-      if (needsHelp()) {
-        workCame.signal();
-      }
-      Progress progress = runUnlocked(work, turnNanos);
-      freshRunning--;
-      switch (progress) {
+      switch (runFirstTurn(work, turnNanos)) {
         case UNFINISHED -> {
           var _ = demote(work, turnNanos);
         }
@@ -205,10 +240,13 @@ final class SearchScheduler implements AutoCloseable {
 
   private Progress runUnlocked(ScheduledWork work, long nanos) {
     lock.unlock();
+    long start = System.nanoTime();
     try {
       return work.runFor(nanos);
     } finally {
+      long end = System.nanoTime();
       lock.lock();
+      load.add(end - start, end);
     }
   }
 

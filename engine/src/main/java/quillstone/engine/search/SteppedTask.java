@@ -7,4 +7,9 @@ import quillstone.model.search.Finding;
 interface SteppedTask {
   /** Takes the next step. Returns the finding once there is no more to do. */
   @Nullable Finding step();
+
+  /** Whether so much is left that threads which each took some of its shards would gain. */
+  default boolean isWorthSplitting() {
+    return false;
+  }
 }

@@ -1,7 +1,10 @@
 package quillstone.engine.search;
 
+import java.util.Collections;
+import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Work whose turns a test supplies. */
 record FakeWork(
@@ -9,10 +12,20 @@ record FakeWork(
     boolean urgent,
     LongSupplier remaining,
     Supplier<Progress> turn,
-    Runnable onGiveUp)
+    Runnable onGiveUp,
+    @Nullable ScheduledWork part)
     implements ScheduledWork {
   FakeWork(SearchKind kind, LongSupplier remaining, Supplier<Progress> turn, Runnable onGiveUp) {
-    this(kind, false, remaining, turn, onGiveUp);
+    this(kind, false, remaining, turn, onGiveUp, null);
+  }
+
+  FakeWork splittingInto(ScheduledWork each) {
+    return new FakeWork(kind, urgent, remaining, turn, onGiveUp, each);
+  }
+
+  @Override
+  public List<ScheduledWork> split(int parts) {
+    return part == null ? List.of() : Collections.nCopies(parts, part);
   }
 
   @Override

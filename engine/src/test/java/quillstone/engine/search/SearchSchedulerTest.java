@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -53,6 +54,27 @@ class SearchSchedulerTest {
   }
 
   @Test
+  void aQuietNodeRunsThePartsOfALongSearchAtOnce() throws InterruptedException {
+    var together = new Phaser(4);
+    var done = new CountDownLatch(4);
+    BooleanSupplier part =
+        () -> {
+          together.arriveAndAwaitAdvance();
+          done.countDown();
+          return true;
+        };
+    var whole = (FakeWork) work(() -> false).getFirst();
+    try (var scheduler = new SearchScheduler(8, 2, new SimpleMeterRegistry())) {
+      scheduler.submit(List.of(whole.splittingInto(work(part).getFirst())));
+      boolean inTime = done.await(2, TimeUnit.MINUTES);
+      together.forceTermination();
+
+      assertThat(inTime).isTrue();
+    }
+    assertThat(givenUp).hasValue(0);
+  }
+
+  @Test
   void surveysGoFirstAndOthersKeepTheirOrder() {
     SearchKind measuring = SearchKind.of(new Task.Measure(List.of()), 1, 0);
     ScheduledWork survey =
@@ -70,7 +92,7 @@ class SearchSchedulerTest {
     ScheduledWork waiting = work(() -> true).getFirst();
     ScheduledWork hedge =
         new FakeWork(
-            waiting.kind(), true, () -> 0, () -> ScheduledWork.Progress.ANSWERED, () -> {});
+            waiting.kind(), true, () -> 0, () -> ScheduledWork.Progress.ANSWERED, () -> {}, null);
     var arrivals = new ArrivalQueue();
     List.of(waiting, hedge).forEach(arrivals::add);
 
