@@ -184,7 +184,8 @@ final class SearchScheduler implements AutoCloseable {
   private void runFresh(ScheduledWork work) {
     long turnNanos = firstTurnNanos();
     long countedNanos = turnNanos;
-    if (!work.isPart() && backlog.suspects(work.kind())) {
+    // One whose time ran out in a pause ends at once, and must not count against its kind.
+    if (!work.isPart() && work.remainingNanos() > 0 && backlog.suspects(work.kind())) {
       countedNanos = demote(work, 0) ? turnNanos : meanNanos;
     } else {
       long start = System.nanoTime();
