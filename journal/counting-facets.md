@@ -27,3 +27,9 @@ So the limit is on bytes: 16 MiB for one search, about half a million names. A m
 We had taken a window of 65,536 documents for a short step. Counting "of the court" in 64,068 opinions took 218 ms in one, during which the search could neither yield nor stop.
 Windows now start at 2,048 documents, and grow or shrink by the time that they take.
 Most of that time also went on counting every occurrence of the phrase where the first would do. With that gone, the slowest page in 1,000 fell from 139 to 50 ms (one run each).
+
+## Beside OpenSearch
+
+Three nodes of each held 341,195 real passages, ours in 1,000 shards and OpenSearch 3.9 in 6. With the pages mix and its writes, by turns for 20 s each, the servers' CPU for a query was
+3.4, 3.9 and 3.8 ms for us at 800 queries a second, and 26.9, 24.9 and 30.2 ms for OpenSearch at 150. The machine was far too busy to find either's goodput, and both would do better when full.
+In a profile of one of our nodes, searching was a third of the CPU, and no method of it above 4%.
