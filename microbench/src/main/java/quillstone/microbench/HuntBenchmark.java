@@ -51,6 +51,7 @@ public final class HuntBenchmark implements Callable<Integer> {
   }
 
   private static final int MIN_SEARCHES = 3;
+  private static final int EARLIER_HITS = 200;
 
   @Option(names = "--dir", required = true, description = "Keeps the indexes between runs.")
   private Path folder = Path.of("");
@@ -135,14 +136,39 @@ public final class HuntBenchmark implements Callable<Integer> {
     long start = System.nanoTime();
     while (cost.searches < MIN_SEARCHES || System.nanoTime() - start < millis * 1_000_000L) {
       Search search = kind.mode.search(parse(template.fill(kind.template)));
+      if (kind.mode.continues()) {
+        search = pageAfter(search, node);
+      }
       cost = cost.plus(compare(kind.name, search, node, lucene));
     }
     return cost;
   }
 
+  private static Search pageAfter(Search first, HuntNode node) {
+    Query query = first.query();
+    var earlier = new Search(query, EARLIER_HITS, first.sort(), null, 0, List.of(), first.fetch());
+    var task =
+        new Task.Rank(earlier, ((Finding.Measured) survey(first, node).finding()).statistics(), 0);
+    List<Hit> hits = ((Finding.Ranked) node.run(task).finding()).hits();
+    return hits.isEmpty()
+        ? first
+        : new Search(
+            query,
+            first.limit(),
+            first.sort(),
+            hits.getLast().sortValues(),
+            0,
+            List.of(),
+            first.fetch());
+  }
+
+  private static TimedJob.Result survey(Search search, HuntNode node) {
+    return node.run(new Task.Measure(List.copyOf(ScoredTerms.of(search))));
+  }
+
   private Cost compare(String name, Search search, HuntNode node, HuntReference lucene)
       throws IOException {
-    TimedJob.Result survey = node.run(new Task.Measure(List.copyOf(ScoredTerms.of(search))));
+    TimedJob.Result survey = survey(search, node);
     TimedJob.Result ranking =
         node.run(new Task.Rank(search, ((Finding.Measured) survey.finding()).statistics(), 0));
     long start = CpuClock.threadNanos();

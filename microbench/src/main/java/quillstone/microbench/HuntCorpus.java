@@ -28,7 +28,7 @@ record HuntCorpus(Shape shape, List<String> lines) {
     FORMS,
     /** Most are a few words, one in 500 is a hundred documents long, and some repeat a table. */
     SKEWED,
-    /** Roll calls, made of five words. */
+    /** Roll calls, made of five words, with two values for the body. */
     VOTES,
     /** Two in three are deleted after the load. */
     DELETED
@@ -99,7 +99,10 @@ record HuntCorpus(Shape shape, List<String> lines) {
     } else if (shape == Shape.VOTES) {
       Stream<String> votes =
           random.ints(1 + random.nextInt(30), 0, VOTES.size()).mapToObj(VOTES::get);
-      document.put("body", String.join(" ", votes.toList()));
+      document
+          .putArray("body")
+          .add(String.join(" ", votes.toList()))
+          .add(VOTES.get(number % VOTES.size()));
     }
     document.put("docket", docket(number));
     var parties = document.putArray("party");

@@ -15,6 +15,9 @@ enum HuntMode {
   DEEP,
   NEWEST,
   OLDEST,
+  NEXT,
+  NEXT_NEWEST,
+  BY_KIND_AND_DATE,
   BY_DOCKET,
   BY_PARTY,
   BY_PAGES,
@@ -23,9 +26,15 @@ enum HuntMode {
   DOCKETS;
 
   private static final int PAGE = 20;
+  private static final SortKey BY_ID = new SortKey(SortKey.ID, false);
 
   static HuntMode of(String label) {
     return valueOf(label.toUpperCase(Locale.ROOT).replace('-', '_'));
+  }
+
+  /** Whether it asks for the page after some hit, which its sort then ends with the id of. */
+  boolean continues() {
+    return this == NEXT || this == NEXT_NEWEST;
   }
 
   Search search(Query query) {
@@ -35,6 +44,10 @@ enum HuntMode {
       case COUNT ->
           new Search(query, PAGE, List.of(), null, Long.MAX_VALUE, List.of(), Fetch.NOTHING);
       case NEWEST -> sorted(query, "published", true);
+      case NEXT -> sorted(query, new SortKey(SortKey.SCORE, true), BY_ID);
+      case NEXT_NEWEST -> sorted(query, new SortKey("published", true), BY_ID);
+      case BY_KIND_AND_DATE ->
+          sorted(query, new SortKey("kind", false), new SortKey("published", true));
       case OLDEST -> sorted(query, "published", false);
       case BY_DOCKET -> sorted(query, "docket", false);
       case BY_PARTY -> sorted(query, "party", true);
@@ -46,8 +59,11 @@ enum HuntMode {
   }
 
   private static Search sorted(Query query, String field, boolean descending) {
-    List<SortKey> sort = List.of(new SortKey(field, descending));
-    return new Search(query, PAGE, sort, null, 0, List.of(), Fetch.NOTHING);
+    return sorted(query, new SortKey(field, descending));
+  }
+
+  private static Search sorted(Query query, SortKey... keys) {
+    return new Search(query, PAGE, List.of(keys), null, 0, List.of(), Fetch.NOTHING);
   }
 
   private static Search counted(Query query, String field) {

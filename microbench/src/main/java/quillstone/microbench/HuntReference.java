@@ -22,7 +22,9 @@ import org.apache.lucene.index.LogDocMergePolicy;
 import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.CollectorManager;
 import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.FieldDoc;
 import org.apache.lucene.search.FieldExistsQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.PrefixQuery;
@@ -53,6 +55,7 @@ import quillstone.model.search.LuceneRewrite;
 import quillstone.model.search.Query;
 import quillstone.model.search.Search;
 import quillstone.model.search.SortKey;
+import quillstone.model.search.Value;
 
 /**
  * One merged Lucene segment of the live documents, with doc values and no query cache. They are in
@@ -115,13 +118,8 @@ final class HuntReference implements Closeable {
       long total = search.countUpTo() > 0 ? searcher.count(query) : 0;
       return new HuntAnswer(List.of(), List.of(), total, facets);
     }
-    int counted = search.countUpTo() > 0 ? Integer.MAX_VALUE : search.limit();
-    TopDocs top =
-        search.sort().isEmpty()
-            ? searcher.search(query, new TopScoreDocCollectorManager(search.limit(), counted))
-            : searcher.search(
-                query, new TopFieldCollectorManager(sort(search.sort()), search.limit(), counted));
     SortedSetDocValues allIds = DocValues.getSortedSet(segment, SortKey.ID);
+    TopDocs top = searcher.search(query, collector(search, allIds));
     var ids = new ArrayList<String>();
     var scores = new ArrayList<Float>();
     for (ScoreDoc hit : top.scoreDocs) {
@@ -137,6 +135,29 @@ final class HuntReference implements Closeable {
   @Override
   public void close() throws IOException {
     reader.close();
+  }
+
+  private static CollectorManager<?, ? extends TopDocs> collector(
+      Search search, SortedSetDocValues ids) throws IOException {
+    int limit = search.limit();
+    int counted = search.countUpTo() > 0 ? Integer.MAX_VALUE : limit;
+    List<Value> after = search.after();
+    List<SortKey> keys = search.sort();
+    int lastDoc =
+        after == null
+            ? 0
+            : (int) ids.lookupTerm(new BytesRef(((Value.Text) after.getLast()).value()));
+    if (keys.isEmpty() || keys.getFirst().field().equals(SortKey.SCORE)) {
+      ScoreDoc last =
+          after == null ? null : new ScoreDoc(lastDoc, ((Value.Score) after.getFirst()).value());
+      return new TopScoreDocCollectorManager(limit, last, counted);
+    }
+    if (after == null) {
+      return new TopFieldCollectorManager(sort(keys), limit, counted);
+    }
+    long date = after.getFirst() instanceof Value.Numeric(long value) ? value : Long.MIN_VALUE;
+    var last = new FieldDoc(lastDoc, Float.NaN, new Object[] {date});
+    return new TopFieldCollectorManager(sort(keys.subList(0, 1)), limit, last, counted);
   }
 
   private FacetCounts count(org.apache.lucene.search.Query query, String field) throws IOException {

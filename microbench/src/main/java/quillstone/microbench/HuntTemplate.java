@@ -17,6 +17,23 @@ import quillstone.model.schema.Mapping;
 record HuntTemplate(HuntCorpus corpus, List<String> vocabulary, Random random) {
   private static final Pattern REPEAT = Pattern.compile("<(\\d+) x ((?:[^<>]|<[a-z]+\\d*>)*+)>");
   private static final Pattern BLANK = Pattern.compile("<([a-z]+)(\\d*)>");
+  private static final List<String> SIGNS = List.of("", "", "", "", "+", "+", "-");
+  private static final List<String> BOOSTS = List.of("", "", "", "", "^3", "^0.1", "^0");
+  private static final List<String> LEAVES =
+      List.of(
+          "<stop>",
+          "<common>",
+          "<middling>",
+          "<rare>",
+          "title:v",
+          "<start4>*",
+          "\"<quote2>\"",
+          "\"<quote3>\"~4",
+          "kind:filing",
+          "party:\"<litigant>\"",
+          "published:[<day> TO *]",
+          "pages:[* TO <pages>]",
+          "_exists_:party");
 
   String fill(String template) {
     String repeated = REPEAT.matcher(template).replaceAll(m -> repeat(m.group(1), m.group(2)));
@@ -42,6 +59,7 @@ record HuntTemplate(HuntCorpus corpus, List<String> vocabulary, Random random) {
         yield word.substring(0, Math.min(word.length(), Integer.parseInt(length)));
       }
       case "quote" -> quote(Integer.parseInt(length));
+      case "tree" -> tree(Integer.parseInt(length));
       case "id" -> HuntCorpus.id(random.nextInt(corpus.size()));
       case "docket" -> {
         String docket = HuntCorpus.docket(random.nextInt(corpus.size()));
@@ -55,6 +73,20 @@ record HuntTemplate(HuntCorpus corpus, List<String> vocabulary, Random random) {
     };
   }
 
+  /** Any query string at all, with so many levels of brackets. */
+  private String tree(int levels) {
+    if (levels == 0 || random.nextInt(5) == 0) {
+      return fill(oneOf(LEAVES));
+    }
+    return IntStream.range(0, 2 + random.nextInt(3))
+        .mapToObj(_ -> oneOf(SIGNS) + tree(levels - 1) + oneOf(BOOSTS))
+        .collect(joining(" ", "(", ")"));
+  }
+
+  private String oneOf(List<String> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+
   private String word(int fromRank, int toRank) {
     return vocabulary.get(random.nextInt(fromRank, toRank) % vocabulary.size());
   }
@@ -63,7 +95,8 @@ record HuntTemplate(HuntCorpus corpus, List<String> vocabulary, Random random) {
   private String quote(int words) {
     int first = random.nextInt(corpus.size());
     return IntStream.iterate(first, number -> (number + 1) % corpus.size())
-        .mapToObj(number -> corpus.document(number).path("body").asText())
+        .mapToObj(number -> corpus.document(number).path("body"))
+        .map(body -> (body.isArray() ? body.path(0) : body).asText())
         .flatMap(body -> Analyzers.tokens(Mapping.Analysis.STANDARD, body, 1 << 20).stream())
         .map(Analyzers.Token::term)
         .filter(term -> !term.contains(":") && !term.contains("'") && !term.contains("\""))
