@@ -25,6 +25,9 @@ and a *current* mask for that.
 The second won: while searches run we want small buffers anyway. Its one trap is that dropping a shard must work on a full disk, where nothing can be flushed.
 So creating, dropping and importing edit the last committed catalog and the live one with the same function, and need no flush.
 
+**A miss.** There was a second trap, which a review found. If the disk fell to its floor between a merge and the next commit, that commit could not flush, so the merge's sources
+were never released and the disk stayed full. A commit that frees more than the buffers hold may now flush into the floor.
+
 ## Ids are stored twice
 
 The searchable index has each document's id, and so do the rows that hold versions and bodies. That costs about 20 bytes a document, and buys two things.

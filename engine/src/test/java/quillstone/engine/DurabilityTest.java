@@ -266,6 +266,24 @@ class DurabilityTest {
             puts.stream().filter(put -> put.key().shard() == 0).map(Change::head).toList());
   }
 
+  @Test
+  void aDamagedSegmentCostsEveryShardInItAndNoneComesBackInPart() throws IOException {
+    index.apply(changes.puts(20, "sealed"));
+    index.apply(List.of(changes.takedown("d0")));
+    index.checkpoint();
+    index.apply(List.of(changes.put("buffered", "sealed")));
+    var lost = new CompletableFuture<ShardSet>();
+    index.store().onLoss(lost::complete);
+
+    flipAByte(index.segmentFiles().getFirst());
+
+    assertThat(await(lost)).isEqualTo(index.all);
+    await(index.store().create(index.all));
+    index.checkpoint();
+    index.restart();
+    assertThat(index.all).allSatisfy(shard -> assertThat(index.scan(shard, 100)).isEmpty());
+  }
+
   /** A disk at its reserve runs no merge that would join the two shards' segments. */
   private void checkpointApart(List<Change> puts) {
     index.space = new Space(new Space(0, 1L << 30).reserveBytes(), 1L << 30);

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Disk.Space;
 import quillstone.model.search.Query;
 
@@ -92,6 +93,19 @@ class FullDiskTest {
     leave(EMPTY.reserveBytes());
     assertThat(await(index.store().erase(index.all, 0)).size()).isZero();
     assertThat(index.mergedVersions()).isEqualTo(59);
+  }
+
+  @Test
+  void theSourcesOfAMergeLeaveADiskThatFillsBeforeItsCommit() throws IOException {
+    takeDown(40);
+    Path source = index.segmentFiles().getFirst();
+    await(index.node.tidy());
+    leave(EMPTY.floorBytes());
+    index.apply(List.of(changes.takedown("d59")));
+
+    assertThat(await(index.store().erase(ShardSet.EMPTY, 0)).size()).isZero();
+
+    assertThat(index.segmentFiles()).doesNotContain(source);
   }
 
   private void leave(long freeBytes) {

@@ -1,6 +1,7 @@
 package quillstone.records.erasure;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.store.ShardStore;
@@ -15,6 +16,9 @@ import quillstone.model.store.ShardStore;
 public record Copies(
     ShardStore store, Supplier<ShardSet> inUse, Supplier<CompletableFuture<Void>> trimLog)
     implements Purger.Leftovers {
+  /** A purge rewrites the segments that a shard shared, and may yield to searches for so long. */
+  private static final long PURGE_SPARE_NANOS = TimeUnit.MINUTES.toNanos(2);
+
   /** As {@link ShardStore#erase}, and for the log too. */
   CompletableFuture<ShardSet> erase(ShardSet shards, long spareNanos) {
     return trimLog.get().thenCompose(_ -> store.erase(shards, spareNanos));
@@ -25,6 +29,6 @@ public record Copies(
     ShardSet dropped = shards.minus(inUse.get());
     return dropped.isEmpty()
         ? CompletableFuture.completedFuture(dropped)
-        : erase(dropped, 0).thenApply(dropped::minus);
+        : erase(dropped, PURGE_SPARE_NANOS).thenApply(dropped::minus);
   }
 }

@@ -26,6 +26,8 @@ import quillstone.model.runtime.DurableFiles;
 public final class IndexFolder {
   private static final int MAX_WRITE_BYTES = 128 << 10;
 
+  private static final ScopedValue<Boolean> BORROWING = ScopedValue.newInstance();
+
   private final Path path;
   private final DiskGate gate;
   private final IOSupplier<Space> device;
@@ -66,6 +68,11 @@ public final class IndexFolder {
     }
   }
 
+  /** Lets this thread's writes take the last of the disk, for work that then frees more. */
+  public static <T> T borrowingFloor(IOSupplier<T> work) throws IOException {
+    return ScopedValue.where(BORROWING, true).call(work::get);
+  }
+
   /** The stream has no buffer. */
   OutputStream create(String name) throws IOException {
     pass();
@@ -75,7 +82,7 @@ public final class IndexFolder {
       public void write(byte[] bytes, int offset, int length) throws IOException {
         pass();
         Space space = space();
-        if (space.freeBytes() - length < space.floorBytes()) {
+        if (space.freeBytes() - length < space.floorBytes() && !BORROWING.isBound()) {
           throw new IOException("the disk is full, but for the room that is kept for takedowns");
         }
         // The JDK copies through a native buffer as large as the write, which the thread keeps.

@@ -9,8 +9,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.apache.lucene.util.IOSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quillstone.engine.store.disk.IndexFolder;
 import quillstone.engine.store.disk.Manifest;
 import quillstone.engine.store.disk.SegmentFile;
 import quillstone.engine.store.disk.SegmentFiles;
@@ -20,6 +22,7 @@ import quillstone.engine.store.state.FrozenBuffer;
 import quillstone.engine.store.state.IndexSnapshot;
 import quillstone.engine.store.state.IndexState;
 import quillstone.engine.store.state.MaskedSource;
+import quillstone.engine.store.state.Rewrite;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Archive;
 
@@ -135,8 +138,11 @@ public final class Committer implements AutoCloseable {
     // The pin also keeps the files of later flushes, even if they are merged away meanwhile.
     try (IndexSnapshot snapshot = point.snapshot()) {
       Catalog latest = snapshot.catalog();
+      // Only a commit lets the sources of merges go, so a full disk must not keep it from flushing.
+      boolean gainsRoom = bytesFreedBy(latest) > state.bufferedBytes();
       for (FrozenBuffer buffer : point.frozen()) {
-        latest = buffer.flush(files, state).applyTo(latest);
+        IOSupplier<Rewrite> flush = () -> buffer.flush(files, state);
+        latest = (gainsRoom ? IndexFolder.borrowingFloor(flush) : flush.get()).applyTo(latest);
       }
       latest = latest.keeping(MaskedSource::isFile);
       for (SegmentFile file : latest.files()) {
@@ -146,6 +152,13 @@ public final class Committer implements AutoCloseable {
       committed = latest;
     }
     write();
+  }
+
+  private long bytesFreedBy(Catalog next) {
+    return durable.stream()
+        .filter(file -> next.maskOf(file) == null)
+        .mapToLong(SegmentFile::bytes)
+        .sum();
   }
 
   private void edit(ShardSet dropped, Catalog added) {

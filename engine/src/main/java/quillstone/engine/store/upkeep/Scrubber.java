@@ -21,6 +21,9 @@ public final class Scrubber implements AutoCloseable {
   /** 16 MB: a round takes two minutes for a million ordinary documents. */
   private static final int BLOCKS_PER_TICK = 1024;
 
+  /** A search that keeps failing for another reason then costs a twentieth of a core. */
+  private static final int REST_PER_WORK = 19;
+
   private final IndexState state;
   private final Committer committer;
   private final Workers thread = new Workers("index-scrub", 1);
@@ -30,6 +33,7 @@ public final class Scrubber implements AutoCloseable {
   private final Deque<SegmentFile> round = new ArrayDeque<>();
 
   private int nextBlock;
+  private long restUntilNanos = System.nanoTime();
 
   Scrubber(IndexState state, Committer committer) {
     this.state = state;
@@ -37,9 +41,7 @@ public final class Scrubber implements AutoCloseable {
     thread.repeat(TICK, this::tick);
   }
 
-  /**
-   * Has these shards verified within a tick, however often it is called. Any thread may call it.
-   */
+  /** Has these shards verified soon, however often it is called. Any thread may call it. */
   public void suspect(ShardSet shards) {
     suspects.accumulateAndGet(shards, ShardSet::union);
   }
@@ -50,11 +52,8 @@ public final class Scrubber implements AutoCloseable {
   }
 
   private void tick() {
-    ShardSet suspected = suspects.getAndSet(ShardSet.EMPTY);
-    for (MaskedSource masked : state.peek().maskedFiles()) {
-      if (masked.shards().intersects(suspected) && !thread.isClosed()) {
-        verify(masked.file(), 0, masked.file().blockCount());
-      }
+    if (System.nanoTime() - restUntilNanos >= 0) {
+      verifySuspects();
     }
     if (round.isEmpty()) {
       round.addAll(state.peek().files());
@@ -70,6 +69,17 @@ public final class Scrubber implements AutoCloseable {
         nextBlock = 0;
       }
     }
+  }
+
+  private void verifySuspects() {
+    long startNanos = System.nanoTime();
+    ShardSet suspected = suspects.getAndSet(ShardSet.EMPTY);
+    for (MaskedSource masked : state.peek().maskedFiles()) {
+      if (masked.shards().intersects(suspected) && !thread.isClosed()) {
+        verify(masked.file(), 0, masked.file().blockCount());
+      }
+    }
+    restUntilNanos = startNanos + (1 + REST_PER_WORK) * (System.nanoTime() - startNanos);
   }
 
   /** Says whether the index still had the file. */
