@@ -71,7 +71,7 @@ final class CoordinatorRole {
             CollectionApi.routes(
                 archive,
                 new RestoreGate(documents, controllers),
-                searches,
+                new PacingSearches(searches, documents),
                 () -> SearchDefaults.of(new Parameters(controllers.state().settings()))),
             new SettingsApi(new Operator(controllers)).routes(),
             new ReceiptApi(archive, documents, listings, controllers).routes(),

@@ -55,6 +55,47 @@ class BulkLoadTest {
   }
 
   @Test
+  void aLoadCrawlsBesideSlowSearchesAndFailsNoItem() {
+    search(/* slow= */ true, SECONDS);
+    var load = trio.documents.load(documents("d", (4 << 20) / DOCUMENT_BYTES), TIMEOUT_NANOS);
+
+    search(/* slow= */ true, 8 * SECONDS);
+    assertThat(load).isNotDone();
+
+    search(/* slow= */ true, 5 * SECONDS);
+    assertThat(load.resultNow()).hasOnlyElementsOfType(Outcome.Written.class);
+  }
+
+  @Test
+  void aLoadSpeedsUpBesideQuickSearches() {
+    search(/* slow= */ true, SECONDS);
+    var load = trio.documents.load(documents("d", (4 << 20) / DOCUMENT_BYTES), TIMEOUT_NANOS);
+    search(/* slow= */ false, 6 * SECONDS);
+    assertThat(load).isDone();
+  }
+
+  @Test
+  void aLoadGoesAtFullSpeedOnceSearchesEnd() {
+    search(/* slow= */ true, SECONDS);
+    var load = trio.documents.load(documents("d", (4 << 20) / DOCUMENT_BYTES), TIMEOUT_NANOS);
+    trio.world.runFor(3 * SECONDS);
+    assertThat(load).isDone();
+  }
+
+  @Test
+  void oneLargeDocumentDoesNotWaitForTheLoadsPace() {
+    search(/* slow= */ true, SECONDS);
+    var large = List.of(put("a", "x".repeat(500_000)), put("b", "x".repeat(500_000)));
+    var load = trio.documents.load(large, TIMEOUT_NANOS);
+    var put = trio.documents.write(List.of(put("c", "x".repeat(100_000))), TIMEOUT_NANOS);
+
+    search(/* slow= */ true, 200 * MILLIS);
+
+    assertThat(put.resultNow()).hasOnlyElementsOfType(Outcome.Written.class);
+    assertThat(load).isNotDone();
+  }
+
+  @Test
   void aLoadThatItsCallerAbandonsBeginsNoMoreWrites() {
     holdPuts(true, A, B, C);
     var writes = documents("d", 500);
@@ -236,6 +277,14 @@ class BulkLoadTest {
   private static List<Write> documents(String prefix, int count) {
     String text = "x".repeat(DOCUMENT_BYTES);
     return IntStream.range(0, count).mapToObj(i -> put(prefix + i, text)).toList();
+  }
+
+  /** Has 100 searches a second end at the coordinator for so long. */
+  private void search(boolean slow, long nanos) {
+    for (long spent = 0; spent < nanos; spent += 10 * MILLIS) {
+      trio.documents.noteSearch(slow);
+      trio.world.runFor(10 * MILLIS);
+    }
   }
 
   private void holdPuts(boolean held, NodeId... nodes) {

@@ -19,7 +19,6 @@ import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
-import quillstone.model.document.Documents;
 import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
@@ -65,7 +64,7 @@ final class Trio {
   final World world = new World(1);
   final FakeControllers controllers = new FakeControllers(world, List.of(A, B, C), ALL);
 
-  final Documents documents;
+  final Coordinator documents;
 
   private final List<MeterRegistry> registries = new ArrayList<>();
   private final ReplicationSettings settings;
@@ -104,7 +103,7 @@ final class Trio {
     return IntStream.range(0, count).mapToObj(i -> put(prefix + i, "x".repeat(100))).toList();
   }
 
-  Documents coordinator(String name) {
+  Coordinator coordinator(String name) {
     Boot boot = world.machine(name).start();
     return Coordinator.start(boot.loop(), boot.network(), controllers, settings, meters());
   }

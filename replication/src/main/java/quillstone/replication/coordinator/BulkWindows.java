@@ -31,27 +31,42 @@ final class BulkWindows {
   /** A small part of the shortest deadline that progress extends. */
   private static final long EXTEND_EVERY_NANOS = MILLISECONDS.toNanos(50);
 
-  /** Each three nodes have their own windows, so that a lost majority holds up no other shard. */
-  private record Destination(List<NodeId> members, Intent intent) {}
+  /** Paced writes leave in bursts of this much of their time, so that they share messages. */
+  private static final long BURST_NANOS = MILLISECONDS.toNanos(40);
+
+  /**
+   * Each three nodes have their own windows, so that a lost majority holds up no other shard.
+   *
+   * @param paced only the puts of bulks are, and not one large document by itself
+   */
+  private record Destination(List<NodeId> members, Intent intent, boolean paced) {}
 
   private final Loop loop;
   private final Placement placement;
   private final long windowBytes;
+  private final LoadPacer pacer;
   private final Consumer<Operation> start;
   private final Map<Destination, Window> windows = new HashMap<>();
 
-  BulkWindows(Loop loop, Placement placement, long windowBytes, Consumer<Operation> start) {
+  BulkWindows(
+      Loop loop,
+      Placement placement,
+      long windowBytes,
+      LoadPacer pacer,
+      Consumer<Operation> start) {
     this.loop = loop;
     this.placement = placement;
     this.windowBytes = windowBytes;
+    this.pacer = pacer;
     this.start = start;
   }
 
   /** Starts the operation once its turn has come. */
   void enqueue(Operation operation) {
     var group = placement.groups().list().get(placement.indexOf(operation.key().shard()));
+    boolean paced = operation.intent() == Intent.PUT && operation.errand().hasManyItems();
     windows
-        .computeIfAbsent(new Destination(group.members(), operation.intent()), Window::new)
+        .computeIfAbsent(new Destination(group.members(), operation.intent(), paced), Window::new)
         .enqueue(operation);
   }
 
@@ -63,6 +78,8 @@ final class BulkWindows {
     private final SequencedSet<Operation> started = new LinkedHashSet<>();
     private long startedBytes;
     private long extendedNanos = loop.nanos();
+    private long nextStartNanos = loop.nanos() - BURST_NANOS;
+    private boolean resting;
 
     private Window(Destination destination) {
       this.destination = destination;
@@ -79,8 +96,9 @@ final class BulkWindows {
 
     /** What holds up the operations that wait. */
     Reason obstacle() {
-      Operation oldest = started.getFirst();
-      return oldest.isExposed() ? Reason.OVERLOADED : oldest.obstacle();
+      return started.isEmpty() || started.getFirst().isExposed()
+          ? Reason.OVERLOADED
+          : started.getFirst().obstacle();
     }
 
     void ended(Operation operation) {
@@ -91,9 +109,6 @@ final class BulkWindows {
         waiting.remove(operation.errand());
       }
       startWhatFits();
-      if (started.isEmpty()) {
-        windows.remove(destination, this);
-      }
     }
 
     private void enqueue(Operation operation) {
@@ -103,7 +118,12 @@ final class BulkWindows {
     }
 
     private void startWhatFits() {
-      while (!waiting.isEmpty() && (started.isEmpty() || startedBytes < limitBytes)) {
+      while (!resting && !waiting.isEmpty() && (started.isEmpty() || startedBytes < limitBytes)) {
+        long nowNanos = loop.nanos();
+        if (nextStartNanos - nowNanos > 0) {
+          rest(nextStartNanos - nowNanos + BURST_NANOS);
+          return;
+        }
         var turn = waiting.pollFirstEntry();
         Operation next = turn.getValue().remove();
         if (!turn.getValue().isEmpty()) {
@@ -111,8 +131,27 @@ final class BulkWindows {
         }
         started.add(next);
         startedBytes += next.heldBytes();
+        if (destination.paced) {
+          nextStartNanos =
+              Math.max(nextStartNanos, nowNanos - BURST_NANOS)
+                  + pacer.nanosFor(next.heldBytes(), nowNanos);
+        }
         start.accept(next);
       }
+      if (started.isEmpty() && waiting.isEmpty()) {
+        windows.remove(destination, this);
+      }
+    }
+
+    private void rest(long nanos) {
+      resting = true;
+      pacer.noteHeldBack();
+      loop.schedule(
+          nanos,
+          () -> {
+            resting = false;
+            startWhatFits();
+          });
     }
   }
 }

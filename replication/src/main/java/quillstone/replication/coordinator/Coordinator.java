@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import quillstone.control.Controllers;
 import quillstone.model.document.Action;
 import quillstone.model.document.Documents;
@@ -25,6 +25,7 @@ public final class Coordinator implements Documents {
   private final Loop loop;
   private final Archive archive;
   private final long largeCallBytes;
+  private final LoadPacer pacer;
 
   /** One for each kind of call, so that no load leaves a takedown or a read without room. */
   private final Map<Intent, Allowance> allowances = new EnumMap<>(Intent.class);
@@ -32,15 +33,19 @@ public final class Coordinator implements Documents {
   private final CompletableFuture<Quorums> quorums;
 
   private Coordinator(
-      Loop loop, Archive archive, ReplicationSettings settings, Supplier<Quorums> onLoop) {
+      Loop loop,
+      Archive archive,
+      ReplicationSettings settings,
+      Function<LoadPacer, Quorums> onLoop) {
     this.loop = loop;
     this.archive = archive;
+    this.pacer = new LoadPacer(loop.nanos());
     this.largeCallBytes = settings.largeCallBytes();
     for (Intent intent : Intent.values()) {
       allowances.put(intent, new Allowance(settings.coordinatorBytes()));
     }
     this.quorums = new CompletableFuture<>();
-    loop.execute(() -> quorums.complete(onLoop.get()));
+    loop.execute(() -> quorums.complete(onLoop.apply(pacer)));
   }
 
   /** Any thread may call it, once the node has joined the cluster. */
@@ -55,9 +60,14 @@ public final class Coordinator implements Documents {
             loop,
             controllers.state().archive(),
             settings,
-            () -> new Quorums(loop, network, controllers, settings, meters));
+            pacer -> new Quorums(loop, network, controllers, settings, pacer, meters));
     meters.gauge("quillstone.coordinator.held.bytes", coordinator, Coordinator::heldBytes);
     return coordinator;
+  }
+
+  /** Hears of the end of each client's search, on any thread. Slow ones slow bulks down. */
+  public void noteSearch(boolean slow) {
+    pacer.noteSearch(slow, loop.nanos());
   }
 
   @Override

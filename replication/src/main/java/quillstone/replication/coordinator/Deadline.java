@@ -6,7 +6,7 @@ import quillstone.model.runtime.Loop;
 /** The time that a client has allowed. A patient client counts only the time without progress. */
 final class Deadline {
   /** Progress extends no call that is older than this. */
-  private static final long LONGEST_NANOS = TimeUnit.MINUTES.toNanos(5);
+  private static final long LONGEST_NANOS = TimeUnit.MINUTES.toNanos(30);
 
   private final Loop loop;
   private final long calledNanos;

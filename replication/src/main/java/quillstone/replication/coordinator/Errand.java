@@ -93,6 +93,10 @@ final class Errand {
     return room;
   }
 
+  boolean hasManyItems() {
+    return outcomes.length > 1;
+  }
+
   long requestBytes() {
     return requestBytes;
   }

@@ -36,6 +36,7 @@ final class Quorums {
       Network network,
       Controllers controllers,
       ReplicationSettings settings,
+      LoadPacer pacer,
       MeterRegistry meters) {
     var placement = new Placement(loop, controllers);
     this.loop = loop;
@@ -43,7 +44,7 @@ final class Quorums {
     this.grace = new Grace(loop, settings.graceNanos());
     this.marker = new Marker(loop, controllers, meters);
     this.lingerNanos = settings.lingerNanos();
-    this.windows = new BulkWindows(loop, placement, settings.windowBytes(), this::survey);
+    this.windows = new BulkWindows(loop, placement, settings.windowBytes(), pacer, this::survey);
     long storeBytes = Math.min(settings.batchBytes(), settings.windowBytes() / BATCHES_PER_WINDOW);
     for (Storing.Kind kind : Storing.Kind.values()) {
       var store =

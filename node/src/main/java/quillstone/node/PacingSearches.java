@@ -1,0 +1,25 @@
+package quillstone.node;
+
+import java.util.concurrent.CompletableFuture;
+import quillstone.model.search.Answer;
+import quillstone.model.search.Search;
+import quillstone.model.search.Searches;
+import quillstone.replication.coordinator.Coordinator;
+
+/** Tells the coordinator of writes how clients' searches fare, so that loads make way for them. */
+record PacingSearches(Searches searches, Coordinator writes) implements Searches {
+  /** A search is slow if it takes over a fifth of its time: 45 ms by default. */
+  private static final int SLOW_DIVISOR = 5;
+
+  @Override
+  public CompletableFuture<Answer> search(Search search, boolean fresh, long deadlineNanos) {
+    long startNanos = System.nanoTime();
+    long slowFromNanos = startNanos + (deadlineNanos - startNanos) / SLOW_DIVISOR;
+    return searches
+        .search(search, fresh, deadlineNanos)
+        .whenComplete(
+            (answer, _) ->
+                writes.noteSearch(
+                    answer instanceof Answer.Overloaded || System.nanoTime() - slowFromNanos > 0));
+  }
+}

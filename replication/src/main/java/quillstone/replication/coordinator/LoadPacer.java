@@ -1,0 +1,73 @@
+package quillstone.replication.coordinator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * Sets how fast bulks may go while searches come. Priorities alone let a load fill the processors,
+ * and its garbage, flushes and merges then make searches and takedowns late. So the rate falls
+ * quickly while searches are slow, and rises gently while they are not. Thread-safe.
+ */
+final class LoadPacer {
+  private static final long STEP_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Fewer searches in a step say too little, and leave the processors to the load. */
+  private static final int SEARCHES_TO_JUDGE = 5;
+
+  /** With no step judged for this long, bulks go at full speed. */
+  private static final long UNSEARCHED_NANOS = SECONDS.toNanos(2);
+
+  /** A step is bad if more than one search in so many was slow. */
+  private static final int SEARCHES_PER_SLOW = 10;
+
+  /** The rate holds steady where one step in twelve is bad. */
+  private static final double FALL = 0.7;
+
+  private static final double RISE = 1.033;
+
+  /** So that a load still ends beside searches that are slow for reasons of their own. */
+  private static final double LEAST_BYTES_PER_SECOND = 384 << 10;
+
+  /** Well within the shortest patience of a bulk, however large one document is. */
+  private static final long LONGEST_REST_NANOS = SECONDS.toNanos(1);
+
+  private double bytesPerSecond = LEAST_BYTES_PER_SECOND;
+  private long stepNanos;
+  private long judgedNanos;
+  private int searches;
+  private int slowSearches;
+  private boolean heldBack;
+
+  LoadPacer(long nowNanos) {
+    stepNanos = nowNanos;
+    judgedNanos = nowNanos - UNSEARCHED_NANOS;
+  }
+
+  synchronized void noteSearch(boolean slow, long nowNanos) {
+    if (nowNanos - stepNanos >= STEP_NANOS) {
+      if (searches >= SEARCHES_TO_JUDGE) {
+        double factor = slowSearches * SEARCHES_PER_SLOW > searches ? FALL : heldBack ? RISE : 1;
+        bytesPerSecond = Math.max(LEAST_BYTES_PER_SECOND, bytesPerSecond * factor);
+        judgedNanos = nowNanos;
+      }
+      stepNanos = nowNanos;
+      searches = 0;
+      slowSearches = 0;
+      heldBack = false;
+    }
+    searches++;
+    slowSearches += slow ? 1 : 0;
+  }
+
+  /** A write waits for this pace. A rate that holds nothing back must not rise untried. */
+  synchronized void noteHeldBack() {
+    heldBack = true;
+  }
+
+  /** How much of one window's time a write of this size takes up. */
+  synchronized long nanosFor(int bytes, long nowNanos) {
+    return nowNanos - judgedNanos >= UNSEARCHED_NANOS
+        ? 0
+        : Math.min(LONGEST_REST_NANOS, (long) (SECONDS.toNanos(1) * (bytes / bytesPerSecond)));
+  }
+}
