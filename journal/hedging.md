@@ -126,3 +126,23 @@ A node's answer is merged over its shards, so it cannot be split if a hedge has 
 them. We considered keeping the hits of the new shards down to the point where they are still
 exact. That cannot work for counts or facets, and overlaps are rare, so the answer is dropped and
 its other shards are asked for again.
+
+## Where this design ended: faults on one machine
+
+Six nodes and 1 million documents, as in the goodput runs, with the driver on the same 32 cores. Commit `18f5902`,
+in three runs, each at 60% of the goodput found just before on another such cluster: 15,650, 13,240 and 14,800.
+
+```sh
+bin/quillstone bench faults --dir D --goodput N --row none,slow-shards,huge-queries,overload
+```
+
+| fault | complete in time | must | p99 ms | slowest, ms | also |
+| --- | --- | --- | --- | --- | --- |
+| none | 100% in each | 99.99% | 20, 18, 18 | 53, 52, 43 | hedges 0.35% at most |
+| slow shards | **95.6, 97.9, 98.2%** | 99.8% | **227, 226, 218** | **285, 301, 299** | hedges 3.6% at most |
+| huge queries | 100% in each | 99.9% | 61, 40, 44 | 189, 99, 103 | the huge ones within 241 ms |
+| overload, as a share of goodput | **66**, 108, 86% | 80% | 774, 510, 967 | **1,565, 1,020, 2,097** | normal after 1 s |
+
+In overload the driver competes with the nodes for the cores. We did not separate its lateness from theirs.
+
+[ticks.md](ticks.md) describes what replaced it.
