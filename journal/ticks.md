@@ -64,8 +64,23 @@ holds every tick and relay on the way, so a wide idle cluster looked full. It is
 The first row failed because an asker with little traffic often has nothing outstanding at some replica, and read that as no queue. Other
 changes went with the later rows. The dear cluster still gives 1.1% partial.
 
+In overload on real nodes of two cores, 3 to 5% of queries were still partial with a median of 70 ms: the mean does not show a
+heavy tail. So the share now also falls while queries are being refused and others run out of time. In simulation that moved the partial
+share by under 0.1 points and the median by about 12 ms. It has not been measured on real nodes.
+
+## Hedges pass the queue
+
+Under slow shards a query has a chain of two or three hedges after its survey, and again after its ranking, and each stood in a leaf's queue.
+They now go ahead of new rankings. The first version failed the slow-shards test (p99 106 ms): a hedge's result no longer showed that
+earlier hedges had been passed over, so those waited 38 ms. Each of the two queues now has its own order. The simulated leaf still has one queue,
+so it shows no gain, and we have not timed the change alone.
+
+On one machine, searching under slow shards costs about 1.9 times the processor time of a clean search. A leaf makes one pass over nearly all its shards, one
+over the slow ones and one for another leaf's hedge, and a pass over 5 of 500 shards costs a fifth of a full one. The query path itself is a small part.
+
 ## Wrong guesses
 
+- **The rule would make the module much smaller.** It went from 4,400 lines to 4,200. The mechanisms are fewer, but backups, the floor of a repeat and two queues are new.
 - **A reply that overtakes an attempt shows that it is stuck.** On two cores it only shows that a small job passed a large one. That was the 6.7%.
 - **Any relay will do.** With 48 relays each saw too little to learn which leaves lagged.
 - **Preferring a node that gets a message anyway is free.** It put the three pieces of a dear query back on one thread.

@@ -7,7 +7,7 @@
     <version>0.1.0</version>
   </parent>
   <artifactId>quillstone-scatter</artifactId>
-  <description>Scatter-gather under a deadline: batches, relays, hedges and shedding.</description>
+  <description>Scatter-gather under a deadline: ticks, relays, hedges and shedding.</description>
 
   <properties>
     <!-- A study of 1,000 simulated nodes needs about 20g. -->
@@ -18,10 +18,6 @@
     <dependency>
       <groupId>quillstone</groupId>
       <artifactId>quillstone-model</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>com.carrotsearch</groupId>
-      <artifactId>hppc</artifactId>
     </dependency>
     <dependency>
       <groupId>quillstone</groupId>

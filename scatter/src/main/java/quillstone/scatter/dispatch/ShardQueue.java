@@ -23,21 +23,16 @@ final class ShardQueue {
     boolean stranded(Entry entry, ShardQueue queue);
   }
 
-  // What counts against a peer. One that has failed a gather's shards once is about as bad as two
-  // that are late, and better than one that is likely to be behind or stopped.
+  // What counts against a peer. One that has failed these shards is worse than a busy one, and
+  // better than one that is likely to be behind or stopped.
   private static final int BUSY = 1;
   private static final int FAILED = 2;
   private static final int DOUBTFUL = 5;
 
-  /**
-   * A message that holds this much work is full, and the next replica gets one too. A task that
-   * needs more is cut up among them, since the dearest cost 20 times the mean.
-   */
+  /** A message is full with its peer's share of this much work, and the next peer gets one too. */
   private static final long FULL_NANOS = MILLISECONDS.toNanos(4);
 
-  /**
-   * What a message and a task cost a node that gets none otherwise, in backlog that is worth it.
-   */
+  /** Sharing a message, and so a task's fixed cost, is worth joining this much more backlog. */
   private static final long MESSAGE_NANOS = MILLISECONDS.toNanos(2);
 
   private final ShardSet shards;
@@ -70,6 +65,7 @@ final class ShardQueue {
   }
 
   void add(Gather gather, ShardSet wanted, Reason reason) {
+    // A task that is too long for one thread is cut up among the peers.
     long costNanos = Long.MAX_VALUE;
     for (Peer peer : peers) {
       costNanos = Math.min(costNanos, peer.costNanos(wanted.size()));

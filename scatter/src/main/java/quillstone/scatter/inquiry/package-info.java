@@ -1,7 +1,7 @@
 /**
- * A query at its coordinator. {@link Reception} admits or sheds it, puts it in a batch, and gathers
- * the batch's evidence of freshness. The query then takes up to three rounds over the shards: one
- * to measure terms that are not cached, one to rank, and one to fetch text that was too heavy to
- * send with every node's hits.
+ * A query at its coordinator. {@link QueryBatcher} admits or sheds it, and gathers the evidence of
+ * freshness for all the queries of a tick. Each then normally takes up to four rounds: a survey of
+ * terms that are not cached, a pilot that guesses a floor, the ranking, and a fetch of text that
+ * was too heavy to send with every node's hits.
  */
 package quillstone.scatter.inquiry;
