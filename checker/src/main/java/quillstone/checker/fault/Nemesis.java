@@ -107,7 +107,7 @@ public final class Nemesis {
       case ISOLATE_LEADER -> strikes.inject(leader, strikes.cut(leader.getFirst(), "both"));
       case ONE_WAY_CUT ->
           strikes.inject(List.of(c), strikes.cut(c, random.nextBoolean() ? "in" : "out"));
-      case STALL_DISK -> strikes.inject(List.of(c), Map.of("kind", "disk_stall"));
+      case STALL_DISK -> strikes.inject(List.of(c), Map.of("kind", "disk_stall", "reads", true));
       case STALL_LEADER -> strikes.inject(leader, Map.of("kind", "disk_stall"));
       case LAG_RACK -> strikes.inject(rack, Strikes.LAG);
       case SLOW_SHARDS ->

@@ -66,7 +66,7 @@ public final class FaultsApi {
             !direction.equals("out"),
             !direction.equals("in"));
       }
-      case "disk_stall" -> new Fault.DiskStall();
+      case "disk_stall" -> new Fault.DiskStall(body.flag("reads", false));
       case "lag" -> new Fault.Lag();
       case "slow_shards" ->
           new Fault.SlowShards(

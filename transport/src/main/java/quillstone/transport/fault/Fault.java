@@ -8,8 +8,16 @@ public sealed interface Fault {
   /** Drops the traffic from these peers, to them, or both. */
   record Cut(Set<NodeId> peers, boolean in, boolean out) implements Fault {}
 
-  /** Blocks every write and fsync. */
-  record DiskStall() implements Fault {}
+  /**
+   * Blocks every write and fsync.
+   *
+   * @param reads whether reads block too, as if no page of a mapped file were in memory
+   */
+  record DiskStall(boolean reads) implements Fault {
+    public DiskStall() {
+      this(false);
+    }
+  }
 
   /** Drops the changes sent to this node's replicas. */
   record Lag() implements Fault {}

@@ -35,20 +35,24 @@ public final class Faults {
     return timed.stream().map(Timed::fault).toList();
   }
 
-  /** A stall holds up reads too, as if no page of a mapped file were in memory. */
   public DiskGate diskGate() {
     return new DiskGate() {
       @Override
       public void pass() {
-        while (active().contains(new Fault.DiskStall())) {
-          LockSupport.parkNanos(STALL_POLL_NANOS);
-        }
+        awaitNoStall(false);
       }
 
       @Override
       public void passRead() {
-        pass();
+        awaitNoStall(true);
       }
     };
+  }
+
+  private void awaitNoStall(boolean toRead) {
+    while (active().contains(new Fault.DiskStall(true))
+        || (!toRead && active().contains(new Fault.DiskStall(false)))) {
+      LockSupport.parkNanos(STALL_POLL_NANOS);
+    }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,6 +16,20 @@ import quillstone.transport.fault.Faults;
 
 class FileDiskTest {
   @TempDir Path folder;
+
+  @Test
+  void aStallHoldsUpReadsOnlyIfItSaysSo() throws InterruptedException {
+    var faults = new Faults();
+    faults.add(new Fault.DiskStall(), Long.MAX_VALUE);
+    faults.diskGate().passRead();
+
+    faults.add(new Fault.DiskStall(true), Long.MAX_VALUE);
+    Thread reader = Thread.ofPlatform().start(faults.diskGate()::passRead);
+    assertThat(reader.join(Duration.ofMillis(100))).isFalse();
+
+    faults.clear();
+    assertThat(reader.join(Duration.ofSeconds(30))).isTrue();
+  }
 
   @Test
   void changesApplyInOrderAndOutliveTheProcess() throws IOException {
