@@ -31,9 +31,12 @@ In a batch those misses overlap. The same rewrite made each clause score in one 
 
 MaxScore runs over the flattened leaves, not the clauses as written. As one clause, `title:the` and `body:the` have the high bound of the first and the long list of the second.
 
+Two later changes came from listing the queries that did worst beside Lucene. Counting a phrase a word at a time over 64 documents took a fifth off phrases' totals.
+`rare -word` in `simple_query_string` gives one score to most documents and took up to 10 ms, so such documents are now dropped by id. Dropping them before the other clauses had narrowed the window made prefixes 2.6 times slower.
+
 ## What did not pay
 
-Each was timed in one process, alternating with the code without it, and moved the mean by under 3%.
+Each was timed in one process, alternating with the code without it, or in two side by side, and moved the mean by about 3% or less.
 
 - Loading all of a query's dictionary slots in one loop before looking any up.
 - Filtering lists by impact with vectors.
@@ -53,5 +56,9 @@ The bound from impacts and lengths is computed with the scorer's own operations,
 
 ## Where it loses
 
-Its median is over twice the old ranker's: see docs/performance-ranking.md. That ranker saw the rarest word's documents first in all segments, and skipped phrases by signatures of neighbouring words.
-A first pass over the rarest word could gain at most what a perfect floor does, about a third, and the coordinator's floor already gives most of that.
+On the wide mix its mean is below the old ranker's, but that comes from paragraphs and ties. Its median is about twice as high (169 µs against 66, and 151 against 73 on real passages).
+On a shard of 2 million documents and the narrow mix it takes 2.1 times the old CPU with no floor, and 2.4 times with one: see docs/performance-ranking.md.
+The target there was a quarter of the old ranker's time with no floor, and with a floor this takes 0.7 to 0.9 of it. That target is missed, and the prototype was far closer to it.
+
+The cost of a window does not fall with the number of candidates, and 2 million documents are 31 windows. That is the likely cause, but no profile was taken at that size. The old ranker also saw the rarest word's documents first
+in all segments, and skipped phrases by signatures of neighbouring words. The next things to try are to go from a short essential list straight to batches, with no windows, and a signature beside each impact.
