@@ -168,7 +168,7 @@ public final class QueryPlan {
   }
 
   private Clause ids(List<String> ids, float score) {
-    List<Key> keys = ids.stream().map(id -> Key.of(id, archive.shardCount())).toList();
+    List<Key> keys = ids.stream().map(archive::keyOf).toList();
     return scope -> {
       var set = new DocWindow(scope.from(), scope.to());
       for (Key key : keys) {
