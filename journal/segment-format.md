@@ -39,4 +39,7 @@ With a lone position stored in the term's own list, it takes 16.
 
 ## Slop
 
-Lucene's matcher for phrases with slop is public, but the weight of a match is not. So the count is written anew, and `RankingTest` compares it with Lucene's on texts of five words, in which a phrase's words repeat in every way.
+Lucene's matcher for phrases with slop is public, but the weight of a match is not. So the count was first written anew, repeated words included, and agreed with Lucene on random phrases of up to five words.
+That was not enough. "be a case of the surety of a surety paying the debt"~20 scored 12.23 on a real passage against Lucene's 12.83, the one wrong answer in 84,000 that were compared.
+The likely cause is that, when several words repeat, Lucene leaves its heap partly out of order. Phrases with a repeated word now run on Lucene's own matcher, with the weight read by reflection,
+and `RankingTest` has phrases of up to 13 words. Phrases of different words keep our own count.

@@ -12,8 +12,11 @@ abstract class PhraseCounter {
   static PhraseCounter of(PhraseTerms phrase, Postings[] postings) {
     var words = new PhraseWord[postings.length];
     Arrays.setAll(words, i -> new PhraseWord(postings[i], phrase.offsets()[i]));
-    return phrase.slop() == 0
-        ? new ExactPhraseCounter(words)
+    if (phrase.slop() == 0) {
+      return new ExactPhraseCounter(words);
+    }
+    return phrase.terms().stream().distinct().count() < words.length
+        ? new RepeatingPhraseCounter(phrase, words)
         : new SloppyPhraseCounter(phrase, words);
   }
 

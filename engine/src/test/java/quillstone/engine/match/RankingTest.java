@@ -109,6 +109,23 @@ class RankingTest {
     }
   }
 
+  @Test
+  void longPhrasesWithSlopInWhichSeveralWordsRepeat() {
+    start(1, Mapping.DEFAULT);
+    var documents = new ArrayList<Change>();
+    for (int i = 0; i < 30; i++) {
+      byte[] source = "{\"body\":\"%s\"}".formatted(String.join(" ", letters(120))).getBytes(UTF_8);
+      documents.add(new Change(Key.of("d" + i, SHARDS), Version.NONE, source));
+    }
+    segments.apply(documents);
+    segments.flush(0);
+    for (int i = 0; i < 40; i++) {
+      List<String> words = letters(random.nextInt(6, 14));
+      List<Integer> positions = IntStream.range(0, words.size()).boxed().toList();
+      check(new Query.Phrase("body", words, positions, 20), segments.views(), documents);
+    }
+  }
+
   private void start(int seed, Mapping chosen) {
     random = new SplittableRandom(seed);
     mapping = chosen;

@@ -1,0 +1,141 @@
+package quillstone.engine.match;
+
+import java.io.IOException;
+import java.lang.reflect.Method;
+import java.util.Arrays;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.PhraseQuery.PostingsAndFreq;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.SloppyPhraseMatcher;
+import org.apache.lucene.search.similarities.Similarity;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A phrase with slop in which some word repeats. What Lucene counts then depends on the inner order
+ * of its heap, so only its own matcher gives its score.
+ */
+final class RepeatingPhraseCounter extends PhraseCounter {
+  /** The matcher is public, but the weight of a match is not. */
+  private static final Method WEIGHT = weightOfMatch();
+
+  private static final Similarity.SimScorer UNUSED_SCORER =
+      new Similarity.SimScorer() {
+        @Override
+        public float score(float frequency, long norm) {
+          return frequency;
+        }
+      };
+
+  private final Starts[] starts;
+  private final SloppyPhraseMatcher matcher;
+
+  RepeatingPhraseCounter(PhraseTerms phrase, PhraseWord[] words) {
+    starts = new Starts[words.length];
+    Arrays.setAll(starts, i -> new Starts(words[i], phrase.offsets()[i]));
+    var postings = new PostingsAndFreq[words.length];
+    Arrays.setAll(
+        postings,
+        i ->
+            new PostingsAndFreq(
+                starts[i], null, phrase.offsets()[i], new Term("", phrase.terms().get(i))));
+    matcher =
+        new SloppyPhraseMatcher(
+            postings, phrase.slop(), ScoreMode.COMPLETE, UNUSED_SCORER, 0, false);
+  }
+
+  @Override
+  void count(int[] docs, int count, boolean firstOnly, float[] frequencies) {
+    for (Starts word : starts) {
+      word.word.locate(docs, count);
+    }
+    try {
+      for (int i = 0; i < count; i++) {
+        for (Starts word : starts) {
+          word.turnTo(i);
+        }
+        matcher.resetPositions();
+        frequencies[i] = 0;
+        while (!(firstOnly && frequencies[i] > 0) && matcher.nextMatch()) {
+          frequencies[i] += (float) WEIGHT.invoke(matcher);
+        }
+      }
+    } catch (IOException | ReflectiveOperationException e) {
+      throw new IllegalStateException("Lucene's phrase matcher failed", e);
+    }
+  }
+
+  private static Method weightOfMatch() {
+    try {
+      Method method = SloppyPhraseMatcher.class.getDeclaredMethod("sloppyWeight");
+      method.setAccessible(true);
+      return method;
+    } catch (NoSuchMethodException e) {
+      throw new IllegalStateException("this Lucene has another phrase matcher", e);
+    }
+  }
+
+  /** One word in one document. The matcher asks only for its frequency and positions. */
+  private static final class Starts extends PostingsEnum {
+    private final PhraseWord word;
+    private final int offset;
+    private int frequency;
+    private int next;
+
+    Starts(PhraseWord word, int offset) {
+      this.word = word;
+      this.offset = offset;
+    }
+
+    void turnTo(int located) {
+      frequency = word.turnTo(located);
+      next = 0;
+    }
+
+    @Override
+    public int freq() {
+      return frequency;
+    }
+
+    @Override
+    public int nextPosition() {
+      return word.start(next++) + offset;
+    }
+
+    @Override
+    public int startOffset() {
+      return -1;
+    }
+
+    @Override
+    public int endOffset() {
+      return -1;
+    }
+
+    @Override
+    public @Nullable BytesRef getPayload() {
+      return null;
+    }
+
+    @Override
+    public int docID() {
+      return -1;
+    }
+
+    @Override
+    public int nextDoc() {
+      return NO_MORE_DOCS;
+    }
+
+    @Override
+    public int advance(int target) {
+      return NO_MORE_DOCS;
+    }
+
+    @Override
+    public long cost() {
+      return word.documentCount();
+    }
+  }
+}
