@@ -1,5 +1,6 @@
 package quillstone.scatter.dispatch;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
@@ -48,7 +49,6 @@ public final class Gather {
   private final EncodedTask task;
   private final Evidence evidence;
   private final long cutoffNanos;
-  private final Listener listener;
   private final int size;
   private final List<Failure> failures = new ArrayList<>(0);
   private ShardSet missing;
@@ -60,7 +60,9 @@ public final class Gather {
   private long strandedTick;
   private boolean worthWaiting;
   private boolean stalled;
-  private boolean over;
+
+  /** Null once it is over. A call outlives most of its gathers, and must not keep their results. */
+  private @Nullable Listener listener;
 
   /** The evidence must have been gathered after the task's query arrived. */
   public Gather(
@@ -78,20 +80,21 @@ public final class Gather {
   }
 
   public boolean isOver() {
-    return over;
+    return listener == null;
   }
 
   /** Stops waiting for what is missing, and tells the listener. */
   public void end() {
-    if (!over) {
+    Listener last = listener;
+    if (last != null) {
       cancel();
-      listener.ended();
+      last.ended();
     }
   }
 
   /** Stops, and tells nobody. */
   public void cancel() {
-    over = true;
+    listener = null;
     cutoff.cancel();
   }
 
@@ -126,7 +129,7 @@ public final class Gather {
   }
 
   boolean wants(ShardSet shards) {
-    return !over && missing.intersects(shards);
+    return !isOver() && missing.intersects(shards);
   }
 
   /** The floor that the task carries. */
@@ -136,7 +139,7 @@ public final class Gather {
 
   /** A floor above the task's own, if the parts so far give one. */
   @Nullable ScoreFloor raisedFloor() {
-    ScoreFloor floor = listener.floor();
+    ScoreFloor floor = listener == null ? ScoreFloor.NONE : listener.floor();
     return floor.isAbove(ownFloor()) ? floor : null;
   }
 
@@ -170,7 +173,7 @@ public final class Gather {
       paceNanos = tookNanos;
       paceSettled = 4 * (size - missing.size()) >= size;
     }
-    listener.found(part);
+    requireNonNull(listener).found(part);
     if (missing.isEmpty()) {
       end();
     }
@@ -220,7 +223,7 @@ public final class Gather {
     }
     if (!worthWaiting) {
       end();
-    } else if (!stalled) {
+    } else if (!stalled && listener != null) {
       stalled = true;
       listener.stalled();
     }

@@ -25,6 +25,9 @@ final class ReplyBatcher {
   private static final long MIN_LINGER_NANOS = MICROSECONDS.toNanos(1_500);
   private static final long MAX_LINGER_NANOS = MILLISECONDS.toNanos(8);
 
+  /** Only a single result makes a larger message, and a result has limits of its own. */
+  private static final long MESSAGE_BYTES = 4 << 20;
+
   private final Loop loop;
   private final Consumer<List<Result>> send;
   private final Runnable onClose;
@@ -98,19 +101,19 @@ final class ReplyBatcher {
       }
       jobs.forEach(job -> job.takeResults(results));
     }
-    sendWithinTextLimit(results);
+    sendInBoundedMessages(results);
     if (finished) {
       close();
     }
   }
 
-  private void sendWithinTextLimit(List<Result> results) {
+  private void sendInBoundedMessages(List<Result> results) {
     int first = 0;
     long bytes = 0;
     for (int i = 0; i < results.size(); i++) {
       Finding finding = results.get(i).finding();
-      long more = finding == null ? 0 : finding.textBytes();
-      if (bytes + more > Finding.MAX_TEXT_BYTES) {
+      long more = finding == null ? 0 : finding.heapBytes();
+      if (i > first && bytes + more > MESSAGE_BYTES) {
         send.accept(results.subList(first, i));
         first = i;
         bytes = 0;
