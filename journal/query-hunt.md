@@ -2,8 +2,8 @@
 
 The standard workload is the one that the engine was tuned on, so it cannot show where the engine is
 slow. The target is at most twice the CPU of one merged Lucene index for any query. This hunt was made
-from the API's manual alone, without reading the ranker. **At `d4300db` the target is missed, and one
-kind of phrase gets wrong answers.**
+from the API's manual alone, without reading the ranker. **The target is missed.** The hunt also found one
+kind of phrase that got wrong answers, which is fixed.
 
 ## Method
 
@@ -32,8 +32,8 @@ round for term statistics, which the command prints apart. There is no score flo
 
 ## A wrong answer
 
-A sloppy phrase in which two or more different words each repeat can differ from Lucene in scores, order
-and total. `"to be reversed and that the cause be remanded to that court"~20` scores one passage 6.892,
+A sloppy phrase in which two or more different words each repeat could differ from Lucene in scores, order
+and total. `"to be reversed and that the cause be remanded to that court"~20` scored one passage 6.892,
 and Lucene 6.909. With five words in the vocabulary it is common, and one total was 487 against 488:
 
 ```sh
@@ -42,7 +42,8 @@ bin/hunt-benchmark --dir /tmp/indexes --text passages.ndjson --docs 3000 --shape
 
 It accounts for all 61 differences in the first run's 403,919 answers, and all 43 in the second's 312,808.
 No phrase with just one repeated word differed. The cause is not confirmed. A guess is the order in which
-Lucene puts repeated words back into its queue.
+Lucene puts repeated words back into its queue. Since `b896112` such phrases run on Lucene's own matcher
+(`RepeatingPhraseCounter`), and the command above finds 0 differences in 5,664 answers.
 
 ## CPU
 
@@ -120,6 +121,10 @@ The costly ones fall into few groups:
 - **Optional rare words** beside a filter that nearly everything passes.
 
 Where ours takes under 300 µs, Lucene stops after 20 documents or reads one short list.
+
+Two of them were then worked on. A page by score and id now runs on the ranker, which skips what earlier pages held, and a range inside an OR is made exact at once.
+In one run on the forms, with 0 of 978 answers differing, `keyword-ties/next` took 1.8 times Lucene's CPU, `title-ties/next` 8.2, `everything/next` 0.3,
+`one-word/next` 1.0, `any-shape-1/next` 2.0 and `days-50/top` 2.4. The last two had been worst on the plain corpus, where they were not timed again. The other groups remain.
 
 ## Wrong guesses
 

@@ -67,6 +67,14 @@ abstract class DocSetMatcher extends Matcher {
       range.narrow(window);
     }
 
+    /** Exact, since the loose ends of many short ranges would together cover the segment. */
+    @Override
+    void collect(DocWindow among, double need, DocWindow found) {
+      DocWindow left = found.spareCopyOf(among);
+      range.retain(left);
+      found.addAll(left);
+    }
+
     @Override
     void retainMatches(DocWindow window) {
       range.retain(window);

@@ -45,6 +45,7 @@ public final class TopScores {
 
   private final int limit;
   private final boolean hasFloor;
+  private final @Nullable ScoreFloor earlierPages;
   private final byte @Nullable [] floorId;
   private final PriorityQueue<Entry> worstFirst = new PriorityQueue<>();
   private float barScore;
@@ -54,6 +55,12 @@ public final class TopScores {
   long searched;
 
   public TopScores(int limit, ScoreFloor floor) {
+    this(limit, floor, null);
+  }
+
+  /** The best hits after those that {@code earlierPages} admits. */
+  public TopScores(int limit, ScoreFloor floor, @Nullable ScoreFloor earlierPages) {
+    this.earlierPages = earlierPages;
     this.limit = limit;
     hasTied = floor.lastId() != null;
     hasFloor = floor.score() > 0;
@@ -113,7 +120,8 @@ public final class TopScores {
     retainWanted(segment, batch);
     for (int i = 0; i < batch.size; i++) {
       float score = (float) batch.scores[i];
-      if (score > barScore || (score == barScore && winsTie(segment, batch.docs[i]))) {
+      if ((score > barScore || (score == barScore && winsTie(segment, batch.docs[i])))
+          && !isOnEarlierPage(segment, batch.docs[i], score)) {
         if (worstFirst.size() == limit) {
           worstFirst.remove();
         }
@@ -121,6 +129,13 @@ public final class TopScores {
         barScore = worstFirst.size() == limit ? worstFirst.element().score : barScore;
       }
     }
+  }
+
+  private boolean isOnEarlierPage(Segment segment, int doc, float score) {
+    return earlierPages != null
+        && score >= earlierPages.score()
+        && (score > earlierPages.score()
+            || earlierPages.admits(score, new String(segment.id(doc), UTF_8)));
   }
 
   private boolean winsTie(Segment segment, int doc) {

@@ -7,7 +7,6 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.match.QueryPlan;
 import quillstone.engine.match.SegmentSearch;
-import quillstone.engine.match.TopScores;
 import quillstone.engine.search.HitCollector.Candidate;
 import quillstone.engine.search.facet.FacetCounter;
 import quillstone.engine.segment.DocWindow;
@@ -75,10 +74,8 @@ final class HitSearch implements SteppedTask {
             search.query(),
             task.statistics(),
             () -> abandoned.getAsBoolean() || (opening && budget.isSpent()));
-    collector =
-        search.sort().isEmpty() || search.limit() == 0
-            ? new ScoreCollector(new TopScores(search.limit(), task.floor()))
-            : new SortCollector(mapping, search);
+    HitCollector byScore = ScoreCollector.of(search, task.floor());
+    collector = byScore == null ? new SortCollector(mapping, search) : byScore;
     facets =
         search.facets().isEmpty()
             ? null

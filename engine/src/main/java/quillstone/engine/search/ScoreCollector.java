@@ -1,13 +1,45 @@
 package quillstone.engine.search;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quillstone.engine.match.ScoredDoc;
 import quillstone.engine.match.SegmentSearch;
 import quillstone.engine.match.TopScores;
+import quillstone.model.search.ScoreFloor;
+import quillstone.model.search.Search;
+import quillstone.model.search.SortKey;
+import quillstone.model.search.Value;
 
-/** The hits of a search that names no sort. */
-record ScoreCollector(TopScores top) implements HitCollector {
+/**
+ * The best hits by score, and then by id.
+ *
+ * @param sorted whether the search names that order, so that hits carry its values
+ */
+record ScoreCollector(TopScores top, boolean sorted) implements HitCollector {
+  private static final List<SortKey> SCORE_THEN_ID =
+      List.of(new SortKey(SortKey.SCORE, true), new SortKey(SortKey.ID, false));
+
+  /** Null if the search wants its hits in another order. */
+  static @Nullable ScoreCollector of(Search search, ScoreFloor floor) {
+    if (search.sort().isEmpty() || search.limit() == 0) {
+      return new ScoreCollector(new TopScores(search.limit(), floor), false);
+    }
+    List<Value> after = search.after();
+    ScoreFloor earlierPages =
+        after != null
+                && after.getFirst() instanceof Value.Score(float score)
+                && score > 0
+                && after.getLast() instanceof Value.Text(String id)
+            ? new ScoreFloor(score, id)
+            : null;
+    return search.sort().equals(SCORE_THEN_ID) && (after == null || earlierPages != null)
+        ? new ScoreCollector(new TopScores(search.limit(), ScoreFloor.NONE, earlierPages), true)
+        : null;
+  }
+
   @Override
   public void collectMatches(SegmentSearch search) {
     search.rankWindow(top);
@@ -23,7 +55,11 @@ record ScoreCollector(TopScores top) implements HitCollector {
     var hits = new ArrayList<Candidate>();
     for (ScoredDoc hit : top.hits()) {
       byte[] id = hit.segment().id(hit.doc());
-      hits.add(new Candidate(hit.segment(), hit.doc(), id, hit.score(), List.of()));
+      List<Value> values =
+          sorted
+              ? List.of(new Value.Score(hit.score()), new Value.Text(new String(id, UTF_8)))
+              : List.of();
+      hits.add(new Candidate(hit.segment(), hit.doc(), id, hit.score(), values));
     }
     return hits;
   }

@@ -187,11 +187,16 @@ class RankingTest {
     var plan = new QueryPlan(new Archive("test", SHARDS, mapping), query, statistics, () -> false);
     var ranked = new TopScores(search.limit(), floor);
     var rankedAmongMatches = new TopScores(search.limit(), floor);
+    var nextPage = new TopScores(search.limit() - hits.size(), ScoreFloor.NONE, floor);
     long total = 0;
     for (SegmentView view : views) {
       var ranking = new SegmentSearch(plan, view, shards);
       while (ranking.nextWindow()) {
         ranking.rankWindow(ranked);
+      }
+      var paging = new SegmentSearch(plan, view, shards);
+      while (paging.nextWindow()) {
+        paging.rankWindow(nextPage);
       }
       var counting = new SegmentSearch(plan, view, shards);
       while (counting.nextWindow()) {
@@ -200,6 +205,13 @@ class RankingTest {
       }
     }
 
+    assertThat(describe(nextPage))
+        .as("%s", query)
+        .isEqualTo(
+            expected.hits().stream()
+                .skip(hits.size())
+                .map(hit -> hit.id() + " " + hit.score())
+                .toList());
     assertThat(total).as("%s", query).isEqualTo(expected.total());
     assertThat(describe(ranked)).as("%s", query).isEqualTo(hits);
     assertThat(describe(rankedAmongMatches)).as("%s", query).isEqualTo(hits);
