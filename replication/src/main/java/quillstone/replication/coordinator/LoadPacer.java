@@ -20,8 +20,8 @@ final class LoadPacer {
   /** A step is bad if more than one search in so many was slow. */
   private static final int SEARCHES_PER_SLOW = 10;
 
-  /** The rate holds steady where one step in twelve is bad. */
-  private static final double FALL = 0.7;
+  /** The rate holds steady where one step in 22 is bad. */
+  private static final double FALL = 0.5;
 
   private static final double RISE = 1.033;
 
