@@ -50,9 +50,61 @@ The rest was want of processor time: priorities cannot help while a low-priority
 - We read the first trial on each fresh virtual machine as a result. Whatever its settings, threads took 200 to 500 ms to reach a safepoint, and a few percent of removals were late. Later trials on the same machine took under 100 ms. We take the cause to be memory that the host had not yet backed. Those trials are left out above, and the published figures touch the machine's memory first.
 - We thought that the index already counted by analyzed size. For tables of numbers it counted a fraction of what folding and packing then took. With 2 GB, 1.2 GB was live and each node had full collections, some two in a row. Charging for terms beyond what prose has brought that to 0.7 GB and none.
 
-## The result is a miss
+## On the new index it missed
 
-The trials above were of the index and the query path of `b975c48`. Both were replaced before the [comparison of three runs](../docs/performance-loads.md), in which 96 to 100% of removals and 94 to 100% of searches were in time.
+The trials above were of the index and the query path of `b975c48`. Both were replaced before a comparison of three runs, in which 96 to 100% of removals and 94 to 100% of searches were in time.
 Removals and searches have the same tail, of 300 to 600 ms, with few marks or proofs by a peer, which points to whole nodes stalling and not to a queue.
 Collections took 3 to 9 s of each run over the three nodes, against 1 to 3 s in the last trials, and the machine's host was busier. We have not told those two apart.
-The next things to try are less garbage that survives in the new store, and the 64 KiB window while searches come.
+
+## Collections, and full processors
+
+The logs of safepoints showed both at work. In a load of numbers each node's young generation had shrunk to 40 MB, and three nodes spent 20 s at safepoints and 5 s reaching them in a run of 90 s.
+But on a quiet machine no pause passed 70 ms, while the median search took 15 to 49 ms, which we read as six full cores. On the busy machine, compiling alone took 1.5 of them throughout.
+
+These are single trials of `numbers`, with the share of removals and of searches in time. On the busy machine, other programs kept five times as many threads runnable as it had cores.
+
+| trial | quiet machine | busy machine |
+| --- | --- | --- |
+| G1, as it was | | 96.8%, 85.8% |
+| G1 with a quarter of the heap young, touched beforehand | | 97.0%, 95.9%, with pauses of 200 ms |
+| G1, with no object for a term that occurs once (`5deda60`, as in all of the quiet trials) | 100%, 98.7% | 98.0%, 95.6% |
+| That with a window of 128 KiB | 99.97%, 99.1% | |
+| That with no Java thread at a lower priority | 97.3%, 94.1% | |
+| Generational Shenandoah | 97.2 to 99.3%, 94.4 to 98.0% | 100%, 99.96% |
+| ZGC | 99.7 to 100%, 99.2 to 100% | 100%, 99.91% |
+
+The busy machine misled us: there a concurrent collector looked like the whole cure, because its pauses wait for no starved thread. On the quiet one, each trial's misses followed the processor time that it used.
+A smaller window did not slow the load at all, since one thread's analysis was the limit, and not the round trip.
+
+The collectors' cost was measured with `benchmarks/goodput` on three nodes and ten cores, in three short runs. At its best rate a query took 1.27 to 1.63 ms of processor time with G1, 1.35 to 1.40 with ZGC, and 2.0 to 3.4 with Shenandoah, which never got as far.
+At like rates ZGC took about 6% more than G1.
+
+## Pacing by the searches
+
+So the load must leave some processor time unused, and only the searches can say how much. `LoadPacer` halves the rate of bulks when searches are slow, and raises it by 3% when they are not.
+
+| where to pace | why not |
+| --- | --- |
+| In the index, which sees every search | It cannot tell a bulk from the ordinary writes that have 250 ms too. |
+| By the lateness of a node's loops | A coordinator on its own machine would never see the data nodes' trouble. |
+| At the coordinator, by its searches' times | Chosen. It misses searches that go only to other coordinators, and it holds a load at its least rate beside searches that are slow by nature. |
+
+With it, [removals met the target in eight runs of nine, and searches in five](../docs/performance-loads.md), against one run before. The worst share of searches rose from 93.9 to 99.5%.
+Opinions now load at 1 to 3 MB/s beside those searches, where they loaded at 5 to 7. Single trials on the busy machine, with a fall of 30% (`d4300db`), had loaded 4 to 22 MB/s with 99.74 to 100% of searches in time. We cannot explain that gap.
+
+G1 stayed. One paced run with ZGC had every removal in time, and 99.87, 99.85 and 99.93% of searches, which is no better.
+That is also a clue: two thirds of the remaining misses are 429s, mostly in runs whose 99.9th percentile was under 220 ms, and they come with either collector and with the load near its least rate.
+So the next place to look is admission, which seems to refuse searches after a short stall that they would have survived. The 1,500 searches a second may also be over a third of a cold node's goodput.
+
+## A silent wait stored documents twice
+
+Waiting had a price that we missed. The stock npm client resends after 30 s of silence, and the server also ran the bulks whose senders had gone: 200 bulks at once, with 10,000 documents without ids, stored 12,200.
+
+| option | why not |
+| --- | --- |
+| Answer 429 before the shortest stock timeout, 10 s | Loads would fail again where they should slow down. |
+| Send `100 Continue` or `102` again and again | Python's client takes a 102 for the answer, and we could not count on proxies to pass either. |
+| Send the 200 early, and spaces until the JSON is ready | Chosen. A bulk that has been parsed is always a 200. |
+
+A bulk that is still waiting for room cannot be promised a 200, so its client may time out. That is harmless if the bulk then never begins. After a long silence the server therefore sends the head, waits 250 ms, and begins only if the connection is still open.
+The same 200 bulks then stored 10,000 documents, with 144 of the bulks resent and none failed.
