@@ -108,3 +108,10 @@ Waiting had a price that we missed. The stock npm client resends after 30 s of s
 
 A bulk that is still waiting for room cannot be promised a 200, so its client may time out. That is harmless if the bulk then never begins. After a long silence the server therefore sends the head, waits 250 ms, and begins only if the connection is still open.
 The same 200 bulks then stored 10,000 documents, with 144 of the bulks resent and none failed.
+
+## What is still unexplained
+
+Two more runs of the numbers load at `3f9dfd7`, on a machine that other work kept busy, met both targets narrowly (removals 99.97 and 100%, searches
+99.93 and 99.97%) and had no 429 at all. So they say nothing of the refusals, and the script now counts each source of them.
+In the second, the longest pauses were not collections but waits to *reach* a safepoint, of up to 119 ms. A thread of low priority
+that is off its core would do that, and so would the busy machine. We have not told the two apart.
