@@ -71,6 +71,8 @@ record Disks(LocalCluster cluster, Random random) {
     try (var all = Files.walk(folder(name))) {
       files =
           all.filter(file -> file.toFile().isFile() && file.toFile().length() > 0)
+              // Nothing reads the file by which a node notices a stalled disk.
+              .filter(file -> !file.endsWith("probe"))
               .sorted()
               .toList();
     }
