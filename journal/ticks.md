@@ -89,3 +89,11 @@ over the slow ones and one for another leaf's hedge, and a pass over 5 of 500 sh
 
 The table of common words, so about half of new queries still wait for a survey. The pilot does not run beside the read of the marks,
 since a tick waits for that read anyway.
+
+## Memory that speed uncovered
+
+`HeavyRequestsTest` sends 256 searches of 8 MB of facets each to heaps of 512 MB. It killed nodes twice once the new index made such results quickly.
+First the coordinator died: a call kept every finished gather, and so its result, until its last had ended. We fixed that, saw the test and twelve more rounds pass,
+and took it for done, though the leaves were collecting their whole heap 300 times. In the next full build two leaves died. Their search threads made results
+faster than one loop could send them, and nothing counted a result between the searcher and the link. Such results now share a sixteenth of the heap, or are
+declined, and facets are counted as each is built. The most that a leaf held after a full collection fell from 487 MB to under 210.

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.Loop;
 import quillstone.model.search.Finding;
 import quillstone.scatter.message.ShardReply.Result;
@@ -28,12 +29,16 @@ final class ReplyBatcher {
   /** Only a single result makes a larger message, and a result has limits of its own. */
   private static final long MESSAGE_BYTES = 4 << 20;
 
+  /** News of a job, and the memory that it holds until it is sent. */
+  private record Report(Runnable note, long heldBytes) {}
+
   private final Loop loop;
+  private final Allowance memory;
   private final Consumer<List<Result>> send;
   private final Runnable onClose;
   private final long arrivedNanos;
   private final List<ShardJob> jobs = new ArrayList<>();
-  private final Queue<Runnable> posted = new ConcurrentLinkedQueue<>();
+  private final Queue<Report> posted = new ConcurrentLinkedQueue<>();
   private final AtomicInteger unpostedShards = new AtomicInteger();
 
   /** Whether the loop will soon look at what was posted, without being woken for it. */
@@ -42,8 +47,9 @@ final class ReplyBatcher {
   private Loop.Timer linger = () -> {};
   private boolean closed;
 
-  ReplyBatcher(Loop loop, Consumer<List<Result>> send, Runnable onClose) {
+  ReplyBatcher(Loop loop, Allowance memory, Consumer<List<Result>> send, Runnable onClose) {
     this.loop = loop;
+    this.memory = memory;
     this.send = send;
     this.onClose = onClose;
     arrivedNanos = loop.nanos();
@@ -61,7 +67,23 @@ final class ReplyBatcher {
    * Runs a report on some shards on the loop. Waking the loop costs as much as a small search, so
    * only the first and the last report of a reply do, and those that are urgent.
    */
-  void post(int shards, boolean urgent, Runnable report) {
+  void post(int shards, boolean urgent, Runnable note) {
+    post(shards, urgent, new Report(note, 0));
+  }
+
+  /**
+   * The same for a large result, unless those that wait have taken all the room. Many search
+   * threads can make such results faster than the one loop can send them.
+   */
+  boolean tryPostLarge(int shards, long bytes, Runnable note) {
+    boolean room = memory.tryTake(bytes, 0);
+    if (room) {
+      post(shards, true, new Report(note, bytes));
+    }
+    return room;
+  }
+
+  private void post(int shards, boolean urgent, Report report) {
     posted.add(report);
     if (unpostedShards.addAndGet(-shards) == 0 || urgent) {
       loop.execute(this::reply);
@@ -73,7 +95,13 @@ final class ReplyBatcher {
   void cancel() {
     close();
     jobs.forEach(ShardJob::cancel);
-    posted.clear();
+    discardPosted();
+  }
+
+  private void discardPosted() {
+    for (Report report = posted.poll(); report != null; report = posted.poll()) {
+      memory.release(report.heldBytes);
+    }
   }
 
   /** In proportion to the wait so far: it adds little to it, and a long call takes few replies. */
@@ -88,6 +116,7 @@ final class ReplyBatcher {
 
   private void reply() {
     if (closed) {
+      discardPosted();
       return;
     }
     linger.cancel();
@@ -95,13 +124,16 @@ final class ReplyBatcher {
     // Read before the queue is emptied, so that no report can be left in it.
     boolean finished = unpostedShards.get() == 0;
     var results = new ArrayList<Result>(posted.size());
+    long heldBytes = 0;
     if (!posted.isEmpty()) {
-      for (Runnable report = posted.poll(); report != null; report = posted.poll()) {
-        report.run();
+      for (Report report = posted.poll(); report != null; report = posted.poll()) {
+        report.note.run();
+        heldBytes += report.heldBytes;
       }
       jobs.forEach(job -> job.takeResults(results));
     }
     sendInBoundedMessages(results);
+    memory.release(heldBytes);
     if (finished) {
       close();
     }

@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.freshness.Evidence;
+import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 import quillstone.scatter.message.Level;
@@ -47,6 +48,7 @@ public final class RequestServer {
   private final Network.Port<ShardReply> coordinators;
   private final Network.Port<ShardReply> relays;
   private final Map<Asker, NavigableMap<Long, ReplyBatcher>> open = new HashMap<>();
+  private final Allowance unsent = Allowance.shareOfHeap();
   private int openJobs;
 
   private RequestServer(Level level, Loop loop, Network network, Worker worker) {
@@ -87,6 +89,7 @@ public final class RequestServer {
     var batcher =
         new ReplyBatcher(
             loop,
+            unsent,
             results -> reply(asker, id, results, NONE),
             () -> {
               calls.remove(id);

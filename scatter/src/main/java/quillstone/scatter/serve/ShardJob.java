@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.search.Finding;
 import quillstone.model.search.ScoreFloor;
 import quillstone.model.search.Task;
 import quillstone.scatter.message.EncodedTask;
@@ -76,12 +77,17 @@ public final class ShardJob {
     onCancel = action;
   }
 
+  /** A large part that finds no room is declined. */
   public void answer(Part part) {
-    if (!cancelled && !part.shards().isEmpty()) {
-      batcher.post(
-          part.shards().size(),
-          false,
-          () -> unsent = unsent == null ? part : unsent.plus(part, task.task()));
+    if (cancelled || part.shards().isEmpty()) {
+      return;
+    }
+    Runnable note = () -> unsent = unsent == null ? part : unsent.plus(part, task.task());
+    long bytes = part.finding().heapBytes();
+    if (bytes <= Finding.SMALL_BYTES) {
+      batcher.post(part.shards().size(), false, note);
+    } else if (!batcher.tryPostLarge(part.shards().size(), bytes, note)) {
+      decline(part.shards());
     }
   }
 

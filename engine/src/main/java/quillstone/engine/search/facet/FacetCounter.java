@@ -136,6 +136,9 @@ public final class FacetCounter {
       counters[i] = null;
       if (counter != null) {
         totals[i] = totals[i].plus(counter.finish());
+        // Facet by facet, or every search thread could build all of its counts unaccounted.
+        memory.resultOf(totalBytes());
+        memory.holding(totalBytes());
       }
     }
     memory.resultOf(totalBytes());
