@@ -96,4 +96,4 @@ since a tick waits for that read anyway.
 First the coordinator died: a call kept every finished gather, and so its result, until its last had ended. We fixed that, saw the test and twelve more rounds pass,
 and took it for done, though the leaves were collecting their whole heap 300 times. In the next full build two leaves died. Their search threads made results
 faster than one loop could send them, and nothing counted a result between the searcher and the link. Such results now share a sixteenth of the heap, or are
-declined, and facets are counted as each is built. The most that a leaf held after a full collection fell from 487 MB to under 210.
+declined, and facets are counted as each is built. The most that a node held after a full collection fell from 487 MB to 229, over four runs.
