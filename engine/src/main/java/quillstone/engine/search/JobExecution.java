@@ -87,6 +87,11 @@ final class JobExecution implements ScheduledWork {
   }
 
   @Override
+  public boolean isDivisible() {
+    return !isPart && shards.size() > 1;
+  }
+
+  @Override
   public List<ScheduledWork> split(int most) {
     int[] all = shards.stream().toArray();
     int count = Math.min(most, all.length);

@@ -24,6 +24,9 @@ interface ScheduledWork {
   /** Runs until it is over or has had this much processor time. */
   Progress runFor(long nanos);
 
+  /** Whether {@link #split} could ever give parts. Only then is a trial turn of any use. */
+  boolean isDivisible();
+
   /**
    * Ends this work, and returns up to so many parts that start again and together replace it. If
    * that would gain nothing, it returns none and can go on.

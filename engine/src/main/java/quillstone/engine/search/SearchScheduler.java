@@ -156,7 +156,7 @@ final class SearchScheduler implements AutoCloseable {
   }
 
   private void runFreshOrSplit(ScheduledWork work) {
-    if (threads < 4 || work.isPart() || !isQuiet()) {
+    if (threads < 4 || !work.isDivisible() || !isQuiet()) {
       runFresh(work);
     } else if (runFirstTurn(work, TRIAL_NANOS) == Progress.UNFINISHED) {
       List<ScheduledWork> parts = isQuiet() ? work.split(threads / 2) : List.of();

@@ -24,6 +24,11 @@ record FakeWork(
   }
 
   @Override
+  public boolean isDivisible() {
+    return part != null;
+  }
+
+  @Override
   public List<ScheduledWork> split(int parts) {
     return part == null ? List.of() : Collections.nCopies(parts, part);
   }
