@@ -1,5 +1,7 @@
 # Where a whole query's time goes
 
+Today's figures are in [the manual](../docs/performance.md). This file begins with the design that was released as `b975c48`, on the *narrow* workload.
+
 One 32-core virtual machine, 6 nodes, 1 million documents in 1,000 shards, the unique mix with writes. Unless said, each figure is one run with steps of 6 to 8 s.
 
 ## After the derived index
@@ -52,3 +54,72 @@ Two later sets of three runs, each alternating with `baseline` on a quiet host, 
 
 - **A cache for the busy mix.** It gains nothing from its repeats. Searching is 36% of the nodes' CPU, so a perfect cache of 40% of the queries would save about 14% (calculated).
 - **Bulk load.** Folding took 7.1 cores, analysis 5.3, packing 2.4 and collection 2.3. Compiling took 5.2, since the load lasts 45 s and each of six JVMs compiles the same code. Batches of 10,000 were no faster than batches of 2,000. They matter to OpenSearch with 1,000 shards, which loaded 3,800 a second with the small ones (on a host that was short of CPU) and 12,600 with the large.
+
+## The figures published with b975c48
+
+These are for the narrow workload (`--narrow --mix narrow-unique`), with each rate held for 20 s, so they do not compare with the standard workload's.
+Heaps were 4 GB, and 6 GB for OpenSearch 3.9.0. *Host wait* is the share of the time that the machine's cores waited for its host's.
+
+**14,000 queries a second** is the median of three runs of commit `184f2fc`. That is 142 times the 98 of the `baseline` tag, commit `3b9c0b7`. The runs alternated on one machine, in this order:
+
+| commit | goodput | lowest rate missed | p50 and p99, ms | write p99, ms | server CPU per query, ms | load, documents a second | host wait |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `3b9c0b7` | 98 | 104 | 61, 142 | 42 | 114 | 16,400 | 3.6% |
+| `184f2fc` | 13,240 | 14,000 | 21, 136 | 216 | 1.75 | 23,400 | 1.6% |
+| `3b9c0b7` | 98 | 104 | 57, 126 | 34 | 104 | 20,400 | 0.3% |
+| `184f2fc` | 16,550 | 17,500 | 30, 160 | 236 | 1.50 | 24,300 | 0.3% |
+| `3b9c0b7` | 98 | 104 | 54, 126 | 30 | 92 | 22,100 | 0.0% |
+| `184f2fc` | 14,000 | 14,800 | 11, 54 | 104 | 1.51 | 25,700 | 0.0% |
+
+Latency and CPU are those at each run's goodput. The search tries fixed rates, about 6% apart at the end, so separate runs can give the same figure.
+The three runs of `184f2fc` checked 4.3 million answers and audited 917 against exhaustive search, and none was stale or wrong.
+In their steps above goodput, the highest at 17,500 a second, 98.0% to 99.85% of the queries were good.
+The host was fairly quiet. [An earlier commit's runs](#the-host-matters-more-than-the-flags) fell to half their best on a busy one.
+`baseline` needs `QUILLSTONE_JAVA_OPTS="-XX:+UnlockDiagnosticVMOptions -XX:-ReduceAllocationMerges"`, which later commits set themselves.
+
+### Beside OpenSearch
+
+OpenSearch ran on other machines of the same kind, not by turns.
+
+Figures marked * are the medians of the three runs of `184f2fc` above. Each of the others is from one earlier run, and Quillstone's are from the earlier commit `a610841`.
+
+| | Quillstone, 1,000 shards | 6 shards | OpenSearch, 1,000 shards | 6 shards | 1 shard |
+| --- | --- | --- | --- | --- | --- |
+| goodput, queries a second | 14,000* | 15,650 | 14 | 1,610 | 2,200 |
+| lowest rate missed | | 16,550 | 22 | 1,700 | 2,330 |
+| goodput of the *busy* mix, 40% repeats | 15,650 | | | | |
+| server CPU per query at goodput, with writes, ms | 1.51* | 1.3 | 726 | 15.5 | 8.8 |
+| median on an idle cluster, ms | 2.6 | 2.5 | 41 | 4.9 | 6.0 |
+| bulk load, documents a second | 24,300* | 31,800 | 12,600 | 25,500 | 21,200 |
+| disk per document just after the load, all replicas, kB | 7.5* | 6.0 | 6.3 | 6.7 | 7.0 |
+| the same a few minutes later, kB | 6.2 | 5.8 | 6.3 | 5.6 | 7.3 |
+| stale hits and new versions not found, per 1,000 answers | 0 | 0 | not recorded | 26 | 30 |
+| host wait | 0.3%*, and 1.7% for `a610841` | 1.7% | 2.4% | 0.2% | 3.5% |
+
+The search for OpenSearch's goodput with 1,000 shards was cut short, so it lies between 14 and 22. There is no cache of results to serve the busy mix's repeats. The count of stale answers includes the queries that the driver aims at documents just written.
+
+Server CPU per query in milliseconds, in a closed loop with no writes (`a610841`):
+
+| class | Quillstone, 1,000 shards | 6 shards | OpenSearch, 1,000 shards | 6 shards | 1 shard |
+| --- | --- | --- | --- | --- | --- |
+| OR | 0.88 | 0.78 | 710 | 12.4 | 7.2 |
+| AND | 0.60 | 0.53 | 528 | 7.7 | 4.6 |
+| phrase | 0.54 | 0.48 | 521 | 8.5 | 6.0 |
+| phrase of common words | 0.96 | 0.82 | 704 | 67.6 | 67.3 |
+| Boolean | 0.83 | 0.81 | 687 | 13.0 | 10.2 |
+| long Boolean | 1.62 | 1.82 | 823 | 17.4 | 14.8 |
+| **all** | **0.75** | **0.75** | **679** | **12.4** | **8.3** |
+
+The targets then missed were `baseline` at ten times OpenSearch with 1,000 shards (4.5 times, 7 at most), and a bulk load at twice its rate (1.86 to 2.04).
+Six nodes with 1,000 shards were ready in 13 s, and a node had 80 threads and 107 open files (`a610841`).
+
+### Longer runs, TLS, memory and the driver
+
+| what | commit | result, from one run |
+| --- | --- | --- |
+| 200 s at 10,960 queries a second, 80% of that run's goodput | `e4efca9` | No miss in 2.2 million queries. p99 was 49 ms, and 78 ms for writes. A [30-minute run](../docs/performance-store.md) was at 6,000 a second. |
+| TLS and API keys (`cluster up --secure`), steps of 8 s | `e4efca9` | Goodput 13,270 against 13,700 without, which is within the noise. CPU per query 1.62 ms against 1.40. |
+| a node's memory after the load and two minutes at goodput | `a610841` | 5.8 GB, the heap included, and 1.2 GB of mapped files. |
+| the driver against `bench canned`, for 6 s | `3567d9a` | 25,000 queries and 6,000 writes a second on 2.5 cores, and at most 10 ms late for 99.9% of them. It needs the [heap options](../docs/bench.md#goodput) that `benchmarks/goodput` gives it. |
+
+At `184f2fc`'s goodput the driver took about 2 of the 32 cores, and was at most 7 ms late for 99.9% of the requests, so it was not the limit.

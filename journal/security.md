@@ -17,7 +17,7 @@ The losers were not built, so this was decided on properties and not on measurem
 | Changing keys | Nodes reread a file | Keeping them at the controllers would spare the copying, but is one more stored format. |
 | Validity | Ten years each way | Short lives would let a skewed clock split the cluster. The price is that one certificate cannot be revoked. |
 
-What TLS and keys cost is in [the figures](../docs/performance.md#longer-runs-tls-memory-and-the-driver).
+What TLS and keys cost is in [the figures](end-to-end-speed.md#longer-runs-tls-memory-and-the-driver).
 
 ## A wrong guess
 
