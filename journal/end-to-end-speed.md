@@ -123,3 +123,12 @@ Six nodes with 1,000 shards were ready in 13 s, and a node had 80 threads and 10
 | the driver against `bench canned`, for 6 s | `3567d9a` | 25,000 queries and 6,000 writes a second on 2.5 cores, and at most 10 ms late for 99.9% of them. It needs the [heap options](../docs/bench.md#goodput) that `benchmarks/goodput` gives it. |
 
 At `184f2fc`'s goodput the driver took about 2 of the 32 cores, and was at most 7 ms late for 99.9% of the requests, so it was not the limit.
+
+## Measuring the mapped index on the standard workload
+
+Six alternating runs had to fit in half an hour, so trials were 3 s and holds 10 s. What went wrong with that plan:
+
+- **We guessed too high.** A rough trial had met 12,000 *busy* queries a second, so each search began at 14,000, where 61 to 70% were good. Every run thus began with two steps of overload.
+  In one, writes went on missing at 7,168 and 3,670 while every query was good, and the search ended at 1,835. A backlog from the overload or from the load's merges would explain it. Neither was tested. The run is reported as it came.
+- **One search set the next one's first rate,** so that run's next two figures are only lower bounds.
+- **We expected one shard to be OpenSearch's best layout.** It has the most capacity, but 0.1 to 0.2% of the queries were late at most rates from 739 to 2,383, which is just over the line. The ratio to OpenSearch is therefore 7.6 at 99.9% and about 3.4 at 99.8%, and the manual gives both.
