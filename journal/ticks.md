@@ -75,7 +75,7 @@ They now go ahead of new rankings. The first version failed the slow-shards test
 earlier hedges had been passed over, so those waited 38 ms. Each of the two queues now has its own order. The simulated leaf still has one queue,
 so it shows no gain, and we have not timed the change alone.
 
-On one machine, searching under slow shards costs about 1.9 times the processor time of a clean search. A leaf makes one pass over nearly all its shards, one
+In one run on a busy machine, searching under slow shards cost about 1.9 times the processor time of a clean search. A leaf makes one pass over nearly all its shards, one
 over the slow ones and one for another leaf's hedge, and a pass over 5 of 500 shards costs a fifth of a full one. The query path itself is a small part.
 
 ## Wrong guesses
