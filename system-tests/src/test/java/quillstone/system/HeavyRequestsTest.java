@@ -73,11 +73,12 @@ class HeavyRequestsTest {
 
     Http.Reply reply = http.post("/archive/_msearch", search.repeat(256));
 
-    // Whether enough of them finish to pass the limit on a response depends on the machine's speed.
+    // Whether the response passes its limit of size or of time depends on the machine's speed.
     if (reply.status() == 200) {
       assertThat(reply.json().required("responses")).hasSize(256);
-    } else {
-      assertThat(reply.text()).contains("the response would pass this node's limit");
+    } else if (!reply.text().contains("the response would pass this node's limit")) {
+      assertThat(reply.status()).isEqualTo(429);
+      assertThat(reply.text()).contains("the response is too large to write in the time left");
     }
   }
 
