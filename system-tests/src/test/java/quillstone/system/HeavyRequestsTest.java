@@ -71,7 +71,9 @@ class HeavyRequestsTest {
     String aggs = each(16, "\"a%d\":{\"terms\":{\"field\":\"source\"}}"::formatted, ",");
     String search = "{}\n{\"timeout\":\"5s\",\"size\":0,\"aggs\":{" + aggs + "}}\n";
 
+    long startNanos = System.nanoTime();
     Http.Reply reply = http.post("/archive/_msearch", search.repeat(256));
+    Duration took = Duration.ofNanos(System.nanoTime() - startNanos);
 
     // Whether the response passes its limit of size or of time depends on the machine's speed.
     if (reply.status() == 200) {
@@ -79,6 +81,7 @@ class HeavyRequestsTest {
     } else if (!reply.text().contains("the response would pass this node's limit")) {
       assertThat(reply.status()).isEqualTo(429);
       assertThat(reply.text()).contains("the response is too large to write in the time left");
+      assertThat(took).as("its time had really run out").isGreaterThan(Duration.ofSeconds(4));
     }
   }
 
