@@ -26,11 +26,19 @@ sealed interface Aggregation permits TermsAggregation, DateHistogram {
   /** What the shards must count: nothing, if the mapping lacks the field. */
   Optional<Facet> facet();
 
-  /** How many buckets {@link #write} will show at most. It is quick enough for an event loop. */
-  long shown(FacetCounts counts);
+  /**
+   * The buckets that have a match and will be shown.
+   *
+   * @param others the documents in those that had no room
+   * @param shown how many buckets will be written, empty ones included
+   */
+  record Choice(FacetCounts counts, long others, long shown) {}
 
-  /** Chooses the buckets, and writes the aggregation's fields. */
-  void write(JsonGenerator json, FacetCounts counts) throws IOException;
+  /** One pass over the counts, with no object for a bucket: quick enough for an event loop. */
+  Choice choose(FacetCounts counts);
+
+  /** Sorts the buckets, and writes the aggregation's fields. */
+  void write(JsonGenerator json, Choice choice) throws IOException;
 
   static List<Aggregation> parseAll(Mapping mapping, Options body) {
     Options all = body.object(body.node("aggs") == null ? "aggregations" : "aggs");

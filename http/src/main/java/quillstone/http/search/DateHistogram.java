@@ -9,7 +9,6 @@ import java.time.Period;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -25,7 +24,7 @@ import quillstone.model.search.Value;
 
 /** {@code date_histogram}, in UTC. */
 record DateHistogram(
-    String name, Optional<Facet> facet, long minCount, Comparator<Bucket> order, DateFormat dates)
+    String name, Optional<Facet> facet, long minCount, BucketOrder order, DateFormat dates)
     implements Aggregation {
 
   static DateHistogram parse(String name, Mapping.@Nullable Field field, Options options) {
@@ -40,7 +39,7 @@ record DateHistogram(
         name,
         field == null ? Optional.empty() : Optional.of(facet),
         options.number("min_doc_count", 0, 0, Long.MAX_VALUE),
-        Bucket.order(options, Bucket.BY_KEY),
+        BucketOrder.parse(options, BucketOrder.BY_KEY),
         DateFormat.of(options.text("format")));
   }
 
@@ -50,10 +49,13 @@ record DateHistogram(
   }
 
   @Override
-  public long shown(FacetCounts counts) {
-    if (minCount > 0 || counts.size() == 0) {
-      return Arrays.stream(counts.counts()).filter(count -> count >= minCount).count();
-    }
+  public Choice choose(FacetCounts counts) {
+    FacetCounts kept = minCount > 1 ? counts.filter(i -> counts.count(i) >= minCount) : counts;
+    return new Choice(kept, 0, minCount > 0 || kept.size() == 0 ? kept.size() : spanOf(kept));
+  }
+
+  /** How many buckets there are from the first that has a match to the last. */
+  private long spanOf(FacetCounts counts) {
     long first = start(counts, 0);
     long last = start(counts, counts.size() - 1);
     if (facet.orElseThrow() instanceof Facet.ByInterval fixed) {
@@ -67,7 +69,8 @@ record DateHistogram(
   }
 
   @Override
-  public void write(JsonGenerator json, FacetCounts counts) throws IOException {
+  public void write(JsonGenerator json, Choice choice) throws IOException {
+    FacetCounts counts = choice.counts();
     long[] filled = IntStream.range(0, counts.size()).mapToLong(i -> start(counts, i)).toArray();
     List<Bucket> buckets =
         (minCount > 0 ? Arrays.stream(filled) : starts(counts))
@@ -76,7 +79,6 @@ record DateHistogram(
                   int found = Arrays.binarySearch(filled, start);
                   return new Bucket(start, found < 0 ? 0 : counts.count(found));
                 })
-            .filter(bucket -> bucket.count() >= minCount)
             .sorted(order)
             .toList();
     Bucket.writeAll(json, buckets, Value.Numeric::new, Mapping.Type.DATE, dates);

@@ -178,8 +178,9 @@ public final class SearchApi {
         search.search(),
         search.policy(),
         found -> {
-          onFound.accept(found.ranked());
-          return new SearchResult(archive.name(), search, found, request.arrivalNanos()).toResult();
+          var result = SearchResult.of(archive.name(), search, found, request.arrivalNanos());
+          onFound.accept(result.found().ranked());
+          return result.toResult();
         });
   }
 }

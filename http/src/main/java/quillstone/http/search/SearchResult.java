@@ -15,8 +15,17 @@ import quillstone.model.search.FacetCounts;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Hit;
 
-/** Writes what a search found, in OpenSearch's form. */
-record SearchResult(String index, SearchRequest request, Answer.Found found, long arrivalNanos) {
+/**
+ * Writes what a search found, in OpenSearch's form.
+ *
+ * @param found has only the buckets that will be shown, so it is cheap to keep and to write
+ */
+record SearchResult(
+    String index,
+    SearchRequest request,
+    Answer.Found found,
+    List<Aggregation.Choice> choices,
+    long arrivalNanos) {
   private static final int HIT_FRAME_BYTES = 120;
   private static final int BUCKET_BYTES = 80;
 
@@ -27,21 +36,35 @@ record SearchResult(String index, SearchRequest request, Answer.Found found, lon
   private static final SerializableString VERSION = new SerializedString("_version");
   private static final SerializableString SCORE = new SerializedString("_score");
 
-  /** Throws if the aggregations have too many buckets. */
-  Result toResult() {
-    var counts = new ArrayList<FacetCounts>();
-    Iterator<FacetCounts> facets = found.ranked().facets().iterator();
-    long bytes = 0;
+  /** Chooses the buckets. Throws if the aggregations have too many. */
+  static SearchResult of(
+      String index, SearchRequest request, Answer.Found found, long arrivalNanos) {
+    var choices = new ArrayList<Aggregation.Choice>();
+    Finding.Ranked all = found.ranked();
+    Iterator<FacetCounts> facets = all.facets().iterator();
     long buckets = 0;
     for (Aggregation aggregation : request.aggregations()) {
-      counts.add(aggregation.facet().isPresent() ? facets.next() : FacetCounts.EMPTY);
-      long shown = aggregation.shown(counts.getLast());
-      buckets += shown;
+      choices.add(
+          aggregation.choose(aggregation.facet().isPresent() ? facets.next() : FacetCounts.EMPTY));
+      buckets += choices.getLast().shown();
       if (buckets > Aggregation.MAX_BUCKETS) {
         throw tooManyBuckets(aggregation);
       }
-      // Buckets that are only passed over take time too, which the size stands for.
-      bytes += BUCKET_BYTES * shown + counts.getLast().size();
+    }
+    List<FacetCounts> kept = choices.stream().map(Aggregation.Choice::counts).toList();
+    var shown = new Finding.Ranked(all.hits(), all.total(), all.totalExact(), kept);
+    return new SearchResult(
+        index,
+        request,
+        new Answer.Found(shown, found.coverage(), found.statistics()),
+        choices,
+        arrivalNanos);
+  }
+
+  Result toResult() {
+    long bytes = 0;
+    for (Aggregation.Choice choice : choices) {
+      bytes += BUCKET_BYTES * choice.shown() + choice.counts().keys().length;
     }
     String cursor = ScoreCursor.write(request.search(), found.statistics());
     for (Hit hit : page()) {
@@ -51,7 +74,7 @@ record SearchResult(String index, SearchRequest request, Answer.Found found, lon
         bytes += fragments.stream().mapToLong(String::length).sum();
       }
     }
-    return new Result(200, bytes, json -> write(json, counts, cursor));
+    return new Result(200, bytes, json -> write(json, cursor));
   }
 
   private static ApiException tooManyBuckets(Aggregation last) {
@@ -68,8 +91,7 @@ record SearchResult(String index, SearchRequest request, Answer.Found found, lon
     return hits.subList(Math.min(request.from(), hits.size()), hits.size());
   }
 
-  private void write(JsonGenerator json, List<FacetCounts> counts, @Nullable String cursor)
-      throws IOException {
+  private void write(JsonGenerator json, @Nullable String cursor) throws IOException {
     CoverageFields.write(json, found.coverage());
     json.writeObjectFieldStart("hits");
     if (request.showTotal()) {
@@ -86,8 +108,8 @@ record SearchResult(String index, SearchRequest request, Answer.Found found, lon
     }
     json.writeEndArray();
     json.writeEndObject();
-    if (!counts.isEmpty()) {
-      writeAggregations(json, counts);
+    if (!choices.isEmpty()) {
+      writeAggregations(json);
     }
     Response.writeTook(json, arrivalNanos);
   }
@@ -133,13 +155,13 @@ record SearchResult(String index, SearchRequest request, Answer.Found found, lon
     json.writeEndObject();
   }
 
-  private void writeAggregations(JsonGenerator json, List<FacetCounts> counts) throws IOException {
+  private void writeAggregations(JsonGenerator json) throws IOException {
     json.writeObjectFieldStart("aggregations");
-    for (int i = 0; i < counts.size(); i++) {
+    for (int i = 0; i < choices.size(); i++) {
       Aggregation aggregation = request.aggregations().get(i);
       String prefix = request.typedKeys() ? aggregation.typeName() + "#" : "";
       json.writeObjectFieldStart(prefix + aggregation.name());
-      aggregation.write(json, counts.get(i));
+      aggregation.write(json, choices.get(i));
       json.writeEndObject();
     }
     json.writeEndObject();

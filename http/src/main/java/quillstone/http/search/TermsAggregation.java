@@ -2,10 +2,11 @@ package quillstone.http.search;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
-import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.PriorityQueue;
+import org.apache.lucene.util.LongHeap;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.input.Options;
 import quillstone.http.query.DateFormat;
@@ -20,7 +21,7 @@ record TermsAggregation(
     Mapping.Type type,
     int size,
     long minCount,
-    Comparator<Bucket> order,
+    BucketOrder order,
     DateFormat dates)
     implements Aggregation {
 
@@ -34,7 +35,7 @@ record TermsAggregation(
         type,
         (int) options.number("size", 10, 1, MAX_BUCKETS),
         options.number("min_doc_count", 1, 1, Long.MAX_VALUE),
-        Bucket.order(options, Bucket.BY_COUNT.reversed()),
+        BucketOrder.parse(options, BucketOrder.COMMONEST_FIRST),
         DateFormat.of(type == Mapping.Type.DATE ? options.text("format") : null));
   }
 
@@ -48,29 +49,31 @@ record TermsAggregation(
   }
 
   @Override
-  public long shown(FacetCounts counts) {
-    return Math.min(size, counts.size());
+  public Choice choose(FacetCounts counts) {
+    var best = new LongHeap(Math.min(size, counts.size() + 1));
+    long all = 0;
+    for (int i = 0; i < counts.size(); i++) {
+      if (counts.count(i) >= minCount) {
+        all += counts.count(i);
+        best.insertWithOverflow(order.merit(i, counts.count(i)));
+      }
+    }
+    long least = best.size() == 0 ? Long.MAX_VALUE : best.top();
+    FacetCounts kept =
+        counts.filter(i -> counts.count(i) >= minCount && order.merit(i, counts.count(i)) >= least);
+    return new Choice(kept, all - Arrays.stream(kept.counts()).sum(), kept.size());
   }
 
   @Override
-  public void write(JsonGenerator json, FacetCounts counts) throws IOException {
-    var best = new PriorityQueue<Bucket>(order.reversed());
-    long others = 0;
+  public void write(JsonGenerator json, Choice choice) throws IOException {
+    FacetCounts counts = choice.counts();
+    var buckets = new ArrayList<Bucket>(counts.size());
     for (int i = 0; i < counts.size(); i++) {
-      var bucket = new Bucket(i, counts.count(i));
-      if (bucket.count() < minCount) {
-        continue;
-      }
-      if (best.size() == size && order.compare(bucket, best.element()) > 0) {
-        others += bucket.count();
-      } else {
-        best.add(bucket);
-        others += best.size() > size ? best.remove().count() : 0;
-      }
+      buckets.add(new Bucket(i, counts.count(i)));
     }
+    buckets.sort(order);
     json.writeNumberField("doc_count_error_upper_bound", 0);
-    json.writeNumberField("sum_other_doc_count", others);
-    Bucket.writeAll(
-        json, best.stream().sorted(order).toList(), rank -> counts.key((int) rank), type, dates);
+    json.writeNumberField("sum_other_doc_count", choice.others());
+    Bucket.writeAll(json, buckets, rank -> counts.key((int) rank), type, dates);
   }
 }

@@ -22,11 +22,11 @@ class DateHistogramTest {
   })
   void emptyBucketsCountTowardsTheLimit(Facet.Unit unit, String first, String last, long buckets) {
     Optional<Facet> facet = Optional.of(new Facet.ByCalendar("published", unit));
-    var histogram = new DateHistogram("h", facet, 0, Bucket.BY_KEY, DateFormat.of(null));
+    var histogram = new DateHistogram("h", facet, 0, BucketOrder.BY_KEY, DateFormat.of(null));
 
-    assertThat(histogram.shown(FacetCounts.of(Map.of(day(first), 1L, day(last), 1L))))
+    assertThat(histogram.choose(FacetCounts.of(Map.of(day(first), 1L, day(last), 1L))).shown())
         .isEqualTo(buckets);
-    assertThat(histogram.shown(FacetCounts.EMPTY)).isZero();
+    assertThat(histogram.choose(FacetCounts.EMPTY).shown()).isZero();
   }
 
   private static Value day(String date) {

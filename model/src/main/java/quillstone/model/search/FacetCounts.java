@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import org.apache.lucene.util.ArrayUtil;
 
 /**
@@ -32,10 +34,14 @@ public record FacetCounts(boolean numeric, byte[] keys, int[] keyEnds, long[] co
     private int size;
 
     public Builder(boolean numeric, int maxBuckets) {
+      this(numeric, maxBuckets, maxBuckets * Long.BYTES);
+    }
+
+    private Builder(boolean numeric, int maxBuckets, int expectedKeyBytes) {
       this.numeric = numeric;
       keyEnds = new int[maxBuckets];
       counts = new long[maxBuckets];
-      keys = new byte[maxBuckets * Long.BYTES];
+      keys = new byte[expectedKeyBytes];
     }
 
     /** The key is one from {@link FacetCounts#keyOf}. */
@@ -43,20 +49,37 @@ public record FacetCounts(boolean numeric, byte[] keys, int[] keyEnds, long[] co
       add(key, 0, key.length, count);
     }
 
-    public FacetCounts build() {
-      return new FacetCounts(
-          numeric,
-          Arrays.copyOf(keys, keyBytes),
-          size == keyEnds.length ? keyEnds : Arrays.copyOf(keyEnds, size),
-          size == counts.length ? counts : Arrays.copyOf(counts, size));
-    }
-
-    private void add(byte[] bytes, int from, int to, long count) {
-      keys = ArrayUtil.grow(keys, keyBytes + to - from);
+    /** The same with a key that is part of an array. */
+    public void add(byte[] bytes, int from, int to, long count) {
+      if (keyBytes + to - from > keys.length) {
+        // The keys to come are probably like those so far.
+        long expected = Math.ceilDiv(keyBytes + to - from, size + 1L) * keyEnds.length;
+        keys = ArrayUtil.grow(keys, (int) Math.min(expected, 2L * (keyBytes + to - from)));
+      }
       System.arraycopy(bytes, from, keys, keyBytes, to - from);
       keyBytes += to - from;
       keyEnds[size] = keyBytes;
       counts[size++] = count;
+    }
+
+    public FacetCounts build() {
+      return new FacetCounts(
+          numeric,
+          keyBytes == keys.length ? keys : Arrays.copyOf(keys, keyBytes),
+          size == keyEnds.length ? keyEnds : Arrays.copyOf(keyEnds, size),
+          size == counts.length ? counts : Arrays.copyOf(counts, size));
+    }
+
+    /** Copies a run of buckets, for whose keys there must be room. */
+    private void addAll(FacetCounts source, int from, int to) {
+      int start = source.keyStart(from);
+      int length = source.keyStart(to) - start;
+      System.arraycopy(source.keys, start, keys, keyBytes, length);
+      for (int i = from; i < to; i++) {
+        keyEnds[size] = source.keyEnds[i] - start + keyBytes;
+        counts[size++] = source.counts[i];
+      }
+      keyBytes += length;
     }
   }
 
@@ -101,18 +124,39 @@ public record FacetCounts(boolean numeric, byte[] keys, int[] keyEnds, long[] co
     if (size() == 0 || other.size() == 0) {
       return size() == 0 ? other : this;
     }
-    var sum = new Builder(numeric, size() + other.size());
-    for (int i = 0, j = 0; i < size() || j < other.size(); ) {
-      int order = i == size() ? 1 : j == other.size() ? -1 : compareKey(i, other, j);
-      if (order > 0) {
-        sum.add(other.keys, other.keyStart(j), other.keyEnds[j], other.counts[j]);
-      } else {
-        sum.add(keys, keyStart(i), keyEnds[i], counts[i] + (order == 0 ? other.counts[j] : 0));
-      }
-      i += order <= 0 ? 1 : 0;
-      j += order >= 0 ? 1 : 0;
+    if (size() < other.size()) {
+      return other.plus(this);
     }
+    var sum = new Builder(numeric, size() + other.size(), keys.length + other.keys.length);
+    int mine = 0;
+    for (int theirs = 0; theirs < other.size(); theirs++) {
+      int found = search(mine, other, theirs);
+      int end = found < 0 ? ~found : found + 1;
+      sum.addAll(this, mine, end);
+      mine = end;
+      if (found < 0) {
+        sum.addAll(other, theirs, theirs + 1);
+      } else {
+        sum.counts[sum.size - 1] += other.counts[theirs];
+      }
+    }
+    sum.addAll(this, mine, size());
     return sum.build();
+  }
+
+  /** The buckets whose index passes a test. */
+  public FacetCounts filter(IntPredicate keep) {
+    var indexes = new BitSet();
+    for (int i = 0; i < size(); i++) {
+      if (keep.test(i)) {
+        indexes.set(i);
+      }
+    }
+    var kept = new Builder(numeric, indexes.cardinality());
+    for (int i = indexes.nextSetBit(0); i >= 0; i = indexes.nextSetBit(i + 1)) {
+      kept.add(keys, keyStart(i), keyEnds[i], counts[i]);
+    }
+    return kept.build();
   }
 
   public Map<Value, Long> toMap() {
@@ -140,6 +184,27 @@ public record FacetCounts(boolean numeric, byte[] keys, int[] keyEnds, long[] co
 
   private int keyStart(int bucket) {
     return bucket == 0 ? 0 : keyEnds[bucket - 1];
+  }
+
+  /**
+   * The bucket, from this one on, with the key of the other's, or else the complement of where it
+   * would stand. It gallops, so a few buckets are merged into many without comparing them all.
+   */
+  private int search(int from, FacetCounts other, int theirs) {
+    int low = from;
+    int high = size();
+    for (int step = 1; low < high; step = Math.min(2 * step, size())) {
+      int probe = Math.min(low + step - 1, (low + high) >>> 1);
+      int order = compareKey(probe, other, theirs);
+      if (order == 0) {
+        return probe;
+      } else if (order < 0) {
+        low = probe + 1;
+      } else {
+        high = probe;
+      }
+    }
+    return ~low;
   }
 
   private int compareKey(int mine, FacetCounts other, int theirs) {
