@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.engine.analysis.AnalyzedDocument;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.FieldIndex;
+import quillstone.engine.segment.IdOrder;
 import quillstone.engine.segment.ImpactScale;
 import quillstone.engine.segment.Segment;
 import quillstone.model.cluster.ShardSet;
@@ -139,8 +140,8 @@ public final class WriteBuffer {
     }
 
     @Override
-    public int endOfAscendingIds(int doc) {
-      return doc + 1;
+    public @Nullable IdOrder idOrder() {
+      return null;
     }
   }
 }

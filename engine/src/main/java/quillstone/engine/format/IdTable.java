@@ -3,18 +3,23 @@ package quillstone.engine.format;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.util.MSBRadixSorter;
 import quillstone.engine.io.PackedArray;
 import quillstone.engine.io.Section;
 import quillstone.engine.io.SectionInput;
 import quillstone.engine.io.SectionOutput;
+import quillstone.engine.segment.Bisection;
+import quillstone.engine.segment.IdOrder;
 import quillstone.model.cluster.ShardSet;
 
-/** Each document's id and shard. */
-final class IdTable {
+/** Each document's id and shard, and the order of the ids. */
+final class IdTable implements IdOrder {
   private final Section section;
   private final long idsOffset;
   private final PackedArray idStarts;
   private final PackedArray shards;
+  private final PackedArray ranks;
+  private final PackedArray docsByRank;
 
   /** The first document of each shard up to the last that has any, and then the end. */
   private final int[] shardStarts;
@@ -24,6 +29,8 @@ final class IdTable {
     idsOffset = directory.readVLong();
     idStarts = PackedArray.read(section, directory);
     shards = PackedArray.read(section, directory);
+    ranks = PackedArray.read(section, directory);
+    docsByRank = PackedArray.read(section, directory);
     shardStarts = new int[directory.readVInt()];
     Arrays.setAll(shardStarts, _ -> directory.readVInt());
   }
@@ -32,15 +39,18 @@ final class IdTable {
     int size = order.size();
     long[] idStarts = new long[size + 1];
     int[] shards = new int[size];
+    byte[][] ids = new byte[size][];
     directory.writeVLong(out.position());
     for (int doc = 0; doc < size; doc++) {
       byte[] id = order.segmentOf(doc).id(order.oldDoc(doc));
+      ids[doc] = id;
       out.writeBytes(id, id.length);
       idStarts[doc + 1] = idStarts[doc] + id.length;
       shards[doc] = order.segmentOf(doc).shard(order.oldDoc(doc));
     }
     PackedArray.write(size + 1, doc -> idStarts[doc], out, directory);
     PackedArray.write(size, doc -> shards[doc], out, directory);
+    writeOrder(ids, out, directory);
     int shardLimit = size == 0 ? 0 : shards[size - 1] + 1;
     directory.writeVInt(shardLimit + 1);
     for (int shard = 0, doc = 0; shard <= shardLimit; shard++) {
@@ -49,6 +59,47 @@ final class IdTable {
       }
       directory.writeVInt(doc);
     }
+  }
+
+  private static void writeOrder(byte[][] ids, SectionOutput out, DataOutput directory)
+      throws IOException {
+    int[] docs = new int[ids.length];
+    Arrays.setAll(docs, doc -> doc);
+    new MSBRadixSorter(Integer.MAX_VALUE) {
+      @Override
+      protected int byteAt(int rank, int index) {
+        byte[] id = ids[docs[rank]];
+        return index < id.length ? Byte.toUnsignedInt(id[index]) : -1;
+      }
+
+      @Override
+      protected void swap(int first, int second) {
+        int doc = docs[first];
+        docs[first] = docs[second];
+        docs[second] = doc;
+      }
+    }.sort(0, docs.length);
+    int[] ranks = new int[docs.length];
+    for (int rank = 0; rank < docs.length; rank++) {
+      ranks[docs[rank]] = rank;
+    }
+    PackedArray.write(ranks.length, doc -> ranks[doc], out, directory);
+    PackedArray.write(docs.length, rank -> docs[rank], out, directory);
+  }
+
+  @Override
+  public int rank(int doc) {
+    return ranks.getInt(doc);
+  }
+
+  @Override
+  public int doc(int rank) {
+    return docsByRank.getInt(rank);
+  }
+
+  @Override
+  public int countUpTo(byte[] id) {
+    return Bisection.first(0, start(Integer.MAX_VALUE), rank -> compare(doc(rank), id) > 0);
   }
 
   int shard(int doc) {

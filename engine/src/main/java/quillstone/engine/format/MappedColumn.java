@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.engine.io.PackedArray;
 import quillstone.engine.io.Section;
 import quillstone.engine.io.SectionInput;
+import quillstone.engine.segment.Bisection;
 import quillstone.engine.segment.Column;
 import quillstone.engine.segment.NumberRange;
 import quillstone.model.search.Value;
@@ -73,16 +74,6 @@ final class MappedColumn implements Column {
   }
 
   private int countBelow(long number) {
-    int low = 0;
-    int high = numberCount;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (number(middle) < number) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
+    return Bisection.first(0, numberCount, ordinal -> number(ordinal) >= number);
   }
 }

@@ -8,6 +8,7 @@ import quillstone.engine.io.Section;
 import quillstone.engine.io.SectionInput;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.FieldIndex;
+import quillstone.engine.segment.IdOrder;
 import quillstone.engine.segment.Segment;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Mapping;
@@ -17,7 +18,7 @@ import quillstone.model.schema.Mapping;
  * of it, may throw {@link CorruptSectionException}. The memory must outlive the searches.
  */
 public final class MappedSegment implements Segment {
-  static final int VERSION = 1;
+  static final int VERSION = 2;
 
   private final Section section;
   private final int size;
@@ -102,7 +103,7 @@ public final class MappedSegment implements Segment {
   }
 
   @Override
-  public int endOfAscendingIds(int doc) {
-    return ids.start(ids.shard(doc) + 1);
+  public IdOrder idOrder() {
+    return ids;
   }
 }

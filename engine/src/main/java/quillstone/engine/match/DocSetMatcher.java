@@ -70,9 +70,7 @@ abstract class DocSetMatcher extends Matcher {
     /** Exact, since the loose ends of many short ranges would together cover the segment. */
     @Override
     void collect(DocWindow among, double need, DocWindow found) {
-      DocWindow left = found.spareCopyOf(among);
-      range.retain(left);
-      found.addAll(left);
+      range.collect(among, found);
     }
 
     @Override

@@ -2,8 +2,10 @@ package quillstone.engine.match;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.DocWindow;
+import quillstone.engine.segment.IdOrder;
 import quillstone.engine.segment.Segment;
 import quillstone.engine.segment.SegmentView;
 import quillstone.model.cluster.ShardSet;
@@ -100,6 +102,22 @@ public final class SegmentSearch {
     return (float) batch.scores[0];
   }
 
+  /** Takes a document and its score. */
+  public interface ScoreSink {
+    void accept(int doc, float score);
+  }
+
+  /** Scores the window's documents, which must all match, and leaves the window undefined. */
+  public void scoreWindow(ScoreSink sink) {
+    DocBatch batch = DocBatch.ofThread();
+    for (batch.start(); batch.takeNext(window); ) {
+      requireNonNull(matcher).score(batch, Precision.EXACT);
+      for (int i = 0; i < batch.size; i++) {
+        sink.accept(batch.docs[i], (float) batch.scores[i]);
+      }
+    }
+  }
+
   /** Removes from the window documents that surely do not match with this score or more. */
   public void narrowToScore(float bar) {
     requireNonNull(ranker).narrow(window, bar);
@@ -112,6 +130,26 @@ public final class SegmentSearch {
       count += retainMatches().count();
     }
     return count;
+  }
+
+  /**
+   * Offers all of the segment's hits without any window, if its matches are many and all tie.
+   * Otherwise it offers nothing, and returns false.
+   */
+  public boolean rankInIdOrder(TopScores top) {
+    IdOrder order = segment.idOrder();
+    if (matcher == null || order == null) {
+      return false;
+    }
+    int docs = 0;
+    for (int i = 0; i < ranges.length; i += 2) {
+      docs += ranges[i + 1] - ranges[i];
+    }
+    boolean allShards = docs == segment.size();
+    IntPredicate isSearched =
+        doc ->
+            !view.deletions().contains(doc) && (allShards || shards.contains(segment.shard(doc)));
+    return new IdOrderRanker(matcher, segment, order, isSearched).rank(top, docs);
   }
 
   /** Offers the window's documents that may be hits, and leaves the window undefined. */

@@ -1,55 +1,44 @@
 package quillstone.engine.match;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
-import java.util.PriorityQueue;
+import org.apache.lucene.util.LongHeap;
+import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.DocWindow;
+import quillstone.engine.segment.IdOrder;
 import quillstone.engine.segment.Segment;
 import quillstone.model.search.ScoreFloor;
 
 /**
  * The best hits so far, by score and then by id. Its <em>bar</em> is the floor, or the last of the
  * hits once there are enough. Owned by one thread at a time.
+ *
+ * <p>The hits of the written segment that is being searched are a heap of <em>keys</em>, each a
+ * score above the complement of an id's rank. They are <em>settled</em> into a sorted list when
+ * another segment begins, so ids are compared only between segments.
  */
 public final class TopScores {
-  /** A hit, whose id is read when a tie first needs it. The worse of two is the lesser. */
-  private static final class Entry implements Comparable<Entry> {
-    final ScoredDoc hit;
-    final float score;
-    private byte @Nullable [] id;
-
-    Entry(ScoredDoc hit) {
-      this.hit = hit;
-      score = hit.score();
-    }
-
-    byte[] id() {
-      if (id == null) {
-        id = hit.segment().id(hit.doc());
-      }
-      return id;
-    }
-
-    @Override
-    public int compareTo(Entry other) {
-      return score != other.score
-          ? Float.compare(score, other.score)
-          : Arrays.compareUnsigned(other.id(), id());
-    }
-  }
+  private static final int FIRST_HEAP_SIZE = 32;
 
   private final int limit;
-  private final boolean hasFloor;
+  private final ScoreFloor floor;
   private final @Nullable ScoreFloor earlierPages;
-  private final byte @Nullable [] floorId;
-  private final PriorityQueue<Entry> worstFirst = new PriorityQueue<>();
+  private final LongHeap keys = new LongHeap(FIRST_HEAP_SIZE);
+  private List<ScoredDoc> settled = new ArrayList<>();
+  private @Nullable Segment open;
   private float barScore;
+  private boolean barIsKey;
   private boolean hasTied;
+
+  // The open segment's documents that win a tie with the bar, and those that an earlier page had
+  // if they tie with its last hit. Each is null until it is needed.
+  private @Nullable IdLimit tieWinners;
+  private @Nullable IdLimit tiesShown;
 
   /** How many documents have been searched for these hits. */
   long searched;
@@ -62,23 +51,23 @@ public final class TopScores {
   public TopScores(int limit, ScoreFloor floor, @Nullable ScoreFloor earlierPages) {
     this.earlierPages = earlierPages;
     this.limit = limit;
+    this.floor = floor;
     hasTied = floor.lastId() != null;
-    hasFloor = floor.score() > 0;
     barScore = limit == 0 ? Float.POSITIVE_INFINITY : floor.score();
-    floorId = floor.lastId() == null ? null : floor.lastId().getBytes(UTF_8);
   }
 
   /** The best first. */
   public List<ScoredDoc> hits() {
-    var entries = new ArrayList<>(worstFirst);
-    entries.sort(Collections.reverseOrder());
-    var hits = new ArrayList<ScoredDoc>(entries.size());
-    entries.forEach(entry -> hits.add(entry.hit));
-    return hits;
+    settleKeys();
+    return settled;
+  }
+
+  int limit() {
+    return limit;
   }
 
   boolean hasFloor() {
-    return hasFloor;
+    return floor.score() > 0;
   }
 
   /** Whether any document has tied with the bar so far. */
@@ -92,24 +81,22 @@ public final class TopScores {
 
   /** Keeps the window's documents that would be wanted with exactly the bar's score. */
   void retainTieWinners(Segment segment, DocWindow window) {
-    for (int doc = window.next(window.from()); doc >= 0; doc = window.next(doc + 1)) {
-      if (!winsTie(segment, doc)) {
-        window.removeRange(doc, Math.min(window.to(), segment.endOfAscendingIds(doc)));
-      }
+    enter(segment);
+    IdLimit winners = tieWinners(segment);
+    if (winners != null) {
+      winners.retain(window);
     }
   }
 
   /** Keeps the batch's documents that would be wanted with the scores that it has for them. */
   void retainWanted(Segment segment, DocBatch batch) {
+    enter(segment);
     batch.retainFrom(barScore);
     int kept = 0;
-    for (int i = 0, losingUpTo = 0; i < batch.size; i++) {
-      int doc = batch.docs[i];
-      if (batch.scores[i] > barScore || (doc >= losingUpTo && winsTie(segment, doc))) {
-        batch.docs[kept] = doc;
+    for (int i = 0; i < batch.size; i++) {
+      if (batch.scores[i] > barScore || winsTie(segment, batch.docs[i])) {
+        batch.docs[kept] = batch.docs[i];
         batch.scores[kept++] = batch.scores[i];
-      } else if (doc >= losingUpTo) {
-        losingUpTo = segment.endOfAscendingIds(doc);
       }
     }
     batch.size = kept;
@@ -118,29 +105,170 @@ public final class TopScores {
   /** Takes what is wanted of a batch with exact scores. */
   void offer(Segment segment, DocBatch batch) {
     retainWanted(segment, batch);
-    for (int i = 0; i < batch.size; i++) {
-      float score = (float) batch.scores[i];
-      if ((score > barScore || (score == barScore && winsTie(segment, batch.docs[i])))
-          && !isOnEarlierPage(segment, batch.docs[i], score)) {
-        if (worstFirst.size() == limit) {
-          worstFirst.remove();
-        }
-        worstFirst.add(new Entry(new ScoredDoc(segment, batch.docs[i], score)));
-        barScore = worstFirst.size() == limit ? worstFirst.element().score : barScore;
+    if (earlierPages != null) {
+      removeShown(segment, batch, earlierPages);
+    }
+    IdOrder order = segment.idOrder();
+    if (batch.size > 0 && order != null) {
+      addKeys(order, batch);
+    } else if (batch.size > 0) {
+      var hits = new ArrayList<ScoredDoc>(batch.size);
+      for (int i = 0; i < batch.size; i++) {
+        hits.add(new ScoredDoc(segment, batch.docs[i], (float) batch.scores[i]));
       }
+      hits.sort(ScoredDoc::compare);
+      settle(hits);
     }
   }
 
-  private boolean isOnEarlierPage(Segment segment, int doc, float score) {
-    return earlierPages != null
-        && score >= earlierPages.score()
-        && (score > earlierPages.score()
-            || earlierPages.admits(score, new String(segment.id(doc), UTF_8)));
+  /** The first rank of a written segment that no earlier page has had with this score, or -1. */
+  int firstRankNotShown(Segment segment, float score) {
+    enter(segment);
+    if (earlierPages == null || score < earlierPages.score()) {
+      return 0;
+    }
+    IdLimit shown = score == earlierPages.score() ? tiesShown(segment, earlierPages) : null;
+    return shown == null ? -1 : shown.count();
+  }
+
+  /** The end of a written segment's ranks that are wanted with this score. */
+  int endOfWantedRanks(Segment segment, float score) {
+    enter(segment);
+    IdLimit winners = score == barScore ? tieWinners(segment) : null;
+    return score < barScore ? 0 : winners == null ? segment.size() : winners.count();
+  }
+
+  /** Takes wanted hits that are in order. No keys may be waiting. */
+  void settle(List<ScoredDoc> hits) {
+    int size = Math.min(limit, settled.size() + hits.size());
+    var merged = new ArrayList<ScoredDoc>(size);
+    for (int old = 0, added = 0; merged.size() < size; ) {
+      boolean oldFirst =
+          added == hits.size()
+              || (old < settled.size() && ScoredDoc.compare(settled.get(old), hits.get(added)) < 0);
+      merged.add(oldFirst ? settled.get(old++) : hits.get(added++));
+    }
+    settled = merged;
+    findBar();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A buffer compares by content, which is slow.
+  private void enter(Segment segment) {
+    if (segment != open) {
+      settleKeys();
+      open = segment;
+      tieWinners = null;
+      tiesShown = null;
+    }
+  }
+
+  private void removeShown(Segment segment, DocBatch batch, ScoreFloor pages) {
+    IdLimit ties = tiesShown(segment, pages);
+    int kept = 0;
+    for (int i = 0; i < batch.size; i++) {
+      double score = batch.scores[i];
+      if (score < pages.score()
+          || (score == pages.score() && ties != null && !ties.admits(batch.docs[i]))) {
+        batch.docs[kept] = batch.docs[i];
+        batch.scores[kept++] = score;
+      }
+    }
+    batch.size = kept;
+  }
+
+  /** The ranks are read in a loop of their own, so that their cache misses overlap. */
+  private void addKeys(IdOrder order, DocBatch batch) {
+    int[] ranks = batch.indexes;
+    for (int i = 0; i < batch.size; i++) {
+      ranks[i] = order.rank(batch.docs[i]);
+    }
+    for (int i = 0; i < batch.size; i++) {
+      float score = (float) batch.scores[i];
+      long key =
+          ((long) NumericUtils.floatToSortableInt(score) << 32) | (Integer.MAX_VALUE - ranks[i]);
+      if (keys.size() + settled.size() < limit) {
+        keys.push(key);
+      } else if (barIsKey && key > keys.top()) {
+        keys.updateTop(key);
+      } else if (!barIsKey && score >= barScore && beats(key, settled.getLast())) {
+        settled.removeLast();
+        keys.push(key);
+      } else {
+        continue;
+      }
+      findBar();
+    }
+  }
+
+  private void findBar() {
+    if (limit > 0 && keys.size() + settled.size() == limit) {
+      barIsKey = settled.isEmpty() || (keys.size() > 0 && !beats(keys.top(), settled.getLast()));
+      barScore = barIsKey ? scoreOf(keys.top()) : settled.getLast().score();
+      tieWinners = null;
+    }
+  }
+
+  private boolean beats(long key, ScoredDoc hit) {
+    float score = scoreOf(key);
+    return score != hit.score()
+        ? score > hit.score()
+        : requireNonNull(open).compareId(docOf(key), hit.id()) < 0;
+  }
+
+  private void settleKeys() {
+    if (keys.size() > 0) {
+      long[] sorted = new long[keys.size()];
+      Arrays.setAll(sorted, i -> keys.get(i + 1));
+      Arrays.sort(sorted);
+      keys.clear();
+      var hits = new ArrayList<ScoredDoc>(sorted.length);
+      for (int i = sorted.length - 1; i >= 0; i--) {
+        hits.add(new ScoredDoc(requireNonNull(open), docOf(sorted[i]), scoreOf(sorted[i])));
+      }
+      settle(hits);
+    }
   }
 
   private boolean winsTie(Segment segment, int doc) {
+    IdLimit winners = tieWinners(segment);
+    return winners == null || winners.admits(doc);
+  }
+
+  /** Null if all do. */
+  private @Nullable IdLimit tieWinners(Segment segment) {
     hasTied = true;
-    byte[] barId = worstFirst.size() == limit ? worstFirst.element().id() : floorId;
-    return barId == null || segment.compareId(doc, barId) <= 0;
+    if (tieWinners == null && limit > 0 && keys.size() + settled.size() == limit) {
+      tieWinners =
+          barIsKey
+              ? IdLimit.first(segment, rankOf(keys.top()))
+              : IdLimit.upTo(segment, settled.getLast().id());
+    } else if (tieWinners == null) {
+      tieWinners = limitOf(segment, floor);
+    }
+    return tieWinners;
+  }
+
+  /** Null if all were. */
+  private @Nullable IdLimit tiesShown(Segment segment, ScoreFloor pages) {
+    if (tiesShown == null) {
+      tiesShown = limitOf(segment, pages);
+    }
+    return tiesShown;
+  }
+
+  private static @Nullable IdLimit limitOf(Segment segment, ScoreFloor place) {
+    return place.lastId() == null ? null : IdLimit.upTo(segment, place.lastId().getBytes(UTF_8));
+  }
+
+  private int docOf(long key) {
+    return requireNonNull(requireNonNull(open).idOrder()).doc(rankOf(key));
+  }
+
+  private static int rankOf(long key) {
+    return Integer.MAX_VALUE - (int) key;
+  }
+
+  private static float scoreOf(long key) {
+    return NumericUtils.sortableIntToFloat((int) (key >> 32));
   }
 }

@@ -10,8 +10,8 @@ interface HitCollector {
   /** A document among the best, before its text has been fetched. */
   record Candidate(Segment segment, int doc, byte[] id, float score, List<Value> sortValues) {}
 
-  /** The windows that follow are this segment's. */
-  default void startSegment(Segment segment) {}
+  /** Begins a segment. True if it has already taken the hits, and so needs none of its windows. */
+  boolean startSegment(Segment segment, SegmentSearch search);
 
   /** Takes the hits of a window that holds exactly its matches, and leaves the window undefined. */
   void collectMatches(SegmentSearch search);

@@ -45,6 +45,10 @@ final class HitSearch implements SteppedTask {
   private int nextView;
   private boolean opening;
   private @Nullable SegmentSearch open;
+
+  /** Whether the open segment is only to be counted. */
+  private boolean hasItsHits;
+
   private long searchedDocs;
   private long total;
   private boolean countedAll = true;
@@ -74,7 +78,7 @@ final class HitSearch implements SteppedTask {
             search.query(),
             task.statistics(),
             () -> abandoned.getAsBoolean() || (opening && budget.isSpent()));
-    HitCollector byScore = ScoreCollector.of(search, task.floor());
+    HitCollector byScore = ScoreCollector.of(mapping, search, task.floor());
     collector = byScore == null ? new SortCollector(mapping, search) : byScore;
     facets =
         search.facets().isEmpty()
@@ -117,15 +121,20 @@ final class HitSearch implements SteppedTask {
       opening = false;
     }
     nextView++;
-    collector.startSegment(view.segment());
+    hasItsHits = collector.startSegment(view.segment(), open);
   }
 
   private boolean searchNextWindow(SegmentSearch segment) {
+    boolean counting = facets != null || (search.countUpTo() > 0 && total <= search.countUpTo());
+    if (hasItsHits && !counting) {
+      countedAll = false;
+      return false;
+    }
     if (!segment.nextWindow(windows.start())) {
       return false;
     }
     searchedDocs += (long) segment.window().words() * Long.SIZE;
-    if (facets == null && (search.countUpTo() == 0 || total > search.countUpTo())) {
+    if (!counting) {
       countedAll = false;
       collector.collectAmong(segment);
     } else {
@@ -143,7 +152,9 @@ final class HitSearch implements SteppedTask {
       if (facets != null) {
         facets.count(snapshot.views().get(nextView - 1).segment(), matches);
       }
-      collector.collectMatches(segment);
+      if (!hasItsHits) {
+        collector.collectMatches(segment);
+      }
     }
   }
 

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 import quillstone.engine.match.ScoredDoc;
 import quillstone.engine.match.SegmentSearch;
 import quillstone.engine.match.TopScores;
+import quillstone.engine.segment.Segment;
+import quillstone.model.schema.Mapping;
 import quillstone.model.search.ScoreFloor;
 import quillstone.model.search.Search;
 import quillstone.model.search.SortKey;
@@ -17,27 +19,35 @@ import quillstone.model.search.Value;
  * The best hits by score, and then by id.
  *
  * @param sorted whether the search names that order, so that hits carry its values
+ * @param allTie whether the query gives one score to all its matches
  */
-record ScoreCollector(TopScores top, boolean sorted) implements HitCollector {
+record ScoreCollector(TopScores top, boolean sorted, boolean allTie) implements HitCollector {
   private static final List<SortKey> SCORE_THEN_ID =
       List.of(new SortKey(SortKey.SCORE, true), new SortKey(SortKey.ID, false));
 
   /** Null if the search wants its hits in another order. */
-  static @Nullable ScoreCollector of(Search search, ScoreFloor floor) {
+  static @Nullable ScoreCollector of(Mapping mapping, Search search, ScoreFloor floor) {
+    boolean allTie = ConstantScores.holdFor(search.query(), mapping);
     if (search.sort().isEmpty() || search.limit() == 0) {
-      return new ScoreCollector(new TopScores(search.limit(), floor), false);
+      return new ScoreCollector(new TopScores(search.limit(), floor), false, allTie);
     }
     List<Value> after = search.after();
     ScoreFloor earlierPages =
         after != null
                 && after.getFirst() instanceof Value.Score(float score)
-                && score > 0
+                && score >= 0
                 && after.getLast() instanceof Value.Text(String id)
             ? new ScoreFloor(score, id)
             : null;
     return search.sort().equals(SCORE_THEN_ID) && (after == null || earlierPages != null)
-        ? new ScoreCollector(new TopScores(search.limit(), ScoreFloor.NONE, earlierPages), true)
+        ? new ScoreCollector(
+            new TopScores(search.limit(), ScoreFloor.NONE, earlierPages), true, allTie)
         : null;
+  }
+
+  @Override
+  public boolean startSegment(Segment segment, SegmentSearch search) {
+    return allTie && search.rankInIdOrder(top);
   }
 
   @Override
@@ -54,7 +64,7 @@ record ScoreCollector(TopScores top, boolean sorted) implements HitCollector {
   public List<Candidate> hits() {
     var hits = new ArrayList<Candidate>();
     for (ScoredDoc hit : top.hits()) {
-      byte[] id = hit.segment().id(hit.doc());
+      byte[] id = hit.id();
       List<Value> values =
           sorted
               ? List.of(new Value.Score(hit.score()), new Value.Text(new String(id, UTF_8)))

@@ -3,14 +3,14 @@ package quillstone.engine.search;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.match.SegmentSearch;
-import quillstone.engine.segment.DocWindow;
-import quillstone.engine.segment.FieldIndex;
+import quillstone.engine.segment.IdOrder;
 import quillstone.engine.segment.Segment;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.HitOrder;
@@ -18,8 +18,13 @@ import quillstone.model.search.Search;
 import quillstone.model.search.SortKey;
 import quillstone.model.search.Value;
 
-/** The best hits in {@link HitOrder} of a search that names a sort. Its limit is positive. */
+/**
+ * The best hits in {@link HitOrder} of a search that names a sort. Its limit is positive. It
+ * compares values only for the write buffer, and for the hits that a {@link SegmentSorter} leaves.
+ */
 final class SortCollector implements HitCollector {
+  private static final SortKey TIE_BREAK = new SortKey(SortKey.ID, false);
+
   private final Mapping mapping;
   private final List<SortKey> sort;
   private final SortKey firstKey;
@@ -31,6 +36,9 @@ final class SortCollector implements HitCollector {
   private final PriorityQueue<Candidate> worstFirst;
   private final SortColumn[] columns;
   private @Nullable Segment segment;
+
+  /** Null for the write buffer. */
+  private @Nullable SegmentSorter sorter;
 
   /** What a match must beat: null until there are enough. */
   private @Nullable Candidate last;
@@ -47,17 +55,16 @@ final class SortCollector implements HitCollector {
         Comparator.comparing(Candidate::sortValues, hitOrder::compareValues)
             .thenComparing(Candidate::id, Arrays::compareUnsigned);
     worstFirst = new PriorityQueue<>(order.reversed());
-    columns = new SortColumn[sort.size()];
+    columns = new SortColumn[sort.size() + 1];
   }
 
   @Override
-  public void startSegment(Segment next) {
+  public boolean startSegment(Segment next, SegmentSearch search) {
+    finishSegment();
     segment = next;
-    for (int i = 0; i < columns.length; i++) {
-      int number = mapping.numberOf(sort.get(i).field());
-      FieldIndex field = number < 0 ? null : next.field(number);
-      columns[i] = new SortColumn(field == null ? null : field.column(), sort.get(i).descending());
-    }
+    Arrays.setAll(
+        columns, i -> new SortColumn(mapping, i < sort.size() ? sort.get(i) : TIE_BREAK, next));
+    return false;
   }
 
   @Override
@@ -69,52 +76,68 @@ final class SortCollector implements HitCollector {
   @Override
   public void collectAmong(SegmentSearch search) {
     narrow(search);
-    search.retainMatches();
-    offerAll(search);
+    if (!search.window().isEmpty()) {
+      search.retainMatches();
+      offerAll(search);
+    }
   }
 
   @Override
   public List<Candidate> hits() {
+    finishSegment();
     return worstFirst.stream().sorted(order).toList();
   }
 
-  /** Removes in bulk what cannot reach the last hit's first value. */
+  private void finishSegment() {
+    if (sorter != null) {
+      sorter.forEach(this::offer);
+      sorter = null;
+    }
+  }
+
   private void narrow(SegmentSearch search) {
+    IdOrder ids = requireNonNull(segment).idOrder();
+    if (ids != null) {
+      if (sorter == null) {
+        sorter = new SegmentSorter(columns, ids, limit, after, last == null ? null : keysOf(last));
+      }
+      sorter.narrow(search);
+      return;
+    }
     Value bar = last == null ? null : last.sortValues().getFirst();
     if (bar instanceof Value.Numeric(long number)) {
-      columns[0].narrow(search.window(), number);
+      columns[0].retainUpTo(search.window(), number);
     } else if (bar instanceof Value.Score(float score) && firstKey.descending()) {
       search.narrowToScore(score);
     }
   }
 
+  private static List<Value> keysOf(Candidate hit) {
+    var keys = new ArrayList<>(hit.sortValues());
+    keys.add(new Value.Text(new String(hit.id(), UTF_8)));
+    return keys;
+  }
+
   private void offerAll(SegmentSearch search) {
-    Segment current = requireNonNull(segment);
-    DocWindow window = search.window();
-    SortColumn first = columns[0];
-    for (int doc = window.next(window.from()); doc >= 0; doc = window.next(doc + 1)) {
-      if (first.mayBeWanted(doc)) {
-        offer(current, doc, needsScores ? search.score(doc) : Float.NaN);
-      }
+    if (sorter != null) {
+      sorter.collect(search);
+    } else if (needsScores) {
+      search.scoreWindow(this::offer);
+    } else {
+      search.window().forEach(doc -> offer(doc, Float.NaN));
     }
   }
 
-  private void offer(Segment current, int doc, float score) {
-    Value first = value(0, current, doc, score);
-    if (last != null && compareFirst(first, last.sortValues()) > 0) {
-      columns[0].dropLater();
+  private void offer(int doc, float score) {
+    Value first = columns[0].value(doc, score);
+    if (last != null
+        && HitOrder.compareValue(first, last.sortValues().getFirst(), firstKey.descending()) > 0) {
       return;
     }
-    if (after != null && compareFirst(first, after) < 0) {
-      columns[0].dropEarlier();
-      return;
-    }
-    var all = new Value[columns.length];
-    all[0] = first;
-    for (int i = 1; i < all.length; i++) {
-      all[i] = value(i, current, doc, score);
-    }
+    var all = new Value[sort.size()];
+    Arrays.setAll(all, i -> i == 0 ? first : columns[i].value(doc, score));
     List<Value> values = Arrays.asList(all);
+    Segment current = requireNonNull(segment);
     if ((after == null || hitOrder.compareValues(values, after) > 0)
         && beatsLast(current, doc, values)) {
       worstFirst.add(new Candidate(current, doc, current.id(doc), score, values));
@@ -125,23 +148,11 @@ final class SortCollector implements HitCollector {
     }
   }
 
-  private int compareFirst(Value first, List<Value> others) {
-    return HitOrder.compareValue(first, others.getFirst(), firstKey.descending());
-  }
-
   private boolean beatsLast(Segment current, int doc, List<Value> values) {
     if (last == null) {
       return true;
     }
     int comparison = hitOrder.compareValues(values, last.sortValues());
     return (comparison != 0 ? comparison : current.compareId(doc, last.id())) < 0;
-  }
-
-  private Value value(int key, Segment current, int doc, float score) {
-    return switch (sort.get(key).field()) {
-      case SortKey.SCORE -> new Value.Score(score);
-      case SortKey.ID -> new Value.Text(new String(current.id(doc), UTF_8));
-      default -> columns[key].value(doc);
-    };
   }
 }

@@ -1,96 +1,156 @@
 package quillstone.engine.search;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.segment.Bisection;
 import quillstone.engine.segment.Column;
 import quillstone.engine.segment.DocWindow;
+import quillstone.engine.segment.FieldIndex;
 import quillstone.engine.segment.NumberRange;
+import quillstone.engine.segment.Segment;
+import quillstone.model.schema.Mapping;
 import quillstone.model.search.HitOrder;
+import quillstone.model.search.SortKey;
 import quillstone.model.search.Value;
 
 /**
- * One segment's values of a field that hits are sorted by. As a sort's first key it also learns
- * which ordinals can give no hit, so that most matches are passed over without reading a value.
+ * One key of a sort in one segment. In a written segment each value has a <em>place</em>, a number
+ * that sorts as it does, the lowest first. Documents have even places, and a value that the segment
+ * lacks has an odd one between them.
  */
 final class SortColumn {
-  private static final Value MISSING = new Value.Missing();
-
-  /** The place of a document with no value. */
-  private static final int LAST = Integer.MAX_VALUE;
-
-  private final @Nullable Column column;
-  private final boolean descending;
-
-  /** A place is an ordinal, or its complement in a descending sort. Lower ones come first. */
-  private int firstWanted = Integer.MIN_VALUE;
-
-  private int lastWanted = LAST;
-  private int decodedPlace = LAST;
-  private Value decoded = MISSING;
-
-  /** The column is null if the segment is older than the field. */
-  SortColumn(@Nullable Column column, boolean descending) {
-    this.column = column;
-    this.descending = descending;
+  enum Kind {
+    SCORE,
+    ID,
+    NUMBER,
+    KEYWORD
   }
 
-  Value value(int doc) {
-    if (column == null) {
-      return MISSING;
+  /** The place of a document with no value. */
+  static final long LAST = 1L << 40;
+
+  private static final Value MISSING = new Value.Missing();
+
+  final Kind kind;
+  final boolean descending;
+  private final Segment segment;
+
+  /** Null for a score, an id, and a field that the segment is older than. */
+  private final @Nullable Column column;
+
+  SortColumn(Mapping mapping, SortKey key, Segment segment) {
+    this.segment = segment;
+    descending = key.descending();
+    int number = mapping.numberOf(key.field());
+    FieldIndex field = number < 0 ? null : segment.field(number);
+    column = field == null ? null : field.column();
+    boolean numeric = number >= 0 && !mapping.fields().get(number).type().isTextual();
+    kind =
+        switch (key.field()) {
+          case SortKey.SCORE -> Kind.SCORE;
+          case SortKey.ID -> Kind.ID;
+          default -> numeric ? Kind.NUMBER : Kind.KEYWORD;
+        };
+  }
+
+  /** Of several values, the one that comes first. */
+  Value value(int doc, float score) {
+    if (kind == Kind.SCORE) {
+      return new Value.Score(score);
     }
-    if (!column.isOrdered()) {
-      Value best = MISSING;
-      for (int i = column.start(doc); i < column.start(doc + 1); i++) {
+    if (kind == Kind.ID) {
+      return new Value.Text(new String(segment.id(doc), UTF_8));
+    }
+    Value best = MISSING;
+    if (column != null) {
+      for (int i = column.start(doc), end = column.start(doc + 1); i < end; i++) {
         Value value = column.value(column.ordinal(i));
         best = HitOrder.compareValue(value, best, descending) < 0 ? value : best;
       }
-      return best;
     }
-    int place = place(column, doc);
-    if (place != decodedPlace) {
-      decodedPlace = place;
-      decoded = place == LAST ? MISSING : column.value(descending ? ~place : place);
+    return best;
+  }
+
+  long place(int doc, float score) {
+    if (column != null) {
+      long place = LAST;
+      for (int i = column.start(doc), end = column.start(doc + 1); i < end; i++) {
+        place = Math.min(place, placeOfIndex(column.ordinal(i)));
+      }
+      return place;
     }
-    return decoded;
+    return switch (kind) {
+      case SCORE -> placeOfIndex(NumericUtils.floatToSortableInt(score));
+      case ID -> placeOfIndex(requireNonNull(segment.idOrder()).rank(doc));
+      case NUMBER, KEYWORD -> LAST;
+    };
   }
 
-  boolean mayBeWanted(int doc) {
-    if (column == null || !column.isOrdered()) {
-      return true;
+  long placeOf(Value value) {
+    if (value instanceof Value.Missing) {
+      return LAST;
     }
-    int place = place(column, doc);
-    return firstWanted <= place && place <= lastWanted;
+    if (value instanceof Value.Score(float score)) {
+      return placeOfIndex(NumericUtils.floatToSortableInt(score));
+    }
+    int index = Bisection.first(0, count(), i -> HitOrder.compareValue(at(i), value, false) >= 0);
+    boolean present = index < count() && at(index).equals(value);
+    return placeOfIndex(index) - (present ? 0 : sign());
   }
 
-  /** The last {@link #value} read is not wanted, and nor is any that sorts after it. */
-  void dropLater() {
-    lastWanted = decodedPlace - 1;
+  float scoreAt(long place) {
+    return NumericUtils.sortableIntToFloat((int) (sign() * place / 2));
   }
 
-  /** The last {@link #value} read is not wanted, and nor is any that sorts before it. */
-  void dropEarlier() {
-    firstWanted = decodedPlace + 1;
+  /** The lowest ordinal or rank whose place is from one to another, both included. */
+  int fromIndex(long first, long last) {
+    return Math.clamp(Math.ceilDiv(descending ? -last : first, 2), 0, Integer.MAX_VALUE);
   }
 
-  /** Removes from the window most documents that sort after this date or number. */
-  void narrow(DocWindow window, long last) {
-    NumberRange range =
-        column == null
-            ? null
-            : column.range(descending ? last : Long.MIN_VALUE, descending ? Long.MAX_VALUE : last);
-    if (range == null || range.estimate() == 0) {
+  /** The end of the ordinals or ranks whose place is from one to another, both included. */
+  int toIndex(long first, long last) {
+    return Math.clamp(Math.floorDiv(descending ? -first : last, 2) + 1, 0, count());
+  }
+
+  /** The documents with any number whose place is from one to another. Null if there are none. */
+  @Nullable NumberRange between(long first, long last) {
+    int from = fromIndex(first, last);
+    int to = toIndex(first, last);
+    return column == null || from >= to
+        ? null
+        : column.range(column.number(from), column.number(to - 1));
+  }
+
+  /** Keeps the documents with a number that does not sort after this one. */
+  void retainUpTo(DocWindow window, long last) {
+    if (column == null) {
       window.clear();
-    } else if (column != null && column.isOrdered()) {
-      range.narrow(window);
     } else {
-      range.retain(window);
+      column
+          .range(descending ? last : Long.MIN_VALUE, descending ? Long.MAX_VALUE : last)
+          .retain(window);
     }
   }
 
-  private int place(Column ordered, int doc) {
-    int place = LAST;
-    for (int i = ordered.start(doc), end = ordered.start(doc + 1); i < end; i++) {
-      place = Math.min(place, descending ? ~ordered.ordinal(i) : ordered.ordinal(i));
-    }
-    return place;
+  /** How many different values have places. */
+  private int count() {
+    return column != null ? column.valueCount() : kind == Kind.ID ? segment.size() : 0;
+  }
+
+  private Value at(int index) {
+    return column == null
+        ? value(requireNonNull(segment.idOrder()).doc(index), Float.NaN)
+        : column.value(index);
+  }
+
+  private long placeOfIndex(int index) {
+    return 2L * sign() * index;
+  }
+
+  private int sign() {
+    return descending ? -1 : 1;
   }
 }

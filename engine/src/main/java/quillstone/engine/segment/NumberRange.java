@@ -16,4 +16,11 @@ public interface NumberRange {
   default void retain(DocWindow window) {
     window.retainIf(this::contains);
   }
+
+  /** Adds to {@code found} those that are in {@code among}, and perhaps others of them. */
+  default void collect(DocWindow among, DocWindow found) {
+    DocWindow left = found.spareCopyOf(among);
+    retain(left);
+    found.addAll(left);
+  }
 }

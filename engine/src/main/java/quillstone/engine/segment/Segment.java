@@ -34,6 +34,6 @@ public interface Segment {
   /** Removes the documents of other shards from a window that lies in these shards' ranges. */
   void retainShards(DocWindow window, ShardSet shards);
 
-  /** The end of a run of documents that starts with this one, and in which ids ascend. */
-  int endOfAscendingIds(int doc);
+  /** Null for the write buffer, whose ids have to be compared. */
+  @Nullable IdOrder idOrder();
 }

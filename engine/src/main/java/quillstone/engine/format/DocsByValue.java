@@ -1,0 +1,82 @@
+package quillstone.engine.format;
+
+import java.io.IOException;
+import java.util.Arrays;
+import org.apache.lucene.store.DataOutput;
+import quillstone.engine.io.PackedArray;
+import quillstone.engine.io.Section;
+import quillstone.engine.io.SectionInput;
+import quillstone.engine.io.SectionOutput;
+import quillstone.engine.segment.Bisection;
+import quillstone.engine.segment.Column;
+import quillstone.engine.segment.DocWindow;
+
+/**
+ * A number column in order of value, within each block of 65,536 documents. An entry is an ordinal
+ * above a document's place in its block, so the documents of a short range are read as one run.
+ */
+final class DocsByValue {
+  private static final int BLOCK_BITS = 16;
+  private static final int BLOCK_DOCS = 1 << BLOCK_BITS;
+
+  private final PackedArray entries;
+  private final int documents;
+
+  DocsByValue(Section section, int documents, SectionInput directory) {
+    this.documents = documents;
+    entries = PackedArray.read(section, directory);
+  }
+
+  /** Takes where each document's ordinals start, and then their end. */
+  static void write(int[] starts, int[] ordinals, SectionOutput out, DataOutput directory)
+      throws IOException {
+    long[] entries = new long[ordinals.length];
+    for (int first = 0; first < starts.length - 1; first += BLOCK_DOCS) {
+      int end = Math.min(first + BLOCK_DOCS, starts.length - 1);
+      for (int doc = first; doc < end; doc++) {
+        for (int i = starts[doc]; i < starts[doc + 1]; i++) {
+          entries[i] = ((long) ordinals[i] << BLOCK_BITS) | (doc - first);
+        }
+      }
+      Arrays.sort(entries, starts[first], starts[end]);
+    }
+    PackedArray.write(entries.length, i -> entries[i], out, directory);
+  }
+
+  /**
+   * Adds the documents in the window's stretch that have an ordinal from one up to another. Returns
+   * false, having added only some, rather than read more than so many entries of a block.
+   */
+  boolean addTo(DocWindow found, int from, int to, Column column, int mostEntries) {
+    int end = from < to ? Math.min(found.to(), documents) : 0;
+    for (int first = found.from() & -BLOCK_DOCS; first < end; first += BLOCK_DOCS) {
+      int blockEnd = column.start(Math.min(documents, first + BLOCK_DOCS));
+      int start = Bisection.first(column.start(first), blockEnd, i -> ordinalAt(i) >= from);
+      if (blockEnd - start > mostEntries && ordinalAt(start + mostEntries) < to) {
+        return false;
+      }
+      addRun(found, first, start, blockEnd, (long) to << BLOCK_BITS);
+    }
+    return true;
+  }
+
+  private void addRun(DocWindow found, int firstDoc, int start, int end, long limit) {
+    long[] bits = found.bits();
+    int words = found.words();
+    int offset = firstDoc - found.from();
+    for (int i = start; i < end; i++) {
+      long entry = entries.get(i);
+      if (entry >= limit) {
+        break;
+      }
+      int bit = offset + (int) (entry & (BLOCK_DOCS - 1));
+      if (bit >>> 6 < words) {
+        bits[bit >>> 6] |= 1L << bit;
+      }
+    }
+  }
+
+  private int ordinalAt(int index) {
+    return (int) (entries.get(index) >>> BLOCK_BITS);
+  }
+}

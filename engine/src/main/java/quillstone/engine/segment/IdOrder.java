@@ -1,0 +1,39 @@
+package quillstone.engine.segment;
+
+/**
+ * A written segment's documents in order of id, across its shards. A document's <em>rank</em> is
+ * its place in that order, so a tie between two of them is broken without reading an id.
+ */
+public interface IdOrder {
+  int rank(int doc);
+
+  int doc(int rank);
+
+  /** How many documents have this id or a lower one. */
+  int countUpTo(byte[] id);
+
+  /**
+   * Keeps the documents whose rank is from one up to another. It goes through those ranks or
+   * through the window, whichever are fewer.
+   */
+  default void retain(DocWindow window, int fromRank, int toRank) {
+    if (toRank - fromRank >= window.count()) {
+      window.retainIf(
+          doc -> {
+            int rank = rank(doc);
+            return fromRank <= rank && rank < toRank;
+          });
+      return;
+    }
+    DocWindow ranked = window.emptySpare();
+    int from = window.from();
+    int length = window.to() - from;
+    for (int rank = fromRank; rank < toRank; rank++) {
+      int doc = doc(rank);
+      if (Integer.compareUnsigned(doc - from, length) < 0) {
+        ranked.add(doc);
+      }
+    }
+    window.retainAll(ranked);
+  }
+}
