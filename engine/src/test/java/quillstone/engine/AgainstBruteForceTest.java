@@ -24,6 +24,8 @@ import quillstone.model.search.HitOrder;
 import quillstone.model.search.Search;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
+import quillstone.model.search.Vocabulary;
+import quillstone.model.search.WordList;
 import quillstone.model.store.ShardExport;
 import quillstone.model.store.ShardImport;
 import quillstone.testkit.search.BruteForce;
@@ -69,6 +71,8 @@ class AgainstBruteForceTest {
           default -> {}
         }
         checkStore(index, corpus.documents(), 1 + random.nextInt(200));
+        checkWords(
+            index, corpus.documents(), index.all.filter(s -> s == 0 || s % 2 == seed % 3), round);
         for (int i = 0; i < 15; i++) {
           ShardSet some = index.all.filter(shard -> shard == 0 || random.nextInt(4) > 0);
           Search search = queries.search(random.nextBoolean() ? queries.plain() : queries.any());
@@ -134,6 +138,19 @@ class AgainstBruteForceTest {
               ? new Task.Rank(search, statistics, hit.score())
               : new Task.Rank(RandomQueries.after(search, hit), statistics, 0);
       check(index, next, shards, documents);
+    }
+  }
+
+  /** The twenty rounds go through all the slices. */
+  private void checkWords(TestIndex index, Collection<Change> truth, ShardSet shards, int round) {
+    List<Change> documents = in(shards, truth);
+    for (int slice = round; slice < Vocabulary.SLICES; slice += 20) {
+      var listed = (Finding.Listed) check(index, new Task.ListWords(slice), shards, documents);
+      WordList words = listed.vocabulary().words();
+      WordList some = words.select(IntStream.range(0, Math.min(40, words.size())).toArray());
+      if (some.size() > 0) {
+        check(index, new Task.CountWords(some), shards, documents);
+      }
     }
   }
 

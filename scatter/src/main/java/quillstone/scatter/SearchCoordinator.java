@@ -10,6 +10,7 @@ import quillstone.model.runtime.Network;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Search;
 import quillstone.model.search.Searches;
+import quillstone.scatter.census.CommonWords;
 import quillstone.scatter.dispatch.Dispatcher;
 import quillstone.scatter.inquiry.QueryBatcher;
 import quillstone.scatter.message.Level;
@@ -33,8 +34,9 @@ public final class SearchCoordinator implements Searches {
       ScatterSettings settings,
       MeterRegistry meters) {
     var dispatcher = Dispatcher.start(Level.COORDINATOR, loop, network, maps, settings, meters);
+    var commonWords = new CommonWords(loop, network, maps, dispatcher, evidence, meters);
     return new SearchCoordinator(
-        loop, new QueryBatcher(loop, dispatcher, evidence, settings, meters));
+        loop, new QueryBatcher(loop, dispatcher, evidence, commonWords, settings, meters));
   }
 
   @Override

@@ -1,7 +1,6 @@
 package quillstone.engine.search;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
@@ -10,6 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.engine.store.Snapshot;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.Mapping;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Task;
 import quillstone.model.store.ShardSearcher.Job;
@@ -93,15 +93,12 @@ final class JobExecution implements ScheduledWork {
 
   @Override
   public List<ScheduledWork> split(int most) {
-    int[] all = shards.stream().toArray();
-    int count = Math.min(most, all.length);
-    if (count < 2 || task == null || !task.isWorthSplitting()) {
+    if (Math.min(most, shards.size()) < 2 || task == null || !task.isWorthSplitting()) {
       return List.of();
     }
-    var parts = new ArrayList<ScheduledWork>(count);
-    for (int i = 0; i < count; i++) {
-      int[] some = Arrays.copyOfRange(all, i * all.length / count, (i + 1) * all.length / count);
-      var part = new JobExecution(context, job, ShardSet.of(some), snapshot.pinAgain());
+    var parts = new ArrayList<ScheduledWork>(most);
+    for (ShardSet some : shards.cut(most)) {
+      var part = new JobExecution(context, job, some, snapshot.pinAgain());
       part.isPart = true;
       parts.add(part);
     }
@@ -126,12 +123,14 @@ final class JobExecution implements ScheduledWork {
 
   private SteppedTask task() {
     if (task == null) {
+      Mapping mapping = context.archive().mapping();
       task =
           switch (job.task()) {
             case Task.Rank rank ->
                 new HitSearch(context, rank, snapshot, shards, memory, budget, job::abandoned);
-            case Task.Measure measure ->
-                new TermSurvey(context.archive(), measure.terms(), snapshot, shards);
+            case Task.Measure measure -> new TermSurvey(mapping, measure.terms(), snapshot, shards);
+            case Task.ListWords list -> new WordLister(mapping, list.slice(), snapshot, shards);
+            case Task.CountWords count -> new WordCounter(mapping, count.words(), snapshot, shards);
           };
     }
     return task;

@@ -23,6 +23,7 @@ record SearchKind(int features, int terms, int shards, int patience) {
   private static final int READS_BODIES = 8;
   private static final int SLOP = 16;
   private static final int EXPANDS = 32;
+  private static final int TALLIES = 64;
 
   /** Up to 63 terms. */
   private static final int PLAIN_TERMS = 6;
@@ -32,6 +33,8 @@ record SearchKind(int features, int terms, int shards, int patience) {
     switch (task) {
       case Task.Measure(List<Query.Term> terms) -> census.add(terms.size(), MEASURES);
       case Task.Rank rank -> census.count(rank.search());
+      case Task.ListWords _ -> census.add(0, TALLIES | EXPANDS);
+      case Task.CountWords _ -> census.add(0, TALLIES);
     }
     return new SearchKind(
         census.features,

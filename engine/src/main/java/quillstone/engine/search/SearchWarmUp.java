@@ -65,7 +65,8 @@ public final class SearchWarmUp {
           default -> snapshot.held();
         };
     Search search = workload.search();
-    var survey = new TermSurvey(ARCHIVE, List.copyOf(ScoredTerms.of(search)), snapshot, shards);
+    var survey =
+        new TermSurvey(ARCHIVE.mapping(), List.copyOf(ScoredTerms.of(search)), snapshot, shards);
     float floor = random.nextInt(3) == 0 ? random.nextFloat(8) : 0;
     var task = new Task.Rank(search, ((Finding.Measured) finish(survey)).statistics(), floor);
     var budget = new CpuBudget();

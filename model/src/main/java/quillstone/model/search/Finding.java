@@ -2,7 +2,9 @@ package quillstone.model.search;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import quillstone.model.wire.Tag;
 
 /** What a task found in some set of shards. */
@@ -88,6 +90,23 @@ public sealed interface Finding {
   @Tag(2)
   record Measured(Statistics statistics) implements Finding {}
 
+  @Tag(4)
+  record Listed(Vocabulary vocabulary) implements Finding {
+    @Override
+    public long heapBytes() {
+      return vocabulary.words().heapBytes() + (long) Long.BYTES * vocabulary.holders().length;
+    }
+  }
+
+  @Tag(5)
+  record Counted(Map<String, WordCounts> fields) implements Finding {
+    private Counted plus(Counted other) {
+      var all = new LinkedHashMap<>(fields);
+      other.fields.forEach((name, counts) -> all.merge(name, counts, WordCounts::plus));
+      return new Counted(all);
+    }
+  }
+
   /**
    * The task is past a limit of work, such as too many facet buckets. No replica would do better.
    */
@@ -131,6 +150,8 @@ public sealed interface Finding {
               true,
               rank.search().facets().stream().map(_ -> FacetCounts.EMPTY).toList());
       case Task.Measure _ -> new Measured(Statistics.NONE);
+      case Task.ListWords _ -> new Listed(Vocabulary.EMPTY);
+      case Task.CountWords _ -> new Counted(Map.of());
     };
   }
 
@@ -143,6 +164,8 @@ public sealed interface Finding {
       case Task.Rank rank -> ((Ranked) a).plus((Ranked) b, rank.search());
       case Task.Measure _ ->
           new Measured(((Measured) a).statistics.plus(((Measured) b).statistics));
+      case Task.ListWords _ -> new Listed(((Listed) a).vocabulary.plus(((Listed) b).vocabulary));
+      case Task.CountWords _ -> ((Counted) a).plus((Counted) b);
     };
   }
 }

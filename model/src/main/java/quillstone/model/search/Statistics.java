@@ -14,6 +14,13 @@ public record Statistics(Map<String, Field> fields, Map<Query.Term, Long> docume
 
   /** How many documents have a term in the field, and how many terms they have there in all. */
   public record Field(long documents, long terms) {
+    /** The share by which it differs from earlier totals. */
+    public double driftSince(Field then) {
+      return Math.max(
+          Math.abs(documents - then.documents) / (documents + 1.0),
+          Math.abs(terms - then.terms) / (terms + 1.0));
+    }
+
     Field plus(Field other) {
       return new Field(documents + other.documents, terms + other.terms);
     }

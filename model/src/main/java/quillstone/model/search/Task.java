@@ -21,4 +21,12 @@ public sealed interface Task {
   /** Counts these terms and their fields, and answers with {@link Finding.Measured}. */
   @Tag(2)
   record Measure(List<Query.Term> terms) implements Task {}
+
+  /** Lists the words of one {@link Vocabulary} slice, and answers with {@link Finding.Listed}. */
+  @Tag(3)
+  record ListWords(int slice) implements Task {}
+
+  /** Counts these words in each text field, and answers with {@link Finding.Counted}. */
+  @Tag(4)
+  record CountWords(WordList words) implements Task {}
 }

@@ -67,6 +67,7 @@ final class StandInShards implements Prover, ShardSearcher {
     return switch (task) {
       case Task.Measure(List<Query.Term> terms) -> measure(terms, shards.size());
       case Task.Rank rank -> rank(rank, shards);
+      case Task.ListWords _, Task.CountWords _ -> Finding.empty(task);
     };
   }
 

@@ -12,6 +12,7 @@ import quillstone.model.runtime.Loop;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Search;
 import quillstone.scatter.ScatterSettings;
+import quillstone.scatter.census.CommonWords;
 import quillstone.scatter.dispatch.Dispatcher;
 
 /**
@@ -37,6 +38,7 @@ public final class QueryBatcher {
       Loop loop,
       Dispatcher dispatcher,
       EvidenceSource evidenceSource,
+      CommonWords commonWords,
       ScatterSettings settings,
       MeterRegistry meters) {
     this.loop = loop;
@@ -44,7 +46,7 @@ public final class QueryBatcher {
     this.evidenceSource = evidenceSource;
     this.admission = new Admission(loop.nanos());
     var memory = Allowance.shareOfHeap();
-    this.surveyor = new Surveyor(loop, memory, dispatcher, meters);
+    this.surveyor = new Surveyor(loop, memory, dispatcher, commonWords, meters);
     this.context =
         new QueryRun.Context(
             loop,

@@ -228,7 +228,8 @@ final class QueryRun {
             yield new Answer.Found(ranked, new Coverage(shardCount, best.shards()), statistics);
           }
           case Finding.Rejected(String reason) -> new Answer.Rejected(reason);
-          case Finding.Measured _ -> throw new IllegalStateException("a ranking was measured");
+          case Finding.Measured _, Finding.Listed _, Finding.Counted _ ->
+              throw new IllegalStateException("a ranking was not ranked");
         };
     context.outcomes.answered(search, result, this::laggards, ticket.arrivedNanos(), nowNanos);
     answer.complete(result);

@@ -9,11 +9,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.search.Query;
 import quillstone.model.search.Statistics;
+import quillstone.scatter.census.CommonWords;
 
 /**
- * Statistics that were measured over every shard.
+ * Statistics that were measured over every shard: by surveys, or for the table of common words.
  *
  * <p>Sixty seconds is too old for a collection that is small or is being loaded. So a number lives
  * for a time in proportion to the collection's size, and a term's is dropped as soon as its field
@@ -65,11 +68,22 @@ final class StatisticsCache {
     }
   }
 
+  private final Function<Query.Term, CommonWords.@Nullable Count> common;
   private final Map<String, Entry> fields = new HashMap<>();
+  private final Map<String, Statistics.Field> latestTotals = new LinkedHashMap<>();
 
   /** Its table never grows, which would stall the loops of all coordinators at about one moment. */
   private final LinkedHashMap<Query.Term, Entry> terms =
       new LinkedHashMap<>(2 * MAX_TERMS, 0.75f, true);
+
+  StatisticsCache(Function<Query.Term, CommonWords.@Nullable Count> common) {
+    this.common = common;
+  }
+
+  /** Each field's latest totals, however old. It is a view, which follows them. */
+  Map<String, Statistics.Field> totals() {
+    return latestTotals;
+  }
 
   /** Returns what is known of the terms, and adds those that will soon be too old to a set. */
   Statistics lookUp(Collection<Query.Term> wanted, Set<Query.Term> toRefresh, long nowNanos) {
@@ -77,19 +91,16 @@ final class StatisticsCache {
     var holders = new LinkedHashMap<Query.Term, Long>();
     for (Query.Term term : wanted) {
       Entry field = fields.get(term.field());
-      Entry entry = terms.get(term);
-      if (field == null || entry == null) {
+      double fieldWear = field == null ? 1 : field.wear(FIELD_AGE_PER_DOCUMENT_NANOS, nowNanos);
+      if (field == null || fieldWear >= 1) {
         continue;
       }
-      double fieldWear = field.wear(FIELD_AGE_PER_DOCUMENT_NANOS, nowNanos);
-      double termWear =
-          Math.max(
-              entry.wear(TERM_AGE_PER_DOCUMENT_NANOS, nowNanos),
-              drift(entry.totals, field.totals) / MAX_DRIFT);
-      if (fieldWear < 1 && termWear < 1) {
+      long count = fromTable(term, field.totals, nowNanos);
+      count = count < 0 ? fromSurveys(term, field.totals, toRefresh, nowNanos) : count;
+      if (count >= 0) {
         totals.put(term.field(), field.totals);
-        holders.put(term, entry.holders);
-        if (entry.startsRefresh(termWear) || field.startsRefresh(fieldWear)) {
+        holders.put(term, count);
+        if (field.startsRefresh(fieldWear)) {
           toRefresh.add(term);
         }
       }
@@ -97,11 +108,39 @@ final class StatisticsCache {
     return new Statistics(totals, holders);
   }
 
+  /** The term's holders, or -1. */
+  private long fromTable(Query.Term term, Statistics.Field totals, long nowNanos) {
+    CommonWords.Count count = common.apply(term);
+    return count != null
+            && nowNanos - count.countedNanos() < MAX_AGE_NANOS
+            && totals.driftSince(count.totals()) < MAX_DRIFT
+        ? count.holders()
+        : -1;
+  }
+
+  /** The term's holders, or -1. */
+  private long fromSurveys(
+      Query.Term term, Statistics.Field totals, Set<Query.Term> toRefresh, long nowNanos) {
+    Entry entry = terms.get(term);
+    if (entry == null) {
+      return -1;
+    }
+    double wear =
+        Math.max(
+            entry.wear(TERM_AGE_PER_DOCUMENT_NANOS, nowNanos),
+            totals.driftSince(entry.totals) / MAX_DRIFT);
+    if (wear < 1 && entry.startsRefresh(wear)) {
+      toRefresh.add(term);
+    }
+    return wear < 1 ? entry.holders : -1;
+  }
+
   /** Keeps a measurement of all shards, which began at the given time. */
   void store(List<Query.Term> measured, Statistics statistics, long measuredNanos) {
     statistics
         .fields()
         .forEach((name, totals) -> keepNewer(fields, name, totals, 0, measuredNanos));
+    fields.forEach((name, entry) -> latestTotals.put(name, entry.totals));
     for (Query.Term term : measured) {
       Statistics.Field totals = statistics.fields().get(term.field());
       if (totals != null && term.text().length() <= MAX_TERM_CHARS) {
@@ -120,11 +159,5 @@ final class StatisticsCache {
         key,
         new Entry(totals, holders, measuredNanos),
         (old, fresh) -> measuredNanos - old.measuredNanos >= 0 ? fresh : old);
-  }
-
-  private static double drift(Statistics.Field then, Statistics.Field now) {
-    return Math.max(
-        Math.abs(now.documents() - then.documents()) / (now.documents() + 1.0),
-        Math.abs(now.terms() - then.terms()) / (now.terms() + 1.0));
   }
 }

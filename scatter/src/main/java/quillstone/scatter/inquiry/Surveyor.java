@@ -16,6 +16,7 @@ import quillstone.model.search.Query;
 import quillstone.model.search.ScoredTerms;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
+import quillstone.scatter.census.CommonWords;
 import quillstone.scatter.dispatch.Dispatcher;
 
 /** Gives each query of a batch its statistics: from the cache, or from a survey that they share. */
@@ -47,11 +48,19 @@ final class Surveyor {
   private final Loop loop;
   private final Allowance memory;
   private final Dispatcher dispatcher;
-  private final StatisticsCache cache = new StatisticsCache();
+  private final CommonWords common;
+  private final StatisticsCache cache;
   private final Counter cached;
   private final Counter surveyed;
 
-  Surveyor(Loop loop, Allowance memory, Dispatcher dispatcher, MeterRegistry meters) {
+  Surveyor(
+      Loop loop,
+      Allowance memory,
+      Dispatcher dispatcher,
+      CommonWords common,
+      MeterRegistry meters) {
+    this.common = common;
+    cache = new StatisticsCache(common::find);
     this.memory = memory;
     this.loop = loop;
     this.dispatcher = dispatcher;
@@ -89,6 +98,7 @@ final class Surveyor {
         ready.add(waiter);
       }
     }
+    common.noteQueries(batch.size(), cache.totals());
     cached.increment(ready.size());
     surveyed.increment(batch.size() - ready.size());
     // Surveys go first, since their queries have another round to come.
@@ -141,7 +151,8 @@ final class Surveyor {
         waiter.query.rank(complete(waiter, measured, scale), covered, evidence);
       }
       case Finding.Rejected rejection -> waiter.query.reject(rejection);
-      case Finding.Ranked _ -> throw new IllegalStateException("a survey was ranked");
+      case Finding.Ranked _, Finding.Listed _, Finding.Counted _ ->
+          throw new IllegalStateException("a survey was not measured");
     }
   }
 

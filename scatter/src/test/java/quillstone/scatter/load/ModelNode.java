@@ -163,8 +163,11 @@ final class ModelNode implements ShardSearcher, Prover {
     var totals = new Statistics.Field(20_000L * count, 5_000_000L * count);
     job.answer(
         shards,
-        job.task() instanceof Task.Rank
-            ? new Finding.Ranked(List.of(), count + extraMatches, true, List.of())
-            : new Finding.Measured(new Statistics(Map.of("body", totals), Map.of())));
+        switch (job.task()) {
+          case Task.Rank _ -> new Finding.Ranked(List.of(), count + extraMatches, true, List.of());
+          case Task.Measure _ ->
+              new Finding.Measured(new Statistics(Map.of("body", totals), Map.of()));
+          case Task.ListWords _, Task.CountWords _ -> Finding.empty(job.task());
+        });
   }
 }

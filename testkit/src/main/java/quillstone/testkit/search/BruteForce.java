@@ -6,7 +6,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.apache.lucene.util.BytesRef;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.schema.Mapping;
@@ -22,6 +25,9 @@ import quillstone.model.search.SortKey;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
 import quillstone.model.search.Value;
+import quillstone.model.search.Vocabulary;
+import quillstone.model.search.WordCounts;
+import quillstone.model.search.WordList;
 
 /**
  * Answers tasks by reading every document. Each call takes the greatest change of every id, and
@@ -41,7 +47,43 @@ public final class BruteForce {
     return switch (task) {
       case Task.Rank rank -> rank(rank, documents);
       case Task.Measure measure -> new Finding.Measured(measure(measure.terms(), documents));
+      case Task.ListWords list -> new Finding.Listed(list(list.slice(), documents));
+      case Task.CountWords count -> new Finding.Counted(count(count.words(), documents));
     };
+  }
+
+  private Vocabulary list(int slice, Collection<Change> documents) {
+    var holders = new TreeMap<BytesRef, Long>();
+    for (ParsedDocument document : live(documents)) {
+      WordCounts.fieldsOf(mapping).stream()
+          .flatMap(field -> document.field(field).terms().stream().distinct())
+          .map(BytesRef::new)
+          .filter(word -> Vocabulary.sliceOf(word) == slice)
+          .filter(word -> word.length <= WordList.MAX_WORD_BYTES)
+          .forEach(word -> holders.merge(word, 1L, Long::sum));
+    }
+    var words = new WordList.Builder();
+    holders.keySet().forEach(words::add);
+    return new Vocabulary(words.build(), holders.values().stream().mapToLong(n -> n).toArray());
+  }
+
+  private Map<String, WordCounts> count(WordList words, Collection<Change> documents) {
+    var fields = new LinkedHashMap<String, WordCounts>();
+    for (String field : WordCounts.fieldsOf(mapping)) {
+      List<Query.Term> terms =
+          IntStream.range(0, words.size())
+              .mapToObj(i -> new Query.Term(field, words.get(i).utf8ToString()))
+              .toList();
+      Statistics measured = measure(terms, documents);
+      fields.put(
+          field,
+          new WordCounts(
+              measured.fields().getOrDefault(field, new Statistics.Field(0, 0)),
+              terms.stream()
+                  .mapToLong(term -> measured.documentFrequencies().getOrDefault(term, 0L))
+                  .toArray()));
+    }
+    return fields;
   }
 
   /** Ranks on the statistics of these very documents. */

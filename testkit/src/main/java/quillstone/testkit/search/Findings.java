@@ -3,12 +3,14 @@ package quillstone.testkit.search;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Hit;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
+import quillstone.model.wire.Codec;
 
 /** Compares a finding with brute force's, allowing only what the contract allows. */
 public final class Findings {
@@ -27,6 +29,8 @@ public final class Findings {
       }
       case Finding.Measured(Statistics want) when actual instanceof Finding.Measured(var got) ->
           same(task, "statistics", withoutZeros(want), withoutZeros(got));
+      case Finding.Listed _, Finding.Counted _ ->
+          same(task, "words", encoded(expected), encoded(actual));
       default -> same(task, "findings", expected, actual);
     }
   }
@@ -45,6 +49,11 @@ public final class Findings {
                         hit.sortValues(),
                         new String(hit.source(), UTF_8)))
         .toList();
+  }
+
+  /** Arrays in records compare by identity. */
+  private static String encoded(Finding finding) {
+    return HexFormat.of().formatHex(Codec.of(Finding.class).encode(finding));
   }
 
   private static Statistics withoutZeros(Statistics statistics) {

@@ -14,7 +14,7 @@ import quillstone.model.wire.WireReader;
  */
 record Hello(Introduction from, NodeId to, Lane lane) {
   /** The version of everything that nodes send each other. It comes first, in every version. */
-  static final int WIRE_VERSION = 3;
+  static final int WIRE_VERSION = 4;
 
   private static final Codec<Hello> CODEC = Codec.of(Hello.class);
 
