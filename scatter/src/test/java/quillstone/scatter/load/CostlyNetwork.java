@@ -67,10 +67,8 @@ final class CostlyNetwork implements Network {
     if (message instanceof ShardReply reply) {
       return reply.results().size();
     }
-    int errands = 0;
-    for (ShardRequest.Batch batch : ((ShardRequest) message).batches()) {
-      errands += batch.items().size();
-    }
-    return errands;
+    return message instanceof ShardRequest request
+        ? request.batches().stream().mapToInt(batch -> batch.items().size()).sum()
+        : 1;
   }
 }
