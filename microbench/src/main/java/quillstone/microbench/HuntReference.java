@@ -12,7 +12,6 @@ import org.apache.lucene.document.Document;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.KeywordField;
 import org.apache.lucene.document.LongField;
-import org.apache.lucene.document.TextField;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.IndexWriter;
@@ -224,24 +223,8 @@ final class HuntReference implements Closeable {
   }
 
   private static Document document(String id, byte[] source) {
-    var document = new Document();
+    Document document = LuceneDocuments.of(PARSER, source);
     document.add(new KeywordField(SortKey.ID, id, Field.Store.NO));
-    PARSER.parse(
-        source,
-        new SourceParser.Sink() {
-          @Override
-          public void text(Mapping.Field field, String value) {
-            document.add(
-                field.type() == Mapping.Type.TEXT
-                    ? new TextField(field.name(), value, Field.Store.NO)
-                    : new KeywordField(field.name(), value, Field.Store.NO));
-          }
-
-          @Override
-          public void number(Mapping.Field field, long value) {
-            document.add(new LongField(field.name(), value, Field.Store.NO));
-          }
-        });
     return document;
   }
 }

@@ -3,11 +3,6 @@ package quillstone.microbench;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.stream.IntStream;
-import org.apache.lucene.document.Document;
-import org.apache.lucene.document.Field;
-import org.apache.lucene.document.LongField;
-import org.apache.lucene.document.StringField;
-import org.apache.lucene.document.TextField;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
@@ -51,30 +46,9 @@ final class LuceneIndexer {
 
   private static void add(IndexWriter writer, byte[] source) {
     try {
-      writer.addDocument(document(source));
+      writer.addDocument(LuceneDocuments.of(PARSER, source));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  private static Document document(byte[] source) {
-    var document = new Document();
-    PARSER.parse(
-        source,
-        new SourceParser.Sink() {
-          @Override
-          public void text(Mapping.Field field, String value) {
-            document.add(
-                field.type() == Mapping.Type.TEXT
-                    ? new TextField(field.name(), value, Field.Store.NO)
-                    : new StringField(field.name(), value, Field.Store.NO));
-          }
-
-          @Override
-          public void number(Mapping.Field field, long value) {
-            document.add(new LongField(field.name(), value, Field.Store.NO));
-          }
-        });
-    return document;
   }
 }

@@ -20,24 +20,21 @@ import quillstone.bench.workload.QueryMix;
 import quillstone.bench.workload.Share;
 import quillstone.bench.workload.StandardCorpus;
 import quillstone.bench.workload.TextCorpus;
-import quillstone.bench.workload.TextQuery;
 import quillstone.engine.IndexSettings;
 import quillstone.engine.NodeIndex;
+import quillstone.engine.search.ResultPages;
 import quillstone.engine.store.StoreSettings;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
 import quillstone.model.runtime.DiskGate;
-import quillstone.model.search.Facet;
-import quillstone.model.search.Fetch;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Hit;
 import quillstone.model.search.LuceneRewrite;
 import quillstone.model.search.Query;
 import quillstone.model.search.ScoredTerms;
 import quillstone.model.search.Search;
-import quillstone.model.search.SortKey;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
 import quillstone.model.store.ShardSearcher;
@@ -51,16 +48,6 @@ import quillstone.model.store.ShardSearcher;
 public final class SearcherBenchmark implements Callable<Integer> {
   private static final int FEW_SHARDS = 5;
   private static final int BATCH = 1000;
-  private static final Fetch TITLES = Fetch.only("title");
-  private static final Fetch SNIPPETS =
-      new Fetch(
-          true,
-          List.of("title"),
-          List.of(),
-          List.of(new Fetch.Highlight("body", 150, 2, "<em>", "</em>", false)));
-  private static final List<Facet> FACETS =
-      List.of(new Facet.ByValue("source"), new Facet.ByCalendar("published", Facet.Unit.YEAR));
-  private static final List<SortKey> NEWEST_FIRST = List.of(new SortKey("published", true));
 
   @Option(names = "--dir", required = true, description = "Keeps the index between runs.")
   private Path folder = Path.of("");
@@ -151,32 +138,28 @@ public final class SearcherBenchmark implements Callable<Integer> {
   private void timeAll(ShardSearcher searcher, Query query) {
     ShardSet all = ShardSet.range(0, shards);
     ShardSet few = ShardSet.of(random.ints(FEW_SHARDS, 0, shards).toArray());
-    Search titles = Search.top(query, TextQuery.TOP, TITLES);
+    Search titles = Search.top(query, ResultPages.HITS, ResultPages.TITLES);
     var survey = new Task.Measure(List.copyOf(ScoredTerms.of(titles)));
     Statistics statistics = ((Finding.Measured) time("survey", searcher, survey, all)).statistics();
     var top = new Task.Rank(titles, statistics, 0);
     List<Hit> hits = ((Finding.Ranked) time("titles", searcher, top, all)).hits();
-    var page = new Task.Rank(page(query, List.of()), statistics, 0);
+    var page = new Task.Rank(ResultPages.firstRound(query, List.of()), statistics, 0);
     time("page", searcher, page, all);
     time(
         "page, newest first",
         searcher,
-        new Task.Rank(page(query, NEWEST_FIRST), statistics, 0),
+        new Task.Rank(ResultPages.firstRound(query, ResultPages.NEWEST_FIRST), statistics, 0),
         all);
     time("survey of a few shards", searcher, survey, few);
     time("titles of a few shards", searcher, top, few);
     time("page of a few shards", searcher, page, few);
-    if (hits.size() == TextQuery.TOP) {
+    if (hits.size() == ResultPages.HITS) {
       List<Query> ids = List.of(new Query.Ids(hits.stream().map(Hit::id).toList()));
       var again = new Query.Bool(List.of(query), List.of(), ids, List.of(), 0);
-      var snippets = new Task.Rank(Search.top(again, hits.size(), SNIPPETS), statistics, 0);
+      var snippets =
+          new Task.Rank(Search.top(again, hits.size(), ResultPages.SNIPPETS), statistics, 0);
       time("snippets of 20 hits", searcher, snippets, ShardSet.of(hits, Hit::shard));
     }
-  }
-
-  /** The first round of a page. The text of its hits comes in a second. */
-  private static Search page(Query query, List<SortKey> sort) {
-    return new Search(query, TextQuery.TOP, sort, null, Long.MAX_VALUE, FACETS, Fetch.NOTHING);
   }
 
   private Finding time(String name, ShardSearcher searcher, Task task, ShardSet searched) {

@@ -7,8 +7,6 @@ import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import quillstone.model.search.Facet;
-import quillstone.model.search.Fetch;
 import quillstone.model.search.Query;
 import quillstone.model.search.Search;
 import quillstone.model.search.SortKey;
@@ -16,19 +14,10 @@ import quillstone.model.search.SortKey;
 /** Random documents of the default mapping, and searches of every kind in about their usual mix. */
 record WarmUpWorkload(SplittableRandom random) {
   private static final int VOCABULARY = 20_000;
-  private static final Fetch TITLES = Fetch.only("title");
-  private static final Fetch SNIPPETS =
-      new Fetch(
-          true,
-          List.of("title"),
-          List.of(),
-          List.of(new Fetch.Highlight("body", 100, 2, "<em>", "</em>", false)));
-  private static final List<Facet> FACETS =
-      List.of(new Facet.ByValue("kind"), new Facet.ByCalendar("published", Facet.Unit.YEAR));
 
   byte[] source() {
     return """
-    {"title":"%s","body":"%s. %s.","kind":"%s","published":"%d-01-01"}\
+    {"title":"%s","body":"%s. %s.","source":"%s","published":"%d-01-01"}\
     """
         .formatted(text(8), text(50), text(50), word(), random.nextInt(1970, 2020))
         .getBytes(UTF_8);
@@ -37,14 +26,15 @@ record WarmUpWorkload(SplittableRandom random) {
   Search search() {
     List<SortKey> sort =
         switch (random.nextInt(16)) {
-          case 0 -> List.of(new SortKey("published", true));
+          case 0 -> ResultPages.NEWEST_FIRST;
           case 1 -> List.of(new SortKey(SortKey.SCORE, true), new SortKey(SortKey.ID, false));
           default -> List.of();
         };
     return switch (random.nextInt(16)) {
-      case 0, 1 -> new Search(query(), 20, sort, null, Long.MAX_VALUE, FACETS, Fetch.NOTHING);
-      case 2 -> new Search(query(), 5, sort, null, 100, List.of(), SNIPPETS);
-      default -> new Search(query(), 20, sort, null, 0, List.of(), TITLES);
+      case 0, 1 -> ResultPages.firstRound(query(), sort);
+      case 2 -> new Search(query(), 5, sort, null, 100, List.of(), ResultPages.SNIPPETS);
+      default ->
+          new Search(query(), ResultPages.HITS, sort, null, 0, List.of(), ResultPages.TITLES);
     };
   }
 
@@ -52,7 +42,7 @@ record WarmUpWorkload(SplittableRandom random) {
     long from = random.nextLong(1L << 40);
     List<Query> filters =
         switch (random.nextInt(8)) {
-          case 0 -> List.of(new Query.Term("kind", word()));
+          case 0 -> List.of(new Query.Term("source", word()));
           case 1, 2 ->
               List.of(new Query.Range("published", from, from + (1L << random.nextInt(34, 41))));
           case 3 -> List.of(new Query.Ids(some(24, () -> "d" + word())));
