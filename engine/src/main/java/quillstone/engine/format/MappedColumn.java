@@ -1,5 +1,9 @@
 package quillstone.engine.format;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.function.IntFunction;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.io.PackedArray;
 import quillstone.engine.io.Section;
@@ -64,7 +68,12 @@ final class MappedColumn implements Column {
   public Value value(int ordinal) {
     return keywords == null
         ? new Value.Numeric(number(ordinal))
-        : new Value.Text(keywords.text(ordinal));
+        : new Value.Text(keywords.reader().apply(ordinal).utf8ToString());
+  }
+
+  @Override
+  public IntFunction<BytesRef> keywordReader() {
+    return requireNonNull(keywords).reader();
   }
 
   @Override

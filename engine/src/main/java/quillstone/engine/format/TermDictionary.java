@@ -1,5 +1,8 @@
 package quillstone.engine.format;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.function.IntFunction;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
@@ -7,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.engine.io.PackedArray;
 import quillstone.engine.io.Section;
 import quillstone.engine.io.SectionInput;
+import quillstone.engine.segment.Bisection;
 import quillstone.engine.segment.Postings;
 import quillstone.engine.segment.TermCursor;
 
@@ -69,26 +73,15 @@ final class TermDictionary {
     }
   }
 
-  String text(int ordinal) {
-    var cursor = new Cursor(ordinal / GROUP_TERMS, new BytesRef(), null);
-    for (int i = 0; i <= ordinal % GROUP_TERMS; i++) {
-      cursor.next();
-    }
-    return cursor.term().utf8ToString();
+  /** Reads terms by ordinal, most quickly in ascending order. Each is good until the next. */
+  IntFunction<BytesRef> reader() {
+    return new Cursor(0, new BytesRef(), null)::seek;
   }
 
   TermCursor terms(BytesRef from, @Nullable BytesRef to) {
-    int low = 0;
-    int high = Math.ceilDiv(size, GROUP_TERMS);
-    while (high - low > 1) {
-      int middle = (low + high) >>> 1;
-      if (readAndCompare(atGroup(middle), from) <= 0) {
-        low = middle;
-      } else {
-        high = middle;
-      }
-    }
-    return new Cursor(low, from, to);
+    int groupCount = Math.ceilDiv(size, GROUP_TERMS);
+    int later = Bisection.first(1, groupCount, group -> readAndCompare(atGroup(group), from) > 0);
+    return new Cursor((later - 1) * GROUP_TERMS, from, to);
   }
 
   private SectionInput atGroup(int group) {
@@ -101,32 +94,32 @@ final class TermDictionary {
     return section.compare(in.position() - length, length, other.bytes, other.offset, other.length);
   }
 
+  /** Its terms lie in a copy of their group, and meet its bounds only in the outer groups. */
   private final class Cursor implements TermCursor {
-    private final SectionInput in;
-    private final BytesRef from;
     private final @Nullable BytesRef to;
     private final BytesRef term = new BytesRef();
-    private TermEntry entry = new TermEntry(0, 0, 0, 0);
-    private int left;
+    private @Nullable BytesRef from;
+    private long groupOffset;
+    private boolean mayEnd;
 
-    Cursor(int group, BytesRef from, @Nullable BytesRef to) {
+    // The next term's ordinal, and where it starts in the copy.
+    private int ordinal;
+    private int position;
+
+    /** The ordinal must be the first of a group. */
+    Cursor(int ordinal, BytesRef from, @Nullable BytesRef to) {
+      this.ordinal = ordinal;
       this.from = from;
       this.to = to;
-      in = atGroup(group);
-      left = size - group * GROUP_TERMS;
     }
 
     @Override
     public boolean next() {
-      while (left > 0) {
-        left--;
-        term.length = in.readVInt();
-        term.bytes = ArrayUtil.growNoCopy(term.bytes, term.length);
-        section.getBytes(in.position(), term.bytes, 0, term.length);
-        in.skip(term.length);
-        entry = TermEntry.read(in);
-        if (term.compareTo(from) >= 0) {
-          return to == null || term.compareTo(to) < 0;
+      while (ordinal < size) {
+        step();
+        if (from == null || term.compareTo(from) >= 0) {
+          from = null;
+          return !mayEnd || term.compareTo(requireNonNull(to)) < 0;
         }
       }
       return false;
@@ -139,7 +132,41 @@ final class TermDictionary {
 
     @Override
     public Postings postings() {
-      return entry.open(section, documents);
+      var in = new SectionInput(section, groupOffset + term.offset + term.length);
+      return TermEntry.read(in).open(section, documents);
+    }
+
+    BytesRef seek(int wanted) {
+      if (wanted < ordinal - 1 || wanted / GROUP_TERMS > ordinal / GROUP_TERMS) {
+        ordinal = wanted - wanted % GROUP_TERMS;
+      }
+      while (ordinal <= wanted) {
+        step();
+      }
+      return term;
+    }
+
+    private void step() {
+      if (ordinal++ % GROUP_TERMS == 0) {
+        copyGroup(ordinal / GROUP_TERMS);
+      }
+      var in = new SectionInput(section, groupOffset + position);
+      term.length = in.readVInt();
+      term.offset = (int) (in.position() - groupOffset);
+      in.skip(term.length);
+      var _ = TermEntry.read(in);
+      position = (int) (in.position() - groupOffset);
+    }
+
+    private void copyGroup(int group) {
+      boolean last = (group + 1) * GROUP_TERMS >= size;
+      groupOffset = entries + groups.get(group);
+      long end = last ? groups.firstBit() / Byte.SIZE : entries + groups.get(group + 1);
+      int length = (int) (end - groupOffset);
+      term.bytes = ArrayUtil.growNoCopy(term.bytes, length);
+      section.getBytes(groupOffset, term.bytes, 0, length);
+      position = 0;
+      mayEnd = to != null && (last || readAndCompare(atGroup(group + 1), to) > 0);
     }
   }
 }

@@ -70,10 +70,24 @@ record TermSetClause(Expansion expansion, float score, BooleanSupplier abandoned
         new ByteRunAutomaton(
             WildcardQuery.toAutomaton(
                 new Term(query.field(), pattern), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT));
+    // Most terms fail on the pattern's last characters, which are sooner compared than run.
+    int end = Math.max(pattern.lastIndexOf('*'), pattern.lastIndexOf('?')) + 1;
+    var suffix = new BytesRef(pattern.indexOf('\\') < 0 ? pattern.substring(end) : "");
     return between(
         prefix,
         append(prefix, AFTER_ALL),
-        term -> automaton.run(term.bytes, term.offset, term.length));
+        term -> endsWith(term, suffix) && automaton.run(term.bytes, term.offset, term.length));
+  }
+
+  private static boolean endsWith(BytesRef term, BytesRef suffix) {
+    int left = suffix.length;
+    int shift = term.offset + term.length - suffix.length;
+    while (left > 0
+        && shift >= term.offset
+        && term.bytes[shift + left - 1] == suffix.bytes[left - 1]) {
+      left--;
+    }
+    return left == 0;
   }
 
   @Override

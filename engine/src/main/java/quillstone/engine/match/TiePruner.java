@@ -1,13 +1,12 @@
 package quillstone.engine.match;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.Segment;
 
 /**
  * Removes, without scoring them, documents that can at best tie with the bar and would lose by id.
- * A prefix, a keyword or "not this word" gives one score to a large part of a segment.
+ * A prefix, a keyword, a filter or "not this word" gives one score to a large part of a segment.
  */
 final class TiePruner {
   private final Matcher root;
@@ -19,32 +18,50 @@ final class TiePruner {
     this.segment = segment;
   }
 
-  /** The whole query, or else its commonest leaf, if the bar is all that it can score. */
-  @Nullable Matcher tyingClause(TopScores top) {
+  /** Whether the bar is all that the query can score, or one of its leaves, or none of them. */
+  boolean expectsTies(TopScores top) {
     if (root.maxScore == top.barScore()) {
-      return root;
+      return true;
     }
-    if (leaves.isEmpty() && top.hasTied()) {
+    if (!top.hasTied()) {
+      return false;
+    }
+    if (leaves.isEmpty()) {
       leaves = Matchers.flatten(List.of(root), _ -> false);
     }
-    Matcher tying = null;
+    boolean tying = top.barScore() == 0;
     for (Matcher leaf : leaves) {
-      if (leaf.maxScore == top.barScore() && (tying == null || leaf.estimate > tying.estimate)) {
-        tying = leaf;
-      }
+      tying |= leaf.maxScore == top.barScore();
     }
     return tying;
   }
 
-  /** Only a document with some other leaf can do better than tie. */
-  void prune(DocWindow window, Matcher tying, TopScores top) {
+  /** To do better than tie, a document needs two leaves, or one that can pass the bar alone. */
+  void prune(DocWindow window, TopScores top) {
     DocWindow kept = window.spareCopyOf(window);
     top.retainTieWinners(segment, kept);
-    for (int i = 0; i < leaves.size() && !tying.equals(root); i++) {
-      if (!leaves.get(i).equals(tying)) {
-        leaves.get(i).collect(window, 0, kept);
+    if (root.maxScore > top.barScore()) {
+      DocWindow withLeaf = kept.emptySpare();
+      for (Matcher leaf : leaves) {
+        DocWindow found = withLeaf.emptySpare();
+        leaf.collect(window, 0, found);
+        if (leaf.maxScore > top.barScore()) {
+          kept.addAll(found);
+        } else {
+          keepRepeated(found, withLeaf, kept);
+        }
       }
     }
     window.retainAll(kept);
+  }
+
+  private static void keepRepeated(DocWindow found, DocWindow seen, DocWindow kept) {
+    long[] foundBits = found.bits();
+    long[] seenBits = seen.bits();
+    long[] keptBits = kept.bits();
+    for (int i = 0; i < found.words(); i++) {
+      keptBits[i] |= seenBits[i] & foundBits[i];
+      seenBits[i] |= foundBits[i];
+    }
   }
 }

@@ -59,13 +59,12 @@ final class WindowRanker {
   }
 
   private void rankSlice(DocWindow slice, TopScores top) {
-    Matcher tying = ties.tyingClause(top);
-    if (tying == null) {
+    if (!ties.expectsTies(top)) {
       narrow(slice, top.barScore());
     } else {
-      // Most of that clause's documents reach the bar, so it is no use to add up their bounds.
+      // Most of the tying clause's documents reach the bar, so it is no use to add up their bounds.
       root.narrow(slice, need(top.barScore()));
-      ties.prune(slice, tying, top);
+      ties.prune(slice, top);
     }
     segment.retainShards(slice, shards);
     offer(slice, top);

@@ -1,5 +1,7 @@
 package quillstone.engine.segment;
 
+import java.util.function.IntFunction;
+import org.apache.lucene.util.BytesRef;
 import quillstone.model.search.Value;
 
 /**
@@ -21,6 +23,14 @@ public interface Column {
   long number(int ordinal);
 
   Value value(int ordinal);
+
+  /**
+   * Reads a keyword field's values by ordinal, for one thread. It is quickest when they ascend, and
+   * each is good until the next.
+   */
+  default IntFunction<BytesRef> keywordReader() {
+    return ordinal -> new BytesRef(((Value.Text) value(ordinal)).value());
+  }
 
   /** The documents with a date or number from min to max, both included. */
   NumberRange range(long min, long max);

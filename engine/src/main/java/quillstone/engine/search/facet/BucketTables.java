@@ -33,14 +33,15 @@ public final class BucketTables {
 
   SegmentCounter newCounter(
       Facet facet, Column column, int documents, boolean numeric, LongConsumer reserve) {
+    if (!column.isOrdered()) {
+      return new HashCounter(facet, column, numeric, reserve);
+    }
     Optional<BucketTable> table =
-        column.isOrdered()
-            ? tables.get(
-                new Key(facet, column),
-                _ -> Optional.ofNullable(BucketTable.of(facet, column, documents)))
-            : Optional.empty();
+        tables.get(
+            new Key(facet, column),
+            _ -> Optional.ofNullable(BucketTable.of(facet, column, documents)));
     return table.isPresent()
         ? table.get().newCounter(numeric, reserve)
-        : new HashCounter(facet, column, numeric, reserve);
+        : new OrdinalCounter(facet, column, numeric, reserve);
   }
 }

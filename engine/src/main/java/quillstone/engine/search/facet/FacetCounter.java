@@ -23,6 +23,7 @@ public final class FacetCounter {
     void resultOf(long bytes);
   }
 
+  private static final int SMALL_SHARE = 4;
   private static final int BLOCK_WORDS = BLOCK_DOCS / Long.SIZE;
   private static final ThreadLocal<int[]> BATCHES =
       ThreadLocal.withInitial(() -> new int[BLOCK_DOCS + Long.SIZE]);
@@ -32,6 +33,10 @@ public final class FacetCounter {
   private final BucketTables tables;
   private final Memory memory;
   private final FacetCounts[] totals;
+
+  /** The counts of small segments, which meet a much larger total only once, at the end. */
+  private final FacetCounts[] small;
+
   private final @Nullable SegmentCounter[] counters;
   private @Nullable Segment segment;
   private boolean knowBlocks;
@@ -44,6 +49,7 @@ public final class FacetCounter {
     this.memory = memory;
     totals = new FacetCounts[facets.size()];
     Arrays.fill(totals, FacetCounts.EMPTY);
+    small = totals.clone();
     counters = new SegmentCounter[facets.size()];
   }
 
@@ -71,7 +77,7 @@ public final class FacetCounter {
         }
       }
     }
-    long held = totalBytes();
+    long held = bytesOf(totals) + bytesOf(small);
     for (SegmentCounter counter : counters) {
       held += counter == null ? 0 : counter.heapBytes();
     }
@@ -80,6 +86,10 @@ public final class FacetCounter {
 
   public List<FacetCounts> finish() {
     finishSegment();
+    for (int i = 0; i < totals.length; i++) {
+      addToTotal(i);
+    }
+    account();
     return List.of(totals);
   }
 
@@ -135,14 +145,25 @@ public final class FacetCounter {
       SegmentCounter counter = counters[i];
       counters[i] = null;
       if (counter != null) {
-        totals[i] = totals[i].plus(counter.finish());
+        small[i] = small[i].plus(counter.finish());
+        if (small[i].heapBytes() > totals[i].heapBytes() / SMALL_SHARE) {
+          addToTotal(i);
+        }
         // Facet by facet, or every search thread could build all of its counts unaccounted.
-        memory.resultOf(totalBytes());
-        memory.holding(totalBytes());
+        account();
       }
     }
-    memory.resultOf(totalBytes());
-    memory.holding(totalBytes());
+    account();
+  }
+
+  private void addToTotal(int facet) {
+    totals[facet] = totals[facet].plus(small[facet]);
+    small[facet] = FacetCounts.EMPTY;
+  }
+
+  private void account() {
+    memory.resultOf(bytesOf(totals));
+    memory.holding(bytesOf(totals) + bytesOf(small));
   }
 
   private void reserve(long bytes) {
@@ -150,9 +171,9 @@ public final class FacetCounter {
     memory.resultOf(segmentBytes);
   }
 
-  private long totalBytes() {
+  private static long bytesOf(FacetCounts[] facets) {
     long bytes = 0;
-    for (FacetCounts counts : totals) {
+    for (FacetCounts counts : facets) {
       bytes += counts.heapBytes();
     }
     return bytes;

@@ -10,7 +10,7 @@ import quillstone.model.search.Facet;
 import quillstone.model.search.FacetCounts;
 import quillstone.model.search.Value;
 
-/** Counts in a write buffer, or in a segment with too many buckets for a {@link BucketTable}. */
+/** Counts in a write buffer. */
 final class HashCounter implements SegmentCounter {
   /** A bucket's place in the hash table, and what sorting it will take. */
   private static final int BYTES_PER_BUCKET = 80;
