@@ -25,10 +25,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import org.apache.lucene.util.IOUtils;
-import org.jspecify.annotations.Nullable;
 import quillstone.model.runtime.Disk;
 import quillstone.model.runtime.DiskGate;
 import quillstone.model.runtime.DurableFiles;
+import quillstone.model.runtime.GradualFiles;
 
 /**
  * A folder on a real disk. One thread makes every change, in order, and owns the open files. Reads
@@ -137,22 +137,22 @@ public final class FileDisk implements Disk, AutoCloseable {
         });
   }
 
-  /**
-   * Freeing a large file's pages and blocks takes tens of milliseconds, which every write would
-   * wait out. That happens when its last handle closes, so one is kept for the other thread.
-   */
+  /** Freeing a large file takes tens of milliseconds, so it is left to the other thread. */
   @Override
   public CompletableFuture<Void> delete(String name) {
     return change(
         () -> {
           forget(name);
-          Path path = folder.resolve(name);
-          FileChannel last = openIfPossible(path);
+          GradualFiles.Unlinked unlinked = GradualFiles.unlink(folder.resolve(name));
           try {
-            Files.deleteIfExists(path);
+            // Until then a power loss could bring the name back, on a file cut short.
             DurableFiles.syncFolder(folder);
-          } finally {
-            closeAside(last);
+            reader.execute(unlinked::free);
+          } catch (RejectedExecutionException _) {
+            unlinked.close();
+          } catch (IOException e) {
+            unlinked.close();
+            throw e;
           }
         });
   }
@@ -180,22 +180,6 @@ public final class FileDisk implements Disk, AutoCloseable {
       appending.put(name, file);
     }
     return file;
-  }
-
-  private static @Nullable FileChannel openIfPossible(Path path) {
-    try {
-      return FileChannel.open(path, READ);
-    } catch (IOException _) {
-      return null;
-    }
-  }
-
-  private void closeAside(@Nullable FileChannel file) {
-    try {
-      reader.execute(() -> IOUtils.closeWhileHandlingException(file));
-    } catch (RejectedExecutionException _) {
-      IOUtils.closeWhileHandlingException(file);
-    }
   }
 
   private void forget(String name) throws IOException {

@@ -9,7 +9,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.apache.lucene.store.AlreadyClosedException;
 import org.apache.lucene.util.IOSupplier;
@@ -17,6 +16,7 @@ import org.apache.lucene.util.IOUtils;
 import quillstone.model.runtime.Disk.Space;
 import quillstone.model.runtime.DiskGate;
 import quillstone.model.runtime.DurableFiles;
+import quillstone.model.runtime.GradualFiles;
 
 /**
  * A folder whose every write and fsync passes the gate. Once it is closed, writes in progress fail,
@@ -24,7 +24,6 @@ import quillstone.model.runtime.DurableFiles;
  * the log needs for takedowns. Thread-safe.
  */
 public final class IndexFolder {
-  private static final int MAX_WRITE_BYTES = 128 << 10;
 
   private static final ScopedValue<Boolean> BORROWING = ScopedValue.newInstance();
 
@@ -76,8 +75,7 @@ public final class IndexFolder {
   /** The stream has no buffer. */
   OutputStream create(String name) throws IOException {
     pass();
-    return new FilterOutputStream(
-        Files.newOutputStream(path.resolve(name), StandardOpenOption.CREATE_NEW)) {
+    return new FilterOutputStream(GradualFiles.create(path.resolve(name))) {
       @Override
       public void write(byte[] bytes, int offset, int length) throws IOException {
         pass();
@@ -85,10 +83,7 @@ public final class IndexFolder {
         if (space.freeBytes() - length < space.floorBytes() && !BORROWING.isBound()) {
           throw new IOException("the disk is full, but for the room that is kept for takedowns");
         }
-        // The JDK copies through a native buffer as large as the write, which the thread keeps.
-        for (int done = 0; done < length; done += MAX_WRITE_BYTES) {
-          out.write(bytes, offset + done, Math.min(MAX_WRITE_BYTES, length - done));
-        }
+        out.write(bytes, offset, length);
       }
     };
   }
@@ -113,7 +108,7 @@ public final class IndexFolder {
   /** Removes the file, if it exists. */
   public void delete(String name) throws IOException {
     pass();
-    Files.deleteIfExists(path.resolve(name));
+    GradualFiles.unlink(path.resolve(name)).free();
   }
 
   public void close() {
