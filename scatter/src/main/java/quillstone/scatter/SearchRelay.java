@@ -13,6 +13,7 @@ import quillstone.scatter.dispatch.Dispatcher;
 import quillstone.scatter.dispatch.Gather;
 import quillstone.scatter.message.Level;
 import quillstone.scatter.message.Part;
+import quillstone.scatter.message.PartMerger;
 import quillstone.scatter.serve.RequestServer;
 import quillstone.scatter.serve.ShardJob;
 
@@ -58,14 +59,14 @@ public final class SearchRelay implements RequestServer.Worker {
     private final ShardJob job;
     private final Task task;
     private final Gather gather;
-    private Part held;
+    private PartMerger held;
     private boolean holding = true;
     private Loop.Timer halfTime = () -> {};
 
     RelayedJob(ShardJob job, Evidence evidence) {
       this.job = job;
       task = job.task().task();
-      held = Part.none(task);
+      held = new PartMerger(task);
       gather = new Gather(job.task(), job.shards(), evidence, job.cutoffNanos(), this);
     }
 
@@ -77,10 +78,7 @@ public final class SearchRelay implements RequestServer.Worker {
 
     @Override
     public void found(Part part) {
-      held = held.plus(part, task);
-      if (!part.hits().isEmpty()) {
-        held = held.withinTextLimit();
-      }
+      held.add(part);
       if (!holding) {
         release();
       }
@@ -88,7 +86,7 @@ public final class SearchRelay implements RequestServer.Worker {
 
     @Override
     public ScoreFloor floor() {
-      return job.floor().max(held.bar(task));
+      return job.floor().max(held.merged().bar(task));
     }
 
     @Override
@@ -105,8 +103,8 @@ public final class SearchRelay implements RequestServer.Worker {
 
     private void release() {
       holding = false;
-      job.answer(held);
-      held = Part.none(task);
+      job.answer(held.merged());
+      held = new PartMerger(task);
     }
   }
 }

@@ -24,8 +24,14 @@ public final class ShardSet implements Iterable<Integer> {
 
   private final BitSet bits;
 
+  // The query path asks for these for each query and copyset.
+  private final int first;
+  private final int size;
+
   private ShardSet(BitSet bits) {
     this.bits = bits;
+    first = bits.nextSetBit(0);
+    size = first < 0 ? 0 : bits.cardinality();
   }
 
   public static ShardSet of(int... shards) {
@@ -51,7 +57,16 @@ public final class ShardSet implements Iterable<Integer> {
   }
 
   public static <T> ShardSet unionOf(Iterable<T> items, Function<T, ShardSet> shards) {
-    return EMPTY.edited(bits -> items.forEach(item -> bits.or(shards.apply(item).bits)));
+    var all = new BitSet();
+    ShardSet last = EMPTY;
+    for (T item : items) {
+      ShardSet next = shards.apply(item);
+      if (!next.equals(last)) {
+        all.or(next.bits);
+        last = next;
+      }
+    }
+    return new ShardSet(all);
   }
 
   public boolean contains(int shard) {
@@ -59,7 +74,10 @@ public final class ShardSet implements Iterable<Integer> {
   }
 
   public boolean containsAll(ShardSet other) {
-    for (int start = other.next(0); start >= 0; ) {
+    if (other.size >= size) {
+      return equals(other);
+    }
+    for (int start = other.first; start >= 0; ) {
       int end = nextAbsent(start);
       if (end == start) {
         return false;
@@ -70,20 +88,20 @@ public final class ShardSet implements Iterable<Integer> {
   }
 
   public boolean intersects(ShardSet other) {
-    return bits.intersects(other.bits);
+    return !isEmpty() && !other.isEmpty() && (contains(other.first) || bits.intersects(other.bits));
   }
 
   public boolean isEmpty() {
-    return bits.isEmpty();
+    return size == 0;
   }
 
   public int size() {
-    return bits.cardinality();
+    return size;
   }
 
   /** The first shard at or after {@code from}, or -1. */
   public int next(int from) {
-    return bits.nextSetBit(from);
+    return from == 0 ? first : bits.nextSetBit(from);
   }
 
   /** The first number at or after {@code from} that is not in the set. */
@@ -140,7 +158,8 @@ public final class ShardSet implements Iterable<Integer> {
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof ShardSet set && bits.equals(set.bits);
+    return this == other
+        || (other instanceof ShardSet set && size == set.size && bits.equals(set.bits));
   }
 
   @Override

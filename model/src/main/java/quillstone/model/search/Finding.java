@@ -49,7 +49,7 @@ public sealed interface Finding {
     }
 
     private Finding plus(Ranked other, Search search) {
-      var allFacets = new ArrayList<FacetCounts>(facets.size());
+      List<FacetCounts> allFacets = facets.isEmpty() ? facets : new ArrayList<>(facets.size());
       for (int i = 0; i < facets.size(); i++) {
         allFacets.add(facets.get(i).plus(other.facets.get(i)));
       }
@@ -72,7 +72,10 @@ public sealed interface Finding {
     }
 
     private static List<Hit> best(List<Hit> a, List<Hit> b, Comparator<Hit> order, int limit) {
-      if (b.isEmpty() && a.size() <= limit) {
+      boolean addsNothing =
+          b.isEmpty()
+              || (a.size() == limit && limit > 0 && order.compare(a.getLast(), b.getFirst()) <= 0);
+      if (addsNothing && a.size() <= limit) {
         return a; // As it is for most leaves of a wide cluster.
       }
       int size = Math.min(limit, a.size() + b.size());

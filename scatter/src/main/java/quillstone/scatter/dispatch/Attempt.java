@@ -12,6 +12,9 @@ final class Attempt {
   /** Whether it follows another attempt. */
   final boolean repeated;
 
+  /** Its place in its call, once it is sent. */
+  int item;
+
   ShardSet asked;
 
   /** The shards that are neither answered nor declined. */
@@ -50,7 +53,7 @@ final class Attempt {
   }
 
   boolean isWanted() {
-    return gather.wants(pending);
+    return !pending.isEmpty() && gather.wants(pending);
   }
 
   /** Whether it is still in the peer's queue, as far as is known. */

@@ -1,10 +1,61 @@
 package quillstone.scatter.dispatch;
 
+import java.util.ArrayList;
 import java.util.List;
 
-/**
- * The attempts that went to a peer in one request, in the order of its items.
- *
- * @param sentNanos on the {@link Ticker#awakeNanos} clock
- */
-record Call(long id, long sentNanos, List<Attempt> attempts) {}
+/** The attempts that went to a peer in one request. */
+final class Call {
+  private final long id;
+  private final long sentNanos;
+  private final List<Attempt> attempts;
+  private final List<Attempt> open;
+  private int unfinished;
+
+  /**
+   * Numbers the attempts as the request's items.
+   *
+   * @param sentNanos on the {@link Ticker#awakeNanos} clock
+   */
+  Call(long id, long sentNanos, List<Attempt> attempts) {
+    this.id = id;
+    this.sentNanos = sentNanos;
+    this.attempts = attempts;
+    open = new ArrayList<>(attempts);
+    for (Attempt attempt : attempts) {
+      attempt.item = unfinished++;
+    }
+  }
+
+  long id() {
+    return id;
+  }
+
+  long sentNanos() {
+    return sentNanos;
+  }
+
+  /** All of them, in the order of the items. */
+  List<Attempt> attempts() {
+    return attempts;
+  }
+
+  /** Those that were wanted at the last {@link #prune}. One slow shard keeps a call for long. */
+  List<Attempt> open() {
+    return open;
+  }
+
+  /** An attempt that is not wanted never is again. */
+  void prune() {
+    open.removeIf(attempt -> !attempt.isWanted());
+  }
+
+  /** Notes an attempt whose every shard is now answered or declined. */
+  void noteFinished() {
+    unfinished--;
+  }
+
+  /** Whether the peer has nothing left to do for it. */
+  boolean isFinished() {
+    return unfinished == 0;
+  }
+}

@@ -73,13 +73,13 @@ final class CallTracker {
     return more;
   }
 
-  /** Queues again all that a silent peer owes, and what a live one is overdue with. */
+  /** After its review, queues again all that a silent peer owes, or a live one is overdue with. */
   void repeatOverdue(Peer peer, long nowNanos) {
     boolean silent = peer.isSilent(nowNanos);
     boolean rerouted = false;
     for (Call call : peer.calls()) {
-      for (Attempt attempt : call.attempts()) {
-        if (!attempt.isWanted() || !attempt.unrepeated.intersects(attempt.pending)) {
+      for (Attempt attempt : call.open()) {
+        if (!attempt.unrepeated.intersects(attempt.pending)) {
           continue;
         }
         if (silent) {
@@ -116,10 +116,13 @@ final class CallTracker {
   private boolean take(
       Attempt attempt, ShardReply.Result result, Peer peer, Call call, long nowNanos) {
     ShardSet shards = requireNonNullElse(result.shards(), attempt.asked);
-    if (!attempt.pending.containsAll(shards)) {
+    if (shards.isEmpty() || !attempt.pending.containsAll(shards)) {
       return false; // A duplicate.
     }
     attempt.pending = attempt.pending.minus(shards);
+    if (attempt.pending.isEmpty()) {
+      call.noteFinished();
+    }
     Gather gather = attempt.gather;
     Finding finding = result.finding();
     // A node with no room for a hedge says nothing of the one that has the first attempt.

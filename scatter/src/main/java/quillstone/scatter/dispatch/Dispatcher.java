@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -172,7 +173,8 @@ public final class Dispatcher {
     }
     Outbox.Load load = peer.outbox().take(loop.nanos());
     worked |= !load.attempts().isEmpty();
-    long[] awaited = peer.calls().stream().mapToLong(Call::id).toArray();
+    long[] awaited = new long[peer.calls().size()];
+    Arrays.setAll(awaited, i -> peer.calls().get(i).id());
     var call = new Call(nextId++, awakeNanos, load.attempts());
     peer.sent(call, probe, awakeNanos);
     (peer.level() == Level.LEAF ? leaves : relays)

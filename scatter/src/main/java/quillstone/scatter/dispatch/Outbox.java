@@ -4,9 +4,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.Evidence;
 import quillstone.scatter.message.ShardRequest.Batch;
@@ -24,7 +23,7 @@ final class Outbox {
   }
 
   private final ArrayDeque<Attempt> attempts = new ArrayDeque<>();
-  private final Map<Gather, Attempt> latest = new HashMap<>();
+  private IdentityHashMap<Gather, Attempt> latest = new IdentityHashMap<>();
   private int shardCount;
 
   int shardCount() {
@@ -61,7 +60,7 @@ final class Outbox {
     ShardSet usual = attempts.getLast().asked;
     var left = new ArrayList<>(attempts);
     attempts.clear();
-    latest.clear();
+    latest = new IdentityHashMap<>(left.size());
     shardCount = 0;
     var batches = new ArrayList<Batch>(1);
     var ordered = new ArrayList<Attempt>(left.size());

@@ -159,10 +159,13 @@ final class Peer {
   /** It has finished this item of the call, and so has begun the earlier ones of the same queue. */
   void overtake(Call call, int item, Predicate<Attempt> sameQueue) {
     for (Call earlier : calls) {
-      List<Attempt> attempts = earlier.attempts();
-      int end = earlier.id() < call.id() ? attempts.size() : earlier.id() == call.id() ? item : 0;
-      for (Attempt attempt : attempts.subList(0, end)) {
-        attempt.overtaken |= sameQueue.test(attempt);
+      if (earlier.id() > call.id()) {
+        return;
+      }
+      int end = earlier.id() < call.id() ? Integer.MAX_VALUE : item;
+      for (Attempt attempt : earlier.open()) {
+        attempt.overtaken |=
+            attempt.item < end && !attempt.pending.isEmpty() && sameQueue.test(attempt);
       }
     }
   }
@@ -197,21 +200,16 @@ final class Peer {
     queuedShards = 0;
     for (var each = calls.iterator(); each.hasNext(); ) {
       Call call = each.next();
-      boolean wanted = false;
-      boolean unfinished = false;
-      for (Attempt attempt : call.attempts()) {
-        unfinished |= !attempt.pending.isEmpty();
-        if (attempt.isWanted()) {
-          wanted = true;
-          if (attempt.isQueued()) {
-            queueNanos = Math.max(queueNanos, nowNanos - call.sentNanos());
-            queuedShards += attempt.asked.size();
-          }
+      call.prune();
+      for (Attempt attempt : call.open()) {
+        if (attempt.isQueued()) {
+          queueNanos = Math.max(queueNanos, nowNanos - call.sentNanos());
+          queuedShards += attempt.asked.size();
         }
       }
-      if (!wanted) {
+      if (call.open().isEmpty()) {
         each.remove();
-        owesCancel |= unfinished;
+        owesCancel |= !call.isFinished();
       }
     }
   }

@@ -83,7 +83,12 @@ final class ShardRouter {
   }
 
   boolean hasWaiting() {
-    return topology().queues().stream().anyMatch(queue -> !queue.isEmpty());
+    for (ShardQueue queue : topology().queues()) {
+      if (!queue.isEmpty()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The longest wait at any copyset. */

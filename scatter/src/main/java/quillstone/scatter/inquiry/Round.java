@@ -11,18 +11,19 @@ import quillstone.model.search.Task;
 import quillstone.scatter.dispatch.Gather;
 import quillstone.scatter.message.EncodedTask;
 import quillstone.scatter.message.Part;
+import quillstone.scatter.message.PartMerger;
 
 /** One gather at the coordinator: it joins the parts, and checks the floors that they had. */
 final class Round implements Gather.Listener {
   private final Task task;
   private final Allowance memory;
   private final Gather gather;
+  private final PartMerger all;
   private final Consumer<Round> onEnd;
   private Runnable onPart = () -> {};
   private Runnable onStall = () -> {};
   private Once<Round> late = new Once<>(_ -> {});
   private long heldBytes;
-  private Part all;
   private Part exact;
 
   Round(
@@ -36,8 +37,8 @@ final class Round implements Gather.Listener {
     this.memory = memory;
     this.onEnd = onEnd;
     gather = new Gather(new EncodedTask(task), shards, evidence, cutoffNanos, this);
-    all = Part.none(task);
-    exact = all;
+    all = new PartMerger(task);
+    exact = all.merged();
   }
 
   Gather gather() {
@@ -68,7 +69,7 @@ final class Round implements Gather.Listener {
 
   /** The shards that have answered. */
   ShardSet answered() {
-    return all.shards();
+    return all.merged().shards();
   }
 
   /** The widest result that no floor has spoilt. */
@@ -78,7 +79,7 @@ final class Round implements Gather.Listener {
 
   /** Whether shards answered that {@link #exact} lacks, because their floor was too high. */
   boolean floorWasTooHigh() {
-    return !exact.shards().equals(all.shards());
+    return !exact.shards().equals(answered());
   }
 
   @Override
@@ -90,12 +91,9 @@ final class Round implements Gather.Listener {
       }
       heldBytes += bytes;
     }
-    all = all.plus(part, task);
-    if (!part.hits().isEmpty()) {
-      all = all.withinTextLimit();
-    }
-    if (all.isExact(task)) {
-      exact = all;
+    all.add(part);
+    if (all.merged().isExact(task)) {
+      exact = all.merged();
     }
     onPart.run();
   }
@@ -103,7 +101,7 @@ final class Round implements Gather.Listener {
   /** Invariant: it rests only on parts that are counted, and those are never taken back. */
   @Override
   public ScoreFloor floor() {
-    return all.bar(task);
+    return all.merged().bar(task);
   }
 
   @Override

@@ -123,7 +123,7 @@ final class ReplyBatcher {
     expected.set(false);
     // Read before the queue is emptied, so that no report can be left in it.
     boolean finished = unpostedShards.get() == 0;
-    var results = new ArrayList<Result>(posted.size());
+    var results = new ArrayList<Result>();
     long heldBytes = 0;
     if (!posted.isEmpty()) {
       for (Report report = posted.poll(); report != null; report = posted.poll()) {
