@@ -231,13 +231,13 @@ class DurabilityTest {
     index.checkpoint();
     index.close();
     var manifest = ByteBuffer.wrap(Files.readAllBytes(folder.resolve("manifest")));
-    manifest.putInt(Integer.BYTES + 1 + "QuillstoneManifest".length(), 3);
+    manifest.putInt(Integer.BYTES + 1 + "QuillstoneManifest".length(), 99);
     var crc = new CRC32();
     crc.update(manifest.array(), 0, manifest.capacity() - Long.BYTES);
     manifest.putLong(manifest.capacity() - Long.BYTES, crc.getValue());
     Files.write(folder.resolve("manifest"), manifest.array());
 
-    assertThatThrownBy(index::open).hasMessageContaining("has format version 3");
+    assertThatThrownBy(index::open).hasMessageContaining("has format version 99");
     assertThat(index.segmentFiles()).hasSize(1);
   }
 

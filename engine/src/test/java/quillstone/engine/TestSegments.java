@@ -41,6 +41,7 @@ public final class TestSegments {
   private final List<SegmentView> views = new ArrayList<>();
 
   private WriteBuffer buffer;
+  private int flushes;
 
   public TestSegments(Mapping mapping) {
     this.mapping = mapping;
@@ -104,7 +105,11 @@ public final class TestSegments {
     List<SegmentView> sources = views.subList(Math.max(0, views.size() - 1 - merged), views.size());
     var segment = new MappedSegment(mapping, write(mapping, sources));
     sources.clear();
-    buffer = new WriteBuffer(mapping, segment);
+    // The two kinds of buffer take turns.
+    buffer =
+        ++flushes % 2 == 0
+            ? new WriteBuffer(mapping, segment)
+            : WriteBuffer.forLoad(mapping, segment);
     views.add(new SegmentView(segment, Deletions.NONE));
     views.add(new SegmentView(buffer.snapshot(), Deletions.NONE));
   }

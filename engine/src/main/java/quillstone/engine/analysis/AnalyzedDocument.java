@@ -5,21 +5,9 @@ import org.jspecify.annotations.Nullable;
 /** One document's fields, by their places in the mapping. Nothing in it changes once it is made. */
 public final class AnalyzedDocument {
   /** The values of one field. */
-  public sealed interface Field {
+  public sealed interface Field permits TokenList, Numbers {
     /** How many terms a text has, or how many different values any other field has. */
     int length();
-  }
-
-  /**
-   * A text or keyword field. A keyword occurs once, however often it was given.
-   *
-   * @param starts where each term's positions start, and after those where the last term's end
-   */
-  public record Terms(TermList terms, int[] starts, int[] positions) implements Field {
-    @Override
-    public int length() {
-      return positions.length;
-    }
   }
 
   /** A date or number field, with its different values in ascending order. */

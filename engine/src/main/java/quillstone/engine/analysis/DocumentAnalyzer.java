@@ -23,10 +23,10 @@ public final class DocumentAnalyzer {
     parser.parse(source, values);
     var analyzed = new AnalyzedDocument.Field[fields.size()];
     for (int i = 0; i < analyzed.length; i++) {
-      TermsBuilder terms = values.terms.get(fields.get(i));
+      FieldAnalyzer terms = values.terms.get(fields.get(i));
       LongArrayList numbers = values.numbers.get(fields.get(i));
       if (terms != null) {
-        analyzed[i] = terms.build();
+        analyzed[i] = terms.tokens();
       } else if (numbers != null) {
         analyzed[i] = new AnalyzedDocument.Numbers(sortedDistinct(numbers.toArray()));
       }
@@ -48,12 +48,12 @@ public final class DocumentAnalyzer {
 
   /** Gathers each field's values, since a source may interleave them. */
   private static final class Values implements SourceParser.Sink {
-    final IdentityHashMap<Mapping.Field, TermsBuilder> terms = new IdentityHashMap<>(4);
+    final IdentityHashMap<Mapping.Field, FieldAnalyzer> terms = new IdentityHashMap<>(4);
     final IdentityHashMap<Mapping.Field, LongArrayList> numbers = new IdentityHashMap<>(2);
 
     @Override
     public void text(Mapping.Field field, String value) {
-      terms.computeIfAbsent(field, _ -> new TermsBuilder(field, value.length())).add(value);
+      terms.computeIfAbsent(field, FieldAnalyzer::new).add(value);
     }
 
     @Override

@@ -8,6 +8,8 @@ import org.apache.lucene.util.BytesRef;
  * costs one cache miss.
  */
 public final class TermTable {
+  private static final int BATCH_TOKENS = 128;
+
   /**
    * Open addressing, two longs a slot: the head of a term's {@link TermKeys}, then the tail above
    * the term's number plus one. The second is 0 in a free slot.
@@ -45,17 +47,14 @@ public final class TermTable {
   }
 
   /** The term's number, which is the next one if the term is new. */
-  public int add(BytesRef text) {
-    long head = TermKeys.head(text);
-    int tail = TermKeys.tail(text);
-    int hash = TermKeys.hash(head, tail);
+  private int add(BytesRef text, int hash, long head, int tail) {
     int found = probe(text, hash, head, tail);
     if (found >= 0) {
       return found;
     }
     slots[-1 - found] = head;
     slots[-found] = (long) tail << Integer.SIZE | (list.size() + 1L);
-    int term = list.append(text, hash);
+    int term = list.append(text);
     if (list.size() * 4 > slots.length) {
       slots = doubled(slots);
     }
@@ -63,21 +62,35 @@ public final class TermTable {
   }
 
   /**
-   * Adds every term of a list, and returns their numbers here. Their slots are first loaded in a
+   * Adds every token, and returns their terms' numbers. The slots of a batch are first loaded in a
    * loop so short that the processor overlaps the cache misses.
    */
-  public int[] addAll(TermList others) {
-    int[] numbers = new int[others.size()];
-    long loaded = 0;
-    for (int term = 0; term < numbers.length; term++) {
-      loaded += slots[home(others.hashOf(term), slots)];
-    }
-    touched = loaded;
-    var view = new BytesRef();
-    for (int term = 0; term < numbers.length; term++) {
-      numbers[term] = add(others.textOf(term, view));
+  public int[] addAll(TokenList tokens) {
+    int[] numbers = new int[tokens.length()];
+    long[] keys = new long[2 * Math.min(BATCH_TOKENS, numbers.length)];
+    for (int from = 0; from < numbers.length; from += BATCH_TOKENS) {
+      addBatch(tokens, from, Math.min(BATCH_TOKENS, numbers.length - from), keys, numbers);
     }
     return numbers;
+  }
+
+  private void addBatch(TokenList tokens, int from, int count, long[] keys, int[] numbers) {
+    var view = new BytesRef();
+    for (int i = 0; i < count; i++) {
+      tokens.textOf(from + i, view);
+      keys[2 * i] = TermKeys.head(view);
+      keys[2 * i + 1] = TermKeys.tail(view);
+      numbers[from + i] = TermKeys.hash(keys[2 * i], (int) keys[2 * i + 1]);
+    }
+    long loaded = 0;
+    for (int i = 0; i < count; i++) {
+      loaded += slots[home(numbers[from + i], slots)];
+    }
+    touched = loaded;
+    for (int i = 0; i < count; i++) {
+      tokens.textOf(from + i, view);
+      numbers[from + i] = add(view, numbers[from + i], keys[2 * i], (int) keys[2 * i + 1]);
+    }
   }
 
   public long heapBytes() {

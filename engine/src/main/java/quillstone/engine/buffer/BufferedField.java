@@ -1,6 +1,7 @@
 package quillstone.engine.buffer;
 
 import java.util.Arrays;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -20,10 +21,8 @@ record BufferedField(
     int docs,
     int[] lengths,
     TermTable table,
-    PrefixIndex prefixes,
-    long[] firsts,
-    int[][] lists,
-    int[] repeats,
+    @Nullable PrefixIndex prefixes,
+    IntFunction<Postings> postingsByTerm,
     Column column)
     implements FieldIndex {
   @Override
@@ -44,12 +43,13 @@ record BufferedField(
   @Override
   public @Nullable Postings postings(BytesRef term) {
     int number = table.find(term);
-    return number < 0 ? null : GrowingPostings.of(firsts, lists, number, docs, repeats);
+    return number < 0 ? null : postingsByTerm.apply(number);
   }
 
   @Override
   public TermCursor terms(BytesRef from, @Nullable BytesRef to) {
-    int[] terms = prefixes.candidates(from, to, table.list().size());
+    int[] terms =
+        prefixes == null ? allTerms() : prefixes.candidates(from, to, table.list().size());
     var text = new BytesRef();
     int kept = 0;
     for (int term : terms) {
@@ -63,7 +63,7 @@ record BufferedField(
 
   @Override
   public TermCursor sortedTerms() {
-    int[] terms = IntStream.range(0, table.list().size()).toArray();
+    int[] terms = allTerms();
     table.list().sort(terms);
     return new Cursor(terms, this);
   }
@@ -76,6 +76,10 @@ record BufferedField(
   @Override
   public @Nullable Postings pair(BytesRef first, BytesRef second) {
     return null;
+  }
+
+  private int[] allTerms() {
+    return IntStream.range(0, table.list().size()).toArray();
   }
 
   private static final class Cursor implements TermCursor {
@@ -105,7 +109,7 @@ record BufferedField(
 
     @Override
     public Postings postings() {
-      return GrowingPostings.of(field.firsts, field.lists, terms[at], field.docs, field.repeats);
+      return field.postingsByTerm.apply(terms[at]);
     }
   }
 }

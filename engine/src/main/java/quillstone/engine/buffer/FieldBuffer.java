@@ -3,14 +3,13 @@ package quillstone.engine.buffer;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
-import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.analysis.AnalyzedDocument;
 import quillstone.engine.analysis.TermTable;
+import quillstone.engine.analysis.TokenList;
 import quillstone.engine.segment.FieldIndex;
 import quillstone.engine.segment.ImpactScale;
-import quillstone.engine.segment.ListPostings;
 import quillstone.model.schema.Mapping;
 
 /** The writer's side of one field of the write buffer. */
@@ -20,28 +19,24 @@ final class FieldBuffer {
   private final IntArrayList lengths = new IntArrayList();
 
   private final TermTable terms = new TermTable(0);
-  private final PrefixIndex prefixes = new PrefixIndex();
-  private long[] firsts = new long[0];
-  private int[][] lists = new int[0][];
-  private final IntArrayList repeats = new IntArrayList();
-  private long postingsBytes;
+  private final @Nullable PrefixIndex prefixes;
+  private final PostingsBuffer postings;
 
   private final IntArrayList ordinalStarts = IntArrayList.from(0);
   private final IntArrayList ordinals = new IntArrayList();
   private final LongArrayList numbers = new LongArrayList();
   private final LongIntHashMap ordinalsByNumber = new LongIntHashMap();
 
-  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
-  private int touched;
-
-  FieldBuffer(Mapping.Type type, ImpactScale scale) {
+  FieldBuffer(Mapping.Type type, ImpactScale scale, boolean forLoad) {
     this.type = type;
     this.scale = scale;
+    prefixes = forLoad ? null : new PrefixIndex();
+    postings = forLoad ? new TermRows(scale) : new TermLists(scale);
   }
 
   void add(int doc, AnalyzedDocument.@Nullable Field field) {
     switch (field) {
-      case AnalyzedDocument.Terms analyzed -> addTerms(doc, analyzed);
+      case TokenList tokens -> addTokens(doc, tokens);
       case AnalyzedDocument.Numbers(long[] values) -> addNumbers(values);
       case null -> {}
     }
@@ -50,10 +45,10 @@ final class FieldBuffer {
   }
 
   long heapBytes() {
-    return postingsBytes
+    return postings.heapBytes()
         + terms.heapBytes()
-        + 8L * (firsts.length + lists.length + lengths.buffer.length)
-        + 4L * (ordinals.buffer.length + repeats.buffer.length)
+        + 8L * lengths.buffer.length
+        + 4L * ordinals.buffer.length
         + 32L * numbers.size();
   }
 
@@ -68,39 +63,28 @@ final class FieldBuffer {
             numbers.buffer,
             numbers.size());
     return new BufferedField(
-        type, scale, docs, lengths.buffer, table, prefixes, firsts, lists, repeats.buffer, column);
+        type,
+        scale,
+        docs,
+        lengths.buffer,
+        table,
+        prefixes,
+        postings.snapshot(docs, table.list().size()),
+        column);
   }
 
-  private void addTerms(int doc, AnalyzedDocument.Terms field) {
+  private void addTokens(int doc, TokenList tokens) {
     int known = terms.list().size();
-    int[] added = terms.addAll(field.terms());
+    int[] added = terms.addAll(tokens);
     var text = new BytesRef();
-    for (int term = known; term < terms.list().size(); term++) {
+    for (int term = known; prefixes != null && term < terms.list().size(); term++) {
       prefixes.add(term, terms.list().textOf(term, text));
-    }
-    firsts = ArrayUtil.grow(firsts, terms.list().size());
-    lists = ArrayUtil.grow(lists, terms.list().size());
-    touched = GrowingPostings.touch(lists, added, known);
-    int norm = ImpactScale.norm(type, field.length());
-    int[] starts = field.starts();
-    for (int i = 0; i < added.length; i++) {
-      int frequency = starts[i + 1] - starts[i];
-      int position = field.positions()[starts[i]];
-      if (frequency > 1) {
-        position = ~repeats.size();
-        repeats.add(frequency);
-        repeats.add(field.positions(), starts[i], frequency);
-      }
-      int entry = ListPostings.entryOf(doc, scale.impact(frequency, norm));
-      if (added[i] >= known) {
-        firsts[added[i]] = GrowingPostings.first(entry, position);
-      } else {
-        postingsBytes += GrowingPostings.append(firsts, lists, added[i], entry, position);
-      }
     }
     if (type == Mapping.Type.KEYWORD) {
       ordinals.add(added);
     }
+    postings.add(
+        doc, tokens.rowOf(added), ImpactScale.norm(type, added.length), terms.list().size());
   }
 
   private void addNumbers(long[] values) {

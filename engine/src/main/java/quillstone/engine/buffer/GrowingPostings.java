@@ -3,6 +3,7 @@ package quillstone.engine.buffer;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
+import quillstone.engine.segment.ImpactScale;
 import quillstone.engine.segment.ListPostings;
 import quillstone.engine.segment.Positions;
 
@@ -27,6 +28,7 @@ final class GrowingPostings extends ListPostings {
   private static final int HEADER = 2;
   private static final int STRIDE = 2;
   private static final int ARRAY_HEADER_BYTES = 16;
+  private static final int[] NO_REPEATS = new int[0];
 
   private final int[] list;
   private final int[] repeats;
@@ -48,6 +50,38 @@ final class GrowingPostings extends ListPostings {
       size--;
     }
     return new GrowingPostings(list, size, repeats);
+  }
+
+  /** The postings of one term's occurrences, each a document above a position, in order. */
+  static GrowingPostings of(long[] occurrences, int from, int to, byte[] norms, ImpactScale scale) {
+    int count = 1;
+    for (int i = from + 1; i < to; i++) {
+      count += Long.signum((occurrences[i] ^ occurrences[i - 1]) >>> Integer.SIZE);
+    }
+    int[] list = new int[slot(count)];
+    if (count == to - from) {
+      for (int rank = 0; rank < count; rank++) {
+        long occurrence = occurrences[from + rank];
+        set(list, rank, (int) (occurrence >>> Integer.SIZE), 1, (int) occurrence, norms, scale);
+      }
+      return new GrowingPostings(list, count, NO_REPEATS);
+    }
+    // Every posting goes among the repeats here, which spares a branch on each occurrence.
+    int[] repeats = new int[count + to - from];
+    int rank = 0;
+    for (int i = from; i < to; i++) {
+      repeats[i - from + rank + 1] = (int) occurrences[i];
+      list[slot(rank)] = i + 1;
+      rank += Long.signum((occurrences[i] ^ occurrences[Math.min(i + 1, to - 1)]) >>> Integer.SIZE);
+    }
+    for (int each = 0, start = from; each < count; each++) {
+      int frequency = list[slot(each)] - start;
+      int place = start - from + each;
+      repeats[place] = frequency;
+      set(list, each, (int) (occurrences[start] >>> Integer.SIZE), frequency, ~place, norms, scale);
+      start += frequency;
+    }
+    return new GrowingPostings(list, count, repeats);
   }
 
   /** Loads the lists of the known terms in a loop so short that the cache misses overlap. */
@@ -113,6 +147,14 @@ final class GrowingPostings extends ListPostings {
         return position >= 0 ? position : repeats[~position + 1 + index];
       }
     };
+  }
+
+  private static void set(
+      int[] list, int rank, int doc, int frequency, int position, byte[] norms, ImpactScale scale) {
+    int impact = scale.impact(frequency, Byte.toUnsignedInt(norms[doc]));
+    list[slot(rank)] = entryOf(doc, impact);
+    list[slot(rank) + 1] = position;
+    list[MAX_IMPACT] = Math.max(list[MAX_IMPACT], impact);
   }
 
   private static int[] listOf(long first, int capacity) {

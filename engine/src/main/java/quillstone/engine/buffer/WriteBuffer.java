@@ -46,6 +46,10 @@ public final class WriteBuffer {
    *     answer, and makes the bounds on scores tighter.
    */
   public WriteBuffer(Mapping mapping, @Nullable Segment similar) {
+    this(mapping, similar, false);
+  }
+
+  private WriteBuffer(Mapping mapping, @Nullable Segment similar, boolean forLoad) {
     fields = new FieldBuffer[mapping.fields().size()];
     for (int i = 0; i < fields.length; i++) {
       Mapping.Type type = mapping.fields().get(i).type();
@@ -53,8 +57,18 @@ public final class WriteBuffer {
       float guess = type == Mapping.Type.TEXT ? GUESSED_TEXT_LENGTH : 1;
       fields[i] =
           new FieldBuffer(
-              type, known == null ? new ImpactScale(mapping.b(), guess) : known.impactScale());
+              type,
+              known == null ? new ImpactScale(mapping.b(), guess) : known.impactScale(),
+              forLoad);
     }
+  }
+
+  /**
+   * Makes an empty buffer that takes documents several times as fast. The price is that the first
+   * search of each snapshot takes some 10 ns for each word in it.
+   */
+  public static WriteBuffer forLoad(Mapping mapping, @Nullable Segment similar) {
+    return new WriteBuffer(mapping, similar, true);
   }
 
   /** Returns the document's number. The caller marks an older version of its id as dead. */

@@ -27,14 +27,14 @@ public final class Summary {
   /** The key of a long member. */
   private static final int OMITTED = 2;
 
-  private static final int KIND_BITS = 2;
+  static final int KIND_BITS = 2;
   private static final int MAX_HEADER_BYTES = 2;
   private static final int MAX_MEMBER_BYTES = 400;
 
   /** Past this, even short members are omitted. */
   private static final int FULL_BYTES = 768;
 
-  private static final int MAX_BYTES = 1024;
+  static final int MAX_BYTES = 1024;
 
   private final SourceFilter filter;
 

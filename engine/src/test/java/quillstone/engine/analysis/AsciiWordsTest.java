@@ -2,10 +2,11 @@ package quillstone.engine.analysis;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.model.schema.Analyzers;
@@ -65,27 +66,26 @@ class AsciiWordsTest {
     }
   }
 
-  private static List<String> cut(String text) {
-    var terms = new ArrayList<String>();
-    new AsciiWords()
-        .cut(
-            text,
-            new AsciiWords.Sink() {
-              @Override
-              public void term(BytesRef term) {
-                terms.add(term.utf8ToString());
-              }
+  @Test
+  void aLongTextIsCutAlikeWhereverItsPiecesEnd() {
+    for (int shift = 0; shift < 70; shift++) {
+      String text =
+          "x".repeat(shift) + " It's 1,000 U.S. a".repeat(500) + "-b".repeat(3000) + " é z";
+      assertThat(cut(text)).isEqualTo(standard(text));
+    }
+  }
 
-              @Override
-              public void rest(String rest) {
-                terms.addAll(standard(rest));
-              }
-            });
-    return terms;
+  private static List<String> cut(String text) {
+    var tokens = new TokenList();
+    AsciiWords.cut(
+        text, tokens, rest -> standard(rest).forEach(term -> tokens.add(new BytesRef(term))));
+    return IntStream.range(0, tokens.length())
+        .mapToObj(token -> tokens.textOf(token, new BytesRef()).utf8ToString())
+        .toList();
   }
 
   private static List<String> standard(String text) {
-    List<Analyzers.Token> tokens = Analyzers.tokens(Mapping.Analysis.STANDARD, text, 1000);
+    List<Analyzers.Token> tokens = Analyzers.tokens(Mapping.Analysis.STANDARD, text, 10_000);
     assertThat(tokens.isEmpty() ? -1 : tokens.getLast().position()).isEqualTo(tokens.size() - 1);
     return tokens.stream().map(Analyzers.Token::term).toList();
   }

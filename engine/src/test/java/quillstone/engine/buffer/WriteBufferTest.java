@@ -8,7 +8,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.engine.TestSegments;
 import quillstone.engine.segment.SegmentView;
 import quillstone.model.document.Change;
@@ -22,14 +23,18 @@ class WriteBufferTest {
 
   private record Observation(Query query, List<SegmentView> views, List<String> hits) {}
 
-  @Test
-  void aSnapshotAnswersAlikeDuringWritesAndAfterThem() {
+  @ParameterizedTest(name = "for a load: {0}")
+  @ValueSource(booleans = {false, true})
+  void aSnapshotAnswersAlikeDuringWritesAndAfterThem(boolean forLoad) {
     var random = new SplittableRandom(5);
     var corpus = new RandomCorpus(random, ARCHIVE.mapping(), ARCHIVE.shardCount());
     List<Change> changes = corpus.churn(20_000);
     List<Query> queries =
         Stream.generate(new RandomQueries(random, corpus)::any).limit(500).toList();
     var segments = new TestSegments(ARCHIVE.mapping());
+    if (forLoad) {
+      segments.flush(0);
+    }
     var published = new AtomicReference<>(segments.views());
     var writes =
         CompletableFuture.runAsync(

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.analysis.DocumentAnalyzer;
-import quillstone.engine.store.disk.Bodies;
 import quillstone.engine.store.state.PreparedChange;
 import quillstone.engine.store.state.SegmentBuilder;
 import quillstone.engine.store.upkeep.Committer;
@@ -22,7 +21,7 @@ public final class ShardImporter implements ShardImport {
   /** Far more than a piece that ends with the largest document. */
   private static final int MAX_PIECE_BYTES = 256 << 20;
 
-  /** Packed text can unpack to any size, so changes are analyzed this much at a time. */
+  /** Changes are analyzed this much at a time. */
   private static final int BATCH_BYTES = 1 << 20;
 
   private final int shard;
@@ -111,12 +110,11 @@ public final class ShardImporter implements ShardImport {
     }
   }
 
-  private void add(List<Change> packed) throws IOException {
-    for (Iterator<Change> rest = packed.iterator(); rest.hasNext(); ) {
+  private void add(List<Change> changes) throws IOException {
+    for (Iterator<Change> rest = changes.iterator(); rest.hasNext(); ) {
       var batch = new ArrayList<CompletableFuture<PreparedChange>>();
       for (long bytes = 0; rest.hasNext() && bytes < BATCH_BYTES; ) {
-        Change next = rest.next();
-        var change = new Change(next.key(), next.version(), Bodies.unpack(next.body()));
+        Change change = rest.next();
         bytes += change.body().length;
         batch.add(
             change.action() == Action.PUT

@@ -23,7 +23,7 @@ record ShardPiece(List<Change> changes, boolean last) {
   private static final int VERSION_BYTES = 2 * Integer.BYTES + 1 + 4 * Long.BYTES;
 
   static int bytesOf(StoredVersion version) {
-    return VERSION_BYTES + version.key().id().length + version.packedBytes();
+    return VERSION_BYTES + version.key().id().length + version.content().bodyBytes();
   }
 
   static byte[] encode(int shard, int number, List<StoredVersion> versions, boolean last) {
@@ -35,13 +35,12 @@ record ShardPiece(List<Change> changes, boolean last) {
       out.put((byte) (version.takenDown() ? 1 : 0)).putLong(version.external());
       out.putLong(version.stamp().view()).putLong(version.stamp().clock());
       out.putLong(version.stamp().unique());
-      out.putInt(stored.packedBytes()).put(stored.packedBody().get());
+      out.putInt(stored.content().bodyBytes()).put(stored.body());
     }
     out.put((byte) (last ? 1 : 0));
     return out.putInt(sum(out.array(), shard, number)).array();
   }
 
-  /** The bodies of its changes are still packed. */
   static ShardPiece decode(int shard, int number, byte[] bytes) throws IOException {
     var in = ByteBuffer.wrap(bytes);
     if (bytes.length < FRAME_BYTES

@@ -3,11 +3,9 @@ package quillstone.engine.store.disk;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
+import java.util.Arrays;
 
-/**
- * Compresses each body on its own, once, so that flushes and merges only copy bytes and a fetch
- * unpacks one document.
- */
+/** Compresses blocks of sources. */
 public final class Bodies {
   private static final ThreadLocal<ZstdCompressCtx> PACKER =
       ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(1));
@@ -21,13 +19,17 @@ public final class Bodies {
     com.github.luben.zstd.util.Native.load();
   }
 
-  public static byte[] pack(byte[] body) {
-    return body.length == 0 ? body : PACKER.get().compress(body);
+  static byte[] pack(byte[] bytes, int from, int length) {
+    byte[] packed = new byte[Math.toIntExact(Zstd.compressBound(length))];
+    int size = PACKER.get().compressByteArray(packed, 0, packed.length, bytes, from, length);
+    return Arrays.copyOf(packed, size);
+  }
+
+  static int unpackedBytes(byte[] packed) {
+    return Math.toIntExact(Zstd.getFrameContentSize(packed));
   }
 
   public static byte[] unpack(byte[] packed) {
-    return packed.length == 0
-        ? packed
-        : UNPACKER.get().decompress(packed, Math.toIntExact(Zstd.getFrameContentSize(packed)));
+    return packed.length == 0 ? packed : UNPACKER.get().decompress(packed, unpackedBytes(packed));
   }
 }

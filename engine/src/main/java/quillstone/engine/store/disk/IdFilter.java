@@ -3,24 +3,23 @@ package quillstone.engine.store.disk;
 import java.io.IOException;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.StringHelper;
+import quillstone.engine.io.CorruptSectionException;
 import quillstone.engine.io.Section;
 import quillstone.engine.io.SectionInput;
 import quillstone.engine.io.SectionOutput;
 
 /**
- * A Bloom filter of a segment's ids, in blocks of one cache line with a checksum each. A write asks
- * every segment for its id, and all but one lack it.
+ * A Bloom filter of a segment's ids. A write asks every segment for its id, and all but one lack
+ * it. A block is four words: three in which an id has two bits each, and their checksum.
  *
  * @param blocks none if the segment has too many ids to build one in the heap
  */
 record IdFilter(Section section, long offset, int blocks) {
-  private static final int BLOCK_BYTES = 64;
-  private static final int BIT_BYTES = BLOCK_BYTES - CheckedBytes.SUM_BYTES;
+  private static final int BIT_WORDS = 3;
+  private static final int BLOCK_BYTES = (BIT_WORDS + 1) * Long.BYTES;
 
-  /** Twelve bits for each id: about one absent id in 200 passes. */
-  private static final int IDS_PER_BLOCK = 40;
-
-  private static final int BITS_PER_ID = 6;
+  /** Sixteen bits for each id: about one absent id in 400 passes. */
+  private static final int IDS_PER_BLOCK = 12;
 
   /** Building it for this many takes 8 MB. */
   private static final int MAX_IDS = 1 << 22;
@@ -28,26 +27,34 @@ record IdFilter(Section section, long offset, int blocks) {
   /** Not the seed that picks the shard, or a shard's ids would share bits. */
   private static final int HASH_SEED = 0x51ED270B;
 
+  private static final long MIXER = 0x9E3779B97F4A7C15L;
+
   static final class Builder {
-    private final byte[][] blocks;
+    private final int blocks;
+    private final long[] words;
 
     Builder(int ids) {
-      blocks = new byte[ids > MAX_IDS ? 0 : Math.ceilDiv(ids, IDS_PER_BLOCK)][BIT_BYTES];
+      blocks = ids > MAX_IDS ? 0 : Math.ceilDiv(ids, IDS_PER_BLOCK);
+      words = new long[blocks * BIT_WORDS];
     }
 
     void add(byte[] id) {
       int hash = hash(id);
-      for (int i = 0; i < BITS_PER_ID && blocks.length > 0; i++) {
-        int bit = bitOf(hash, i);
-        blocks[scale(hash, blocks.length)][bit >>> 3] |= (byte) (1 << (bit & 7));
+      for (int word = 0; word < BIT_WORDS && blocks > 0; word++) {
+        words[blockOf(hash, blocks) * BIT_WORDS + word] |= bitsOf(hash, word);
       }
     }
 
     void write(SectionOutput out, DataOutput directory) throws IOException {
       directory.writeVLong(out.position());
-      directory.writeVInt(blocks.length);
-      for (int block = 0; block < blocks.length; block++) {
-        CheckedBytes.write(out, blocks[block], BIT_BYTES, block);
+      directory.writeVInt(blocks);
+      for (int block = 0; block < blocks; block++) {
+        long sum = mix(block, 1);
+        for (int word = 0; word < BIT_WORDS; word++) {
+          out.writeLong(words[block * BIT_WORDS + word]);
+          sum = mix(sum, words[block * BIT_WORDS + word]);
+        }
+        out.writeLong(sum);
       }
     }
   }
@@ -61,28 +68,37 @@ record IdFilter(Section section, long offset, int blocks) {
       return true;
     }
     int hash = hash(id);
-    int block = scale(hash, blocks);
-    byte[] bits = CheckedBytes.read(section, offset + (long) block * BLOCK_BYTES, BIT_BYTES, block);
-    for (int i = 0; i < BITS_PER_ID; i++) {
-      int bit = bitOf(hash, i);
-      if ((bits[bit >>> 3] & 1 << (bit & 7)) == 0) {
-        return false;
-      }
+    int block = blockOf(hash, blocks);
+    long start = offset + (long) block * BLOCK_BYTES;
+    long sum = mix(block, 1);
+    long missing = 0;
+    for (int word = 0; word < BIT_WORDS; word++) {
+      long bits = section.getLong(start + (long) word * Long.BYTES);
+      sum = mix(sum, bits);
+      missing |= bitsOf(hash, word) & ~bits;
     }
-    return true;
+    if (sum != section.getLong(start + BIT_WORDS * Long.BYTES)) {
+      throw new CorruptSectionException("the filter's block at " + start + " fails its checksum");
+    }
+    return missing == 0;
   }
 
   private static int hash(byte[] id) {
     return StringHelper.murmurhash3_x86_32(id, 0, id.length, HASH_SEED);
   }
 
-  private static int bitOf(int hash, int number) {
-    long mixed = (((long) hash << 3) + number) * 0x9E3779B97F4A7C15L;
-    mixed = (mixed ^ mixed >>> 29) * 0xBF58476D1CE4E5B9L;
-    return scale((int) (mixed >>> Integer.SIZE), BIT_BYTES * Byte.SIZE);
+  private static int blockOf(int hash, int blocks) {
+    return (int) ((Integer.toUnsignedLong(hash) * blocks) >>> Integer.SIZE);
   }
 
-  private static int scale(int hash, int bound) {
-    return (int) ((Integer.toUnsignedLong(hash) * bound) >>> Integer.SIZE);
+  private static long bitsOf(int hash, int word) {
+    long mixed = mix(hash, 0) >>> (12 * word);
+    return 1L << mixed | 1L << (mixed >>> 6);
+  }
+
+  /** It is one-to-one in each argument, so any change to one word changes the sum. */
+  private static long mix(long sum, long word) {
+    long mixed = (sum + word) * MIXER;
+    return mixed ^ mixed >>> Integer.SIZE;
   }
 }

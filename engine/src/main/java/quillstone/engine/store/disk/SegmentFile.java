@@ -16,6 +16,7 @@ import quillstone.engine.format.MappedSegment;
 import quillstone.engine.io.CorruptSectionException;
 import quillstone.engine.io.Section;
 import quillstone.engine.io.SectionInput;
+import quillstone.engine.store.SummaryPacker;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Mapping;
 
@@ -27,10 +28,11 @@ import quillstone.model.schema.Mapping;
  * the JVM reports a mapped page that the disk cannot deliver.
  */
 public final class SegmentFile implements VersionSource {
-  static final int VERSION = 2;
+  static final int VERSION = 3;
 
   private final String name;
   private final Arena arena;
+  private final MemorySegment memory;
   private final long bytes;
   private final long identity;
   private final @Nullable MappedSegment index;
@@ -50,6 +52,7 @@ public final class SegmentFile implements VersionSource {
     this.name = name;
     this.arena = arena;
     this.onUnused = onUnused;
+    memory = file;
     bytes = file.byteSize();
     long end = bytes - Long.BYTES;
     long indexBytes = end < 0 ? -1 : file.get(Section.LONG, end);
@@ -64,8 +67,9 @@ public final class SegmentFile implements VersionSource {
       throw new IOException(Manifest.unknownVersion(name, version, VERSION));
     }
     identity = directory.readVLong();
+    var summaries = SummaryPacker.read(directory);
     for (Listing listing : Listing.values()) {
-      tables.put(listing, new VersionTable(versions, directory, indexBytes > 0));
+      tables.put(listing, new VersionTable(versions, directory, summaries, indexBytes > 0));
     }
     all = requireNonNull(tables.get(Listing.ALL));
     filter = IdFilter.read(versions, directory);
@@ -131,6 +135,9 @@ public final class SegmentFile implements VersionSource {
           requireNonNull(index).section().verify(block - versions.blockCount());
         }
       }
+      if (to == blockCount()) {
+        verifyEnds();
+      }
     } catch (InternalError _) {
       throw new CorruptSectionException(name + " is cut short or unreadable");
     }
@@ -138,6 +145,18 @@ public final class SegmentFile implements VersionSource {
 
   public void verify() {
     verify(0, blockCount());
+  }
+
+  /** The sections' tables of checksums and the file's last bytes belong to no block. */
+  private void verifyEnds() {
+    long indexBytes = index == null ? 0 : index.section().memory().byteSize();
+    var _ = new Section(versions.memory());
+    if (index != null) {
+      var _ = new Section(index.section().memory());
+    }
+    if (memory.get(Section.LONG, bytes - Long.BYTES) != indexBytes) {
+      throw new CorruptSectionException("the end of the file is damaged");
+    }
   }
 
   void verifyIndex() {

@@ -7,13 +7,15 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 import quillstone.engine.format.DocOrder;
 import quillstone.engine.format.SegmentWriter;
 import quillstone.engine.io.SectionOutput;
+import quillstone.engine.store.SummaryPacker;
 import quillstone.model.schema.Mapping;
 
 /**
@@ -21,7 +23,15 @@ import quillstone.model.schema.Mapping;
  * and the length of the index. The versions are all that is needed to build the index again.
  */
 public final class SegmentFileWriter {
+  /** So many summaries at most, and one in so many, show which members are common. */
+  private static final int MAX_SAMPLE = 4096;
+
+  private static final int SAMPLED_ONE_IN = 4;
+
   private SegmentFileWriter() {}
+
+  /** The bodies that are at the start of a section, and what the rows need to know of them. */
+  private record Written(int count, VersionTable.Places places, SummaryPacker summaries) {}
 
   /** Writes a whole file, which carries this number. */
   public interface Content {
@@ -30,20 +40,27 @@ public final class SegmentFileWriter {
 
   /** The documents that the order takes from these sources. */
   public static Content documents(Mapping mapping, DocOrder order, List<VersionSource> sources) {
-    Supplier<VersionCursor> versions =
-        () ->
-            VersionCursor.of(
-                IntStream.range(0, order.size())
-                    .mapToObj(doc -> sources.get(order.source(doc)).document(order.oldDoc(doc)))
-                    .iterator());
+    IntFunction<StoredVersion> document =
+        doc -> sources.get(order.source(doc)).document(order.oldDoc(doc));
     return (stream, identity) -> {
       var counted = new CountingStream(stream);
       SegmentWriter.write(mapping, order, counted);
-      writeVersions(
-          listing -> listing == Listing.ALL ? versions.get() : () -> null,
-          counted.bytes,
-          stream,
-          identity);
+      var out = new SectionOutput(stream);
+      int sampled = Math.min(MAX_SAMPLE, order.size() / SAMPLED_ONE_IN);
+      List<byte[]> sample =
+          IntStream.range(0, sampled)
+              .mapToObj(i -> document.apply(i * (order.size() / sampled)).summary())
+              .toList();
+      var written =
+          new Written(
+              order.size(),
+              SourceWriter.write(order, sources, out)::placeOf,
+              SummaryPacker.of(sample));
+      VersionCursor all =
+          VersionCursor.of(IntStream.range(0, order.size()).mapToObj(document).iterator());
+      writeTables(
+          listing -> listing == Listing.ALL ? all : () -> null, written, true, identity, out);
+      writeEnd(counted.bytes, stream);
     };
   }
 
@@ -53,20 +70,43 @@ public final class SegmentFileWriter {
    * @param versions gives a new cursor over those in a listing
    */
   public static Content tombstones(Function<Listing, VersionCursor> versions) {
-    return (stream, identity) -> writeVersions(versions, 0, stream, identity);
+    return (stream, identity) -> {
+      var out = new SectionOutput(stream);
+      writeTables(versions, writeReceipts(versions.apply(Listing.ALL), out), false, identity, out);
+      writeEnd(0, stream);
+    };
   }
 
-  private static void writeVersions(
-      Function<Listing, VersionCursor> versions,
-      long indexBytes,
-      OutputStream stream,
-      long identity)
+  private static Written writeReceipts(VersionCursor versions, SectionOutput out)
       throws IOException {
-    var out = new SectionOutput(stream);
+    int count = 0;
+    for (StoredVersion version; (version = versions.next()) != null; count++) {
+      byte[] receipt = version.body();
+      if (receipt.length > 0) {
+        CheckedBytes.write(out, receipt, receipt.length, out.position());
+      }
+    }
+    var end = new AtomicLong();
+    VersionTable.Places places =
+        (_, length) ->
+            length == 0
+                ? BodyPlace.NONE
+                : new BodyPlace(end.getAndAdd(length + CheckedBytes.SUM_BYTES), 0, 0, length);
+    return new Written(count, places, SummaryPacker.of(List.of()));
+  }
+
+  private static void writeTables(
+      Function<Listing, VersionCursor> versions,
+      Written written,
+      boolean hasDocuments,
+      long identity,
+      SectionOutput out)
+      throws IOException {
     var directory = new ByteBuffersDataOutput();
     directory.writeVInt(SegmentFile.VERSION);
     directory.writeVLong(identity);
-    var filter = new IdFilter.Builder(VersionTable.writeBodies(versions.apply(Listing.ALL), out));
+    written.summaries.write(directory);
+    var filter = new IdFilter.Builder(written.count);
     var shards = new BitSet();
     VersionCursor all = versions.apply(Listing.ALL);
     VersionCursor noted =
@@ -78,9 +118,12 @@ public final class SegmentFileWriter {
           }
           return version;
         };
-    VersionTable.write(noted, indexBytes > 0, true, out, directory);
-    VersionTable.write(versions.apply(Listing.TAKEDOWNS), false, false, out, directory);
-    VersionTable.write(versions.apply(Listing.OPEN_TAKEDOWNS), false, false, out, directory);
+    SummaryPacker.Packing summaries = written.summaries.packing();
+    VersionTable.write(noted, hasDocuments, written.places, summaries, out, directory);
+    for (Listing listing : List.of(Listing.TAKEDOWNS, Listing.OPEN_TAKEDOWNS)) {
+      VersionTable.write(
+          versions.apply(listing), false, (_, _) -> BodyPlace.NONE, summaries, out, directory);
+    }
     filter.write(out, directory);
     byte[] shardBits = shards.toByteArray();
     directory.writeVInt(shardBits.length);
@@ -88,6 +131,9 @@ public final class SegmentFileWriter {
     long root = out.position();
     directory.copyTo(out);
     out.finish(root);
+  }
+
+  private static void writeEnd(long indexBytes, OutputStream stream) throws IOException {
     stream.write(
         ByteBuffer.allocate(Long.BYTES).order(ByteOrder.LITTLE_ENDIAN).putLong(indexBytes).array());
   }

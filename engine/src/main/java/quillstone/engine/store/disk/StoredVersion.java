@@ -1,6 +1,5 @@
 package quillstone.engine.store.disk;
 
-import java.util.function.Supplier;
 import quillstone.engine.store.StoredDocument;
 import quillstone.model.document.Head;
 import quillstone.model.document.Version;
@@ -9,25 +8,40 @@ import quillstone.model.document.Version;
  * One version of one id, in memory or in a file.
  *
  * @param doc a document's number in its source's index, or {@link #TOMBSTONE}
- * @param packedBody reads the body as {@link Bodies#pack} left it, which has {@code packedBytes}
  */
-public record StoredVersion(
-    VersionKey key,
-    Version version,
-    int doc,
-    byte[] summary,
-    int packedBytes,
-    Supplier<byte[]> packedBody)
+public record StoredVersion(VersionKey key, Version version, int doc, Content content)
     implements StoredDocument {
   public static final int TOMBSTONE = -1;
+
+  /** A version's text, which is read only when it is asked for. */
+  public sealed interface Content permits InHeap, VersionTable.InFile {
+    byte[] summary();
+
+    /** The source or the receipt. The caller must not change it. */
+    byte[] body();
+
+    int bodyBytes();
+  }
+
+  public record InHeap(byte[] summary, byte[] body) implements Content {
+    @Override
+    public int bodyBytes() {
+      return body.length;
+    }
+  }
 
   public boolean isDocument() {
     return doc != TOMBSTONE;
   }
 
   @Override
+  public byte[] summary() {
+    return content.summary();
+  }
+
+  @Override
   public byte[] body() {
-    return Bodies.unpack(packedBody.get());
+    return content.body();
   }
 
   public Head head() {

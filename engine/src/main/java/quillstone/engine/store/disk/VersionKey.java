@@ -3,6 +3,7 @@ package quillstone.engine.store.disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.document.Key;
 
 /** A shard and an id in UTF-8. Segments are sorted by these. */
@@ -18,6 +19,16 @@ public record VersionKey(int shard, byte[] id) implements Comparable<VersionKey>
   /** The least key above this one. */
   public VersionKey successor() {
     return new VersionKey(shard, Arrays.copyOf(id, id.length + 1));
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof VersionKey key && shard == key.shard && Arrays.equals(id, key.id);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(id);
   }
 
   @Override

@@ -15,6 +15,6 @@ public interface VersionSource {
 
   @Nullable StoredVersion find(VersionKey key);
 
-  /** Starts at this key, or at the first above it. */
+  /** Starts at this key, or at the first above it. It may leave out documents of later shards. */
   VersionCursor cursor(Listing listing, VersionKey from);
 }

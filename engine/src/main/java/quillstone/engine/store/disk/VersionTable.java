@@ -14,12 +14,13 @@ import quillstone.engine.io.PackedArray;
 import quillstone.engine.io.Section;
 import quillstone.engine.io.SectionInput;
 import quillstone.engine.io.SectionOutput;
+import quillstone.engine.store.SummaryPacker;
 import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
 
 /**
  * Versions in order of key, and the offset of every so many. Each is a row with its length in
- * front: shard, id, version, the place of the body, and the summary. Thread-safe.
+ * front: shard, id, version, the place of the body, and the packed summary. Thread-safe.
  *
  * <p>Invariant: no id, version or absence comes from a damaged byte, since a takedown that found
  * its id absent would leave the document live. Each row's checksum covers its number, so a damaged
@@ -32,13 +33,48 @@ final class VersionTable {
   /** A document is found by its number at once. A tombstone's offset would outweigh its use. */
   private static final int TOMBSTONE_STRIDE = 16;
 
+  /** The text of a row, whose summary is the rest of it. */
+  record InFile(VersionTable table, BodyPlace place, byte[] row, int summaryStart)
+      implements StoredVersion.Content {
+    @Override
+    public byte[] summary() {
+      try {
+        return table.summaries.unpack(row, summaryStart);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    @Override
+    public byte[] body() {
+      return place.readBody(table.section);
+    }
+
+    @Override
+    public int bodyBytes() {
+      return place.length();
+    }
+
+    byte[] readBlock() {
+      return place.readBlock(table.section);
+    }
+  }
+
+  /** Is asked for each version of a table in turn. */
+  interface Places {
+    BodyPlace of(int number, int bodyBytes);
+  }
+
   private final Section section;
+  private final SummaryPacker summaries;
   private final boolean hasDocuments;
   private final int stride;
   private final int size;
   private final PackedArray offsets;
 
-  VersionTable(Section section, SectionInput directory, boolean hasDocuments) {
+  VersionTable(
+      Section section, SectionInput directory, SummaryPacker summaries, boolean hasDocuments) {
+    this.summaries = summaries;
     this.section = section;
     this.hasDocuments = hasDocuments;
     stride = directory.readVInt();
@@ -46,26 +82,12 @@ final class VersionTable {
     offsets = PackedArray.read(section, directory);
   }
 
-  /** Writes the bodies of a table's versions, at the start of a section. Returns their number. */
-  static int writeBodies(VersionCursor versions, SectionOutput out) throws IOException {
-    int count = 0;
-    for (StoredVersion version; (version = versions.next()) != null; count++) {
-      if (version.packedBytes() > 0) {
-        CheckedBytes.write(out, version.packedBody().get(), version.packedBytes(), out.position());
-      }
-    }
-    return count;
-  }
-
-  /**
-   * Writes a table. It needs under a byte of heap for each tombstone.
-   *
-   * @param withBodies whether {@link #writeBodies} was given the same versions
-   */
+  /** Writes a table. It needs under a byte of heap for each tombstone. */
   static void write(
       VersionCursor versions,
       boolean hasDocuments,
-      boolean withBodies,
+      Places places,
+      SummaryPacker.Packing summaries,
       SectionOutput out,
       DataOutput directory)
       throws IOException {
@@ -73,14 +95,15 @@ final class VersionTable {
     var offsets = PackedLongValues.monotonicBuilder(PackedInts.COMPACT);
     byte[] bytes = new byte[MAX_ROW_BYTES];
     int size = 0;
-    long bodyOffset = 0;
     for (StoredVersion version; (version = versions.next()) != null; size++) {
       if (size % stride == 0) {
         offsets.add(out.position());
       }
-      int bodyBytes = withBodies ? version.packedBytes() : 0;
-      int length = encode(version, bodyOffset, bodyBytes, new ByteArrayDataOutput(bytes));
-      bodyOffset += bodyBytes == 0 ? 0 : bodyBytes + CheckedBytes.SUM_BYTES;
+      var row = new ByteArrayDataOutput(bytes);
+      encodeHead(version, row);
+      places.of(size, version.content().bodyBytes()).write(row);
+      summaries.pack(version.summary(), row);
+      int length = row.getPosition();
       out.writeShort((short) length);
       CheckedBytes.write(out, bytes, length, size);
     }
@@ -103,7 +126,8 @@ final class VersionTable {
     int high = Math.ceilDiv(size, stride);
     while (high - low > 1) {
       int middle = (low + high) >>> 1;
-      if (readKey(row(offsets.get(middle), middle * stride)).compareTo(from) <= 0) {
+      byte[] row = row(offsets.get(middle), middle * stride);
+      if (readKey(new ByteArrayDataInput(row)).compareTo(from) <= 0) {
         low = middle;
       } else {
         high = middle;
@@ -132,9 +156,7 @@ final class VersionTable {
     }
   }
 
-  private static int encode(
-      StoredVersion stored, long bodyOffset, int bodyBytes, ByteArrayDataOutput out)
-      throws IOException {
+  private static void encodeHead(StoredVersion stored, DataOutput out) throws IOException {
     Version version = stored.version();
     out.writeVInt(stored.key().shard());
     out.writeVInt(stored.key().id().length);
@@ -144,15 +166,11 @@ final class VersionTable {
     out.writeZLong(version.stamp().view());
     out.writeZLong(version.stamp().clock());
     out.writeLong(version.stamp().unique());
-    out.writeVInt(bodyBytes);
-    out.writeVLong(bodyBytes == 0 ? 0 : bodyOffset);
-    out.writeVInt(stored.summary().length);
-    out.writeBytes(stored.summary(), stored.summary().length);
-    return out.getPosition();
   }
 
   private StoredVersion decode(long offset, int number) {
-    ByteArrayDataInput in = row(offset, number);
+    byte[] row = row(offset, number);
+    var in = new ByteArrayDataInput(row);
     VersionKey key = readKey(in);
     Version version;
     try {
@@ -164,26 +182,16 @@ final class VersionTable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    int bodyBytes = in.readVInt();
-    long bodyOffset = in.readVLong();
+    var content = new InFile(this, BodyPlace.read(in), row, in.getPosition());
     return new StoredVersion(
-        key,
-        version,
-        hasDocuments ? number : StoredVersion.TOMBSTONE,
-        readBytes(in),
-        bodyBytes,
-        () ->
-            bodyBytes == 0
-                ? new byte[0]
-                : CheckedBytes.read(section, bodyOffset, bodyBytes, bodyOffset));
+        key, version, hasDocuments ? number : StoredVersion.TOMBSTONE, content);
   }
 
-  private ByteArrayDataInput row(long offset, int number) {
+  private byte[] row(long offset, int number) {
     if (offset + Short.BYTES > section.root() || offset + lengthAt(offset) > section.root()) {
       throw new CorruptSectionException("the row at " + offset + " is outside its table");
     }
-    return new ByteArrayDataInput(
-        CheckedBytes.read(section, offset + Short.BYTES, lengthAt(offset), number));
+    return CheckedBytes.read(section, offset + Short.BYTES, lengthAt(offset), number);
   }
 
   private int lengthAt(long offset) {

@@ -9,8 +9,10 @@ import java.util.function.BooleanSupplier;
  *
  * @param totalBytes the heap for all buffers. Tombstones may take a quarter as much again.
  * @param maxFrozen with so many frozen, the open buffer grows until one of them is flushed
+ * @param loadBytesPerSecond an unsearched buffer that fills faster is taking a load
  */
-public record BufferLimits(long totalBytes, int maxFrozen, BooleanSupplier searched) {
+public record BufferLimits(
+    long totalBytes, int maxFrozen, BooleanSupplier searched, long loadBytesPerSecond) {
   private static final int SEARCHED_DOCUMENTS = 1 << 11;
   private static final int UNSEARCHED_DOCUMENTS = 1 << 16;
 
@@ -20,10 +22,36 @@ public record BufferLimits(long totalBytes, int maxFrozen, BooleanSupplier searc
   /** A buffer that grew for longer would keep puts waiting for its flush when searches begin. */
   private static final long UNSEARCHED_NANOS = TimeUnit.SECONDS.toNanos(4);
 
+  /** The first search of a load's buffer inverts it, which takes about 50 ms at this size. */
+  private static final long MAX_LOAD_BYTES = 128 << 20;
+
+  /** So that a load of long documents is soon noticed. */
+  private static final long MAX_UNSEARCHED_BYTES = 32 << 20;
+
+  public BufferLimits(long totalBytes, int maxFrozen, BooleanSupplier searched) {
+    this(totalBytes, maxFrozen, searched, 4 << 20);
+  }
+
   boolean isDue(VersionBuffer open) {
-    boolean early = searched.getAsBoolean() || open.ageNanos() > UNSEARCHED_NANOS;
-    return open.heapBytes() >= totalBytes / (maxFrozen + 1)
+    boolean early = !open.isForLoad() || open.ageNanos() > UNSEARCHED_NANOS;
+    long mostBytes =
+        open.isForLoad()
+            ? MAX_LOAD_BYTES
+            : searched.getAsBoolean() ? totalBytes : MAX_UNSEARCHED_BYTES;
+    return open.heapBytes() >= Math.min(mostBytes, totalBytes / (maxFrozen + 1))
         || open.documentCount() >= (early ? SEARCHED_DOCUMENTS : UNSEARCHED_DOCUMENTS);
+  }
+
+  /** Whether it must take no more, since searches would invert each of its snapshots. */
+  boolean isOverdue(VersionBuffer open) {
+    return open.isForLoad() && searched.getAsBoolean();
+  }
+
+  /** Whether the buffer after this one should be made for a load. */
+  boolean isLoading(VersionBuffer last) {
+    return !searched.getAsBoolean()
+        && last.documentCount() > 0
+        && last.heapBytes() > loadBytesPerSecond * (last.ageNanos() / 1e9);
   }
 
   /** From 0, for empty buffers, to 1 or more, at which puts wait. */

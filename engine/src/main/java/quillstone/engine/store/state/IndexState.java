@@ -55,7 +55,7 @@ public final class IndexState {
     this.limits = limits;
     catalog = committed;
     totals = FieldTotals.of(archive, committed.sources());
-    openBuffer();
+    openBuffer(false);
     published = new IndexSnapshot(catalog, totals, epoch);
   }
 
@@ -90,6 +90,7 @@ public final class IndexState {
     }
     synchronized (indexing) {
       while (true) {
+        freezeIfDue();
         VersionBuffer target = awaitRoom(() -> fill() >= 1);
         List<PreparedChange> fresh = target.withoutStale(changes);
         VersionBuffer.Indexed indexed = wholeOrFatal(() -> target.index(fresh));
@@ -102,7 +103,7 @@ public final class IndexState {
 
   /** Freezes the open buffer if it is large enough. */
   public synchronized void freezeIfDue() {
-    if (frozen.size() < limits.maxFrozen() && limits.isDue(open)) {
+    if (limits.isOverdue(open) || (frozen.size() < limits.maxFrozen() && limits.isDue(open))) {
       freeze();
     }
   }
@@ -278,17 +279,17 @@ public final class IndexState {
               var content = new MaskedSource(openSource, dead, open.shards(), 0);
               catalog = catalog.edited(openSource, _ -> content);
               frozen.add(new FrozenBuffer(content, open));
-              openBuffer();
+              openBuffer(limits.isLoading(open));
               return new IndexSnapshot(catalog, totals, epoch);
             });
     onFrozen.run();
   }
 
   /** It counts for every shard, so it must be frozen before one that it has is dropped. */
-  private void openBuffer() {
+  private void openBuffer(boolean forLoad) {
     Segment largest =
         catalog.sources().isEmpty() ? null : catalog.sources().getFirst().source().index();
-    open = new VersionBuffer(archive.mapping(), largest);
+    open = new VersionBuffer(archive.mapping(), largest, forLoad);
     openSource = open.snapshot();
     ShardSet any = archive.shards();
     catalog =

@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 import quillstone.engine.analysis.AnalyzedDocument;
 import quillstone.engine.analysis.DocumentAnalyzer;
 import quillstone.engine.store.Summary;
-import quillstone.engine.store.disk.Bodies;
 import quillstone.engine.store.disk.StoredVersion;
 import quillstone.engine.store.disk.VersionKey;
 import quillstone.model.document.Action;
@@ -19,24 +18,18 @@ import quillstone.model.document.Version;
  * @param document null for a tombstone
  */
 public record PreparedChange(
-    Key key,
-    Version version,
-    byte[] summary,
-    byte[] packedBody,
-    @Nullable AnalyzedDocument document) {
+    Key key, Version version, StoredVersion.InHeap content, @Nullable AnalyzedDocument document) {
   public static PreparedChange of(Change change, DocumentAnalyzer analyzer) throws IOException {
     boolean put = change.action() == Action.PUT;
     return new PreparedChange(
         change.key(),
         change.version(),
-        put ? Summary.of(change.body()) : new byte[0],
-        Bodies.pack(change.body()),
+        new StoredVersion.InHeap(put ? Summary.of(change.body()) : new byte[0], change.body()),
         put ? analyzer.analyze(change.body()) : null);
   }
 
   /** The result does not keep the analyzed document in the heap. */
   StoredVersion stored(int doc) {
-    byte[] body = packedBody;
-    return new StoredVersion(VersionKey.of(key), version, doc, summary, body.length, () -> body);
+    return new StoredVersion(VersionKey.of(key), version, doc, content);
   }
 }

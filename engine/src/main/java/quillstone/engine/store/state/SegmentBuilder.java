@@ -22,7 +22,7 @@ public final class SegmentBuilder {
   public SegmentBuilder(SegmentFiles folder, long maxHeapBytes) {
     this.folder = folder;
     this.maxHeapBytes = maxHeapBytes;
-    buffer = new VersionBuffer(folder.mapping(), null);
+    buffer = new VersionBuffer(folder.mapping(), null, true);
   }
 
   public void add(List<PreparedChange> changes) throws IOException {
@@ -48,12 +48,12 @@ public final class SegmentBuilder {
   public void discard() {
     files.forEach(SegmentFile::release);
     files.clear();
-    buffer = new VersionBuffer(folder.mapping(), null);
+    buffer = new VersionBuffer(folder.mapping(), null, true);
   }
 
   private void flush() throws IOException {
     var content = new MaskedSource(buffer.snapshot(), Deletions.NONE, buffer.shards(), 0);
     files.addAll(Rewrite.write(List.of(content), folder).files());
-    buffer = new VersionBuffer(folder.mapping(), null);
+    buffer = new VersionBuffer(folder.mapping(), null, true);
   }
 }

@@ -5,8 +5,11 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.analysis.AnalyzedDocument;
@@ -45,7 +48,12 @@ final class VersionBuffer {
 
   private final long createdNanos = System.nanoTime();
   private final WriteBuffer writer;
-  private final NavigableMap<VersionKey, Entry> entries = new ConcurrentSkipListMap<>();
+  private final boolean forLoad;
+  private final Map<VersionKey, Entry> entries = new ConcurrentHashMap<>();
+
+  /** Those that have had a tombstone. Documents are seldom listed, so they are sorted only then. */
+  private final NavigableSet<VersionKey> removedKeys = new ConcurrentSkipListSet<>();
+
   private final BitSet shards = new BitSet();
   private StoredVersion[] documents = new StoredVersion[0];
   private Segment index;
@@ -54,8 +62,10 @@ final class VersionBuffer {
   private long documentBytes;
   private long tombstoneBytes;
 
-  VersionBuffer(Mapping mapping, @Nullable Segment similar) {
-    writer = new WriteBuffer(mapping, similar);
+  /** See {@link WriteBuffer#forLoad}. */
+  VersionBuffer(Mapping mapping, @Nullable Segment similar, boolean forLoad) {
+    this.forLoad = forLoad;
+    writer = forLoad ? WriteBuffer.forLoad(mapping, similar) : new WriteBuffer(mapping, similar);
     index = writer.snapshot();
   }
 
@@ -103,11 +113,12 @@ final class VersionBuffer {
         (long) OVERHEAD_BYTES
             + version.key().id().length
             + version.summary().length
-            + version.packedBytes();
+            + version.content().bodyBytes();
     if (version.isDocument()) {
       documents[version.doc()] = version;
       documentBytes += bytes;
     } else {
+      removedKeys.add(version.key());
       tombstoneBytes += bytes;
     }
   }
@@ -115,6 +126,10 @@ final class VersionBuffer {
   /** The shards of the versions that were kept. */
   ShardSet shards() {
     return ShardSet.copyOf(shards);
+  }
+
+  boolean isForLoad() {
+    return forLoad;
   }
 
   long ageNanos() {
@@ -163,15 +178,27 @@ final class VersionBuffer {
 
     @Override
     public VersionCursor cursor(Listing listing, VersionKey from) {
-      Iterator<Entry> tail = entries.tailMap(from, true).values().iterator();
+      VersionCursor removed = cursorOver(removedKeys.tailSet(from, true).iterator());
+      return listing == Listing.ALL
+          ? VersionCursor.greatest(List.of(removed, cursorOver(documentKeys(from))))
+          : removed.filter(version -> listing.includes(version.version()));
+    }
+
+    private Iterator<VersionKey> documentKeys(VersionKey from) {
+      return IntStream.range(0, shown.size())
+          .filter(doc -> shown.shard(doc) == from.shard() && shown.compareId(doc, from.id()) >= 0)
+          .mapToObj(doc -> new VersionKey(from.shard(), shown.id(doc)))
+          .sorted()
+          .iterator();
+    }
+
+    private VersionCursor cursorOver(Iterator<VersionKey> keys) {
       return () -> {
-        while (tail.hasNext()) {
-          StoredVersion version = shownOf(tail.next());
-          if (version != null && listing.includes(version.version())) {
-            return version;
-          }
+        StoredVersion version = null;
+        while (version == null && keys.hasNext()) {
+          version = find(keys.next());
         }
-        return null;
+        return version;
       };
     }
 

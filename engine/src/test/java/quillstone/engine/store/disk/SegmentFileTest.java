@@ -2,6 +2,7 @@ package quillstone.engine.store.disk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -42,12 +43,15 @@ class SegmentFileTest {
       } else {
         bytes[at] ^= (byte) (1 << (at % Byte.SIZE));
       }
+      if (!Arrays.equals(bytes, intact)) {
+        assertThatThrownBy(file::verify).isInstanceOf(CorruptSectionException.class);
+      }
       for (StoredVersion expected : versions) {
         try {
           StoredVersion found = file.find(expected.key());
           if (found == null
               || !found.head().equals(expected.head())
-              || !Arrays.equals(found.packedBody().get(), expected.packedBody().get())) {
+              || !Arrays.equals(found.body(), expected.body())) {
             throw new AssertionError("a wrong answer with damage at byte " + at);
           }
         } catch (CorruptSectionException _) {
@@ -61,13 +65,11 @@ class SegmentFileTest {
   }
 
   private StoredVersion takedown(int number) {
-    byte[] body = Bodies.pack(("{\"n\":" + number + "}").getBytes(UTF_8));
+    byte[] body = ("{\"n\":" + number + "}").getBytes(UTF_8);
     return new StoredVersion(
         VersionKey.of(new Key(number / 30, "id" + (100 + number))),
         new Version(true, 0, new Stamp(1, number, -number)),
         StoredVersion.TOMBSTONE,
-        new byte[0],
-        body.length,
-        () -> body);
+        new StoredVersion.InHeap(new byte[0], body));
   }
 }

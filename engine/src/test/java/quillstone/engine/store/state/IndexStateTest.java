@@ -29,7 +29,7 @@ class IndexStateTest {
     Catalog before = state.peek();
 
     // With no summary it fails once it is recorded, and the document masked.
-    var takedown = List.of(new PreparedChange(KEY, version(true, 2), null, new byte[0], null));
+    var takedown = List.of(new PreparedChange(KEY, version(true, 2), null, null));
 
     assertThat(catchThrowable(() -> state.apply(takedown))).isInstanceOf(Error.class);
     assertThat(catchThrowable(() -> state.apply(takedown)))

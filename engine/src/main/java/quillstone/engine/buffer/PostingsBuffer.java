@@ -1,0 +1,20 @@
+package quillstone.engine.buffer;
+
+import java.util.function.IntFunction;
+import quillstone.engine.segment.Postings;
+
+/** Where one field of the write buffer keeps which documents hold each term, by its number. */
+sealed interface PostingsBuffer permits TermLists, TermRows {
+  /**
+   * Takes the next document.
+   *
+   * @param row see {@link quillstone.engine.analysis.TokenList#rowOf}. The buffer takes it over.
+   * @param termCount how many terms the field has, this document's included
+   */
+  void add(int doc, int[] row, int norm, int termCount);
+
+  long heapBytes();
+
+  /** Gives each term's postings in the documents so far. Any thread may use it. */
+  IntFunction<Postings> snapshot(int docs, int termCount);
+}
