@@ -1,5 +1,7 @@
 package quillstone.scatter.inquiry;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.TimeUnit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -43,6 +45,9 @@ final class QueryRun {
       Comparator.<Part>comparingInt(part -> part.hits().size())
           .thenComparingInt(part -> part.shards().size());
 
+  /** Twice the longest tick. */
+  private static final long SHORT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final Context context;
   private final Search search;
   private final boolean freshStatistics;
@@ -53,6 +58,11 @@ final class QueryRun {
   private Evidence evidence = new Evidence.ByPeer();
   private Statistics statistics = Statistics.NONE;
   private ShardSet shards = ShardSet.EMPTY;
+
+  // The shards of the latest backups. A round that is late and then fails asks for the same twice.
+  private @Nullable ShardSet rankedAgain;
+  private @Nullable ShardSet rankedPlainly;
+
   private int running;
   private Part best;
 
@@ -69,8 +79,8 @@ final class QueryRun {
     this.answer = answer;
     best = Part.none(task(search, ScoreFloor.NONE));
     // Each round ends by the deadline, but a tick can outlast a short one before any has begun.
-    waiting =
-        context.loop.schedule(Math.max(0, deadlineNanos() - context.loop.nanos()), this::finish);
+    long leftNanos = Math.max(0, deadlineNanos() - context.loop.nanos());
+    waiting = leftNanos < SHORT_NANOS ? context.loop.schedule(leftNanos, this::finish) : () -> {};
   }
 
   Search search() {
@@ -111,14 +121,13 @@ final class QueryRun {
 
   private void rankWith(Guess guess, ShardSet over) {
     boolean textLater = context.text.needsOwnRound(search, guess.hits());
-    Consumer<Part> use = textLater ? this::fetchText : this::offer;
-    Task.Rank task = task(textLater ? TextRound.ranking(search) : search, guess.floor());
     if (!textLater && guess.floor().equals(ScoreFloor.NONE)) {
       rankPlainly(over);
       return;
     }
+    Consumer<Part> use = textLater ? this::fetchText : this::offer;
     scatter(
-        task,
+        task(textLater ? TextRound.ranking(search) : search, guess.floor()),
         over,
         late -> {
           if (!late.floorWasTooHigh()) {
@@ -139,14 +148,20 @@ final class QueryRun {
   }
 
   private void rankAgain(ShardSet over) {
-    context.outcomes.repeated();
-    rankWith(context.floors.none(search), over);
+    if (!over.equals(rankedAgain)) {
+      rankedAgain = over;
+      context.outcomes.repeated();
+      rankWith(context.floors.none(search), over);
+    }
   }
 
   /** Ranks with no floor and with text, so that whatever has answered at any time is an answer. */
   private void rankPlainly(ShardSet over) {
-    Round round = open(task(search, ScoreFloor.NONE), over, ended -> offer(ended.exact()));
-    context.dispatcher.submit(round.gather());
+    if (!over.equals(rankedPlainly)) {
+      rankedPlainly = over;
+      Round round = open(task(search, ScoreFloor.NONE), over, ended -> offer(ended.exact()));
+      context.dispatcher.submit(round.gather());
+    }
   }
 
   private void fetchText(Part ranked) {
