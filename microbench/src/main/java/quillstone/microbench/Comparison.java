@@ -27,24 +27,24 @@ final class Comparison {
     this.contenders = contenders;
     this.jobs = jobs;
     timings = contenders.stream().map(c -> new Timings(c.name(), new double[jobs.size()])).toList();
-    var ours = new Contender.Answer[jobs.size()];
+    var previous = new Contender.Answer[jobs.size()];
     for (int from = 0; from < jobs.size(); from += JOBS_PER_TURN) {
       for (int c = 0; c < contenders.size(); c++) {
         for (int i = from; i < Math.min(jobs.size(), from + JOBS_PER_TURN); i++) {
           Job job = jobs.get(i);
+          var search = contenders.get(c).prepare(job.task, job.shards);
           long start = CpuClock.threadNanos();
-          Contender.Answer answer =
-              c == 0 || i < othersLimit ? contenders.get(c).search(job.task, job.shards) : null;
+          Contender.Answer answer = c == 0 || i < othersLimit ? search.get() : null;
           timings.get(c).micros()[i] =
               answer == null ? Double.NaN : (CpuClock.threadNanos() - start) / 1e3;
-          if (c == 0) {
-            ours[i] = answer;
-          } else if (answer != null && !agree(ours[i], answer, job.task)) {
+          float floor = c == 1 ? job.task.floor().score() : 0;
+          if (c > 0 && answer != null && !agree(previous[i], answer, floor)) {
             throw new IllegalStateException(
                 "%s gives %s, and ours %s, for %s"
                     .formatted(
-                        contenders.get(c).name(), answer, ours[i], job.task.search().query()));
+                        contenders.get(c).name(), answer, previous[i], job.task.search().query()));
           }
+          previous[i] = answer;
         }
       }
     }
@@ -60,6 +60,11 @@ final class Comparison {
     }
     printRow(out, "filtered", i -> jobs.get(i).query.filter() != null);
     printRow(out, "all", _ -> true);
+  }
+
+  /** The mean of one index, over the jobs that all ran. */
+  double mean(int contender) {
+    return timings.get(contender).only(timings.getLast()::ran).mean();
   }
 
   /**
@@ -87,8 +92,9 @@ final class Comparison {
   }
 
   private static double micros(Contender contender, Job job) {
+    var search = contender.prepare(job.task, job.shards);
     long start = CpuClock.threadNanos();
-    var _ = contender.search(job.task, job.shards);
+    var _ = search.get();
     return (CpuClock.threadNanos() - start) / 1e3;
   }
 
@@ -113,9 +119,9 @@ final class Comparison {
     out.println();
   }
 
-  /** Lucene is given no floor, so its hits below that are left out. */
-  private static boolean agree(Contender.Answer ours, Contender.Answer theirs, Task.Rank task) {
-    List<Float> wanted = theirs.scores().stream().filter(s -> s >= task.floor().score()).toList();
+  /** Only the first index is given the floor, so the next one's hits below that are left out. */
+  private static boolean agree(Contender.Answer ours, Contender.Answer theirs, float floor) {
+    List<Float> wanted = theirs.scores().stream().filter(s -> s >= floor).toList();
     return ours.total() == theirs.total() && ours.scores().equals(wanted);
   }
 }

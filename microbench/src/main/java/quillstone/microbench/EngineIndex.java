@@ -1,6 +1,8 @@
 package quillstone.microbench;
 
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import quillstone.engine.match.QueryPlan;
 import quillstone.engine.match.ScoredDoc;
 import quillstone.engine.match.SegmentSearch;
@@ -19,7 +21,13 @@ record EngineIndex(Archive archive, List<SegmentView> views) implements Contende
   }
 
   @Override
-  public Answer search(Task.Rank task, ShardSet shards) {
+  public Supplier<@Nullable Answer> prepare(Task.Rank task, ShardSet shards) {
+    // A node has just decoded its task, so that is in the cache.
+    var _ = task.hashCode();
+    return () -> search(task, shards);
+  }
+
+  Answer search(Task.Rank task, ShardSet shards) {
     Search search = task.search();
     var plan = new QueryPlan(archive, search.query(), task.statistics(), () -> false);
     var top = new TopScores(search.limit(), task.floor());

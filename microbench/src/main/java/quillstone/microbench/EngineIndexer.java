@@ -1,5 +1,7 @@
 package quillstone.microbench;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
@@ -10,9 +12,11 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import quillstone.bench.workload.Corpus;
 import quillstone.engine.analysis.AnalyzedDocument;
 import quillstone.engine.analysis.DocumentAnalyzer;
 import quillstone.engine.buffer.WriteBuffer;
@@ -46,17 +50,18 @@ final class EngineIndexer {
   EngineIndex open(List<Double> shares, int buffered, PrintStream out) throws IOException {
     int written = workload.documents() - buffered;
     double whole = shares.stream().mapToDouble(Double::doubleValue).sum();
-    var segments = new ArrayList<Segment>();
-    long bytes = 0;
-    int from = 0;
-    for (double share : shares) {
-      boolean last = segments.size() == shares.size() - 1;
-      int to = last ? written : from + (int) (written * share / whole);
-      Path file = workload.folder().resolve("%d-%d-in-%d".formatted(from, to, workload.shards()));
-      segments.add(Files.exists(file) ? map(file) : merge(from, to, file));
-      bytes += Files.size(file);
-      from = to;
+    int[] starts = new int[shares.size() + 1];
+    for (int i = 1; i < shares.size(); i++) {
+      starts[i] = starts[i - 1] + (int) (written * shares.get(i - 1) / whole);
     }
+    starts[shares.size()] = written;
+    List<MappedSegment> mapped =
+        IntStream.range(0, shares.size())
+            .parallel()
+            .mapToObj(i -> segment(starts[i], starts[i + 1]))
+            .toList();
+    long bytes = mapped.stream().mapToLong(each -> each.section().memory().byteSize()).sum();
+    var segments = new ArrayList<Segment>(mapped);
     out.printf("%d documents take %d bytes each%n", written, bytes / written);
     if (flushing.micros() > 0) {
       out.printf(
@@ -67,10 +72,23 @@ final class EngineIndexer {
           merging.micros() / written);
     }
     segments.add(buffer(written, workload.documents(), segments.getFirst()));
-    return new EngineIndex(workload.archive(), views(segments));
+    return new EngineIndex(workload.archive(), segments.stream().map(this::withDead).toList());
   }
 
-  private Segment merge(int from, int to, Path file) {
+  private SegmentView withDead(Segment segment) {
+    var dead = new BitSet();
+    for (int doc = 0; doc < segment.size(); doc++) {
+      long number = Corpus.number(new String(segment.id(doc), UTF_8)) / workload.spacing();
+      dead.set(doc, workload.isDeleted((int) number));
+    }
+    return new SegmentView(segment, Deletions.of(dead));
+  }
+
+  private MappedSegment segment(int from, int to) {
+    Path file = workload.folder().resolve("%d-%d-in-%d".formatted(from, to, workload.shards()));
+    if (Files.exists(file)) {
+      return map(file);
+    }
     List<Segment> flushed =
         IntStream.range(0, Math.ceilDiv(to - from, FLUSHED_DOCUMENTS))
             .parallel()
@@ -102,7 +120,7 @@ final class EngineIndexer {
     return buffer.snapshot();
   }
 
-  private Segment write(List<Segment> sources, Path file) {
+  private MappedSegment write(List<Segment> sources, Path file) {
     Path unfinished = Path.of(file + ".tmp");
     try {
       try (OutputStream out = Files.newOutputStream(unfinished)) {
@@ -114,7 +132,7 @@ final class EngineIndexer {
     }
   }
 
-  private Segment map(Path file) throws IOException {
+  private MappedSegment map(Path file) {
     try (var channel = FileChannel.open(file)) {
       MemorySegment memory =
           channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
@@ -122,6 +140,8 @@ final class EngineIndexer {
       // Otherwise page faults and first checks would count as searching.
       segment.section().checkFrom(0);
       return segment;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

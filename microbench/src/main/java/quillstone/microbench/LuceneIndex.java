@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.function.Supplier;
 import org.apache.lucene.document.LongField;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.Term;
@@ -58,7 +59,11 @@ final class LuceneIndex implements Contender {
   }
 
   @Override
-  public @Nullable Answer search(Task.Rank task, ShardSet shards) {
+  public Supplier<@Nullable Answer> prepare(Task.Rank task, ShardSet shards) {
+    return () -> search(task, shards);
+  }
+
+  private @Nullable Answer search(Task.Rank task, ShardSet shards) {
     if (shards.size() < shardCount) {
       return null;
     }

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -50,6 +52,9 @@ public final class RankingBenchmark implements Callable<Integer> {
 
   private static final int FEW = 5;
 
+  /** A pilot searches this share of the archive, with no floor. */
+  private static final double PILOT_SHARE = 0.05;
+
   @Option(names = "--dir", required = true, description = "Keeps the indexes between runs.")
   private Path folder = Path.of("");
 
@@ -89,6 +94,25 @@ public final class RankingBenchmark implements Callable<Integer> {
   @Option(names = "--worst", description = "Lists so many queries that do worst beside Lucene.")
   private int worst = 0;
 
+  @Option(
+      names = "--archive",
+      description =
+          "Makes the node a part of an archive of so many documents, with its queries, statistics"
+              + " and floors. That replaces --modes and Lucene.")
+  private long archive = 0;
+
+  @Option(names = "--pilot-rank", description = "With --archive: samples so many 105ths of it.")
+  private int pilotRank = 5;
+
+  @Option(names = "--deleted", description = "With --archive: the percentage of dead documents.")
+  private int deleted = 5;
+
+  @Option(names = "--released", description = "With --archive: a built checkout of b975c48.")
+  private @Nullable Path released;
+
+  @Option(names = "--rounds", description = "With --archive: how often the queries are timed.")
+  private int rounds = 3;
+
   @Option(names = "--seed", description = "The workload's seed.")
   private long seed = 1;
 
@@ -106,8 +130,58 @@ public final class RankingBenchmark implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Workload workload = workload();
-    var lucene = new LuceneIndex(workload);
     EngineIndex ours = new EngineIndexer(workload).open(segments, buffered, out);
+    if (archive > 0) {
+      compareInArchive(workload, ours);
+    } else {
+      compareWithLucene(workload, ours);
+    }
+    return 0;
+  }
+
+  private void compareInArchive(Workload workload, EngineIndex ours) throws IOException {
+    List<Comparison.Job> jobs = archiveJobs(workload.corpus());
+    var contenders = new ArrayList<Contender>(List.of(ours, new Contender.WithoutFloor(ours)));
+    if (released != null) {
+      contenders.add(new ReleasedIndex(released, workload));
+    }
+    var comparison = new Comparison(contenders, jobs, queries);
+    var summary = new StringBuilder();
+    for (int round = 0; round < rounds; round++) {
+      comparison = new Comparison(contenders, jobs, queries);
+      double cost = comparison.mean(0) + PILOT_SHARE * comparison.mean(1);
+      double other = comparison.mean(contenders.size() - 1);
+      summary.append(
+          "with the floor and the pilot: %.1f us, which is %.3f of %.1f (%s)%n"
+              .formatted(cost, cost / other, other, contenders.getLast().name()));
+    }
+    out.printf("%nWith the archive's floor, and with every score equal%n");
+    comparison.print(out);
+    comparison.printWorst(out, worst);
+    out.print(summary);
+  }
+
+  private List<Comparison.Job> archiveJobs(Corpus corpus) throws IOException {
+    var mix = new QueryMix(mixKind, corpus, archive, seed);
+    List<TextQuery> drawn = Stream.generate(mix::next).limit(queries).toList();
+    var sample = new ArchiveSample(corpus, archive);
+    List<Statistics> statistics = sample.statistics(drawn);
+    List<Task.Rank> tasks =
+        IntStream.range(0, queries).mapToObj(i -> task(drawn.get(i), 0, statistics.get(i))).toList();
+    String name = "floors-%s-%d-%d-%d-%d".formatted(mixKind, seed, archive, queries, pilotRank);
+    List<ScoreFloor> floors = sample.floors(tasks, pilotRank, folder.resolve(name));
+    var jobs = new ArrayList<Comparison.Job>();
+    for (int i = 0; i < queries; i++) {
+      if (onlyClass == null || onlyClass == drawn.get(i).queryClass()) {
+        var task = new Task.Rank(tasks.get(i).search(), statistics.get(i), floors.get(i));
+        jobs.add(new Comparison.Job(drawn.get(i), task, ShardSet.range(0, shards)));
+      }
+    }
+    return jobs;
+  }
+
+  private void compareWithLucene(Workload workload, EngineIndex ours) throws IOException {
+    var lucene = new LuceneIndex(workload);
     List<Contender> contenders = List.of(ours, lucene);
     Corpus corpus = workload.corpus();
     var mix = new QueryMix(mixKind, corpus, workload.documents(), seed, Share.ALL, given(corpus));
@@ -124,7 +198,6 @@ public final class RankingBenchmark implements Callable<Integer> {
       comparison.print(out);
       comparison.printWorst(out, worst);
     }
-    return 0;
   }
 
   private Workload workload() throws IOException {
@@ -134,24 +207,29 @@ public final class RankingBenchmark implements Callable<Integer> {
     int size = corpus instanceof TextCorpus real ? Math.min(documents, real.size()) : documents;
     String name =
         text.isEmpty() ? (narrow ? "narrow-" : "wide-") + seed : "text-" + text.hashCode();
+    long spacing = Math.max(1, archive / size);
+    Path own = folder.resolve(name + "-" + size + (spacing > 1 ? "-every-" + spacing : ""));
     return new Workload(
-        corpus, size, shards, Files.createDirectories(folder.resolve(name + "-" + size)));
+        corpus, size, shards, spacing, archive > 0 ? deleted : 0, Files.createDirectories(own));
+  }
+
+  private static Task.Rank task(TextQuery drawn, long countUpTo, Statistics statistics) {
+    Query query = LuceneRewrite.of(drawn.analyzed());
+    var search =
+        new Search(query, TextQuery.TOP, List.of(), null, countUpTo, List.of(), Fetch.NOTHING);
+    return new Task.Rank(search, statistics, ScoreFloor.NONE);
   }
 
   private Comparison.Job job(
       Mode mode, TextQuery drawn, Statistics statistics, EngineIndex ours, Random random) {
-    Query query = LuceneRewrite.of(drawn.analyzed());
-    long countUpTo = mode == Mode.COUNT ? Long.MAX_VALUE : 0;
-    var search =
-        new Search(query, TextQuery.TOP, List.of(), null, countUpTo, List.of(), Fetch.NOTHING);
-    var task = new Task.Rank(search, statistics, ScoreFloor.NONE);
+    Task.Rank task = task(drawn, mode == Mode.COUNT ? Long.MAX_VALUE : 0, statistics);
     ShardSet searched =
         mode == Mode.FEW_SHARDS
             ? ShardSet.of(random.ints(FEW, 0, shards).toArray())
             : ShardSet.range(0, shards);
     if (mode == Mode.FLOOR) {
       float best = ours.search(task, searched).scores().stream().findFirst().orElse(0f);
-      task = new Task.Rank(search, statistics, ScoreFloor.of(best));
+      task = new Task.Rank(task.search(), statistics, ScoreFloor.of(best));
     }
     return new Comparison.Job(drawn, task, searched);
   }
