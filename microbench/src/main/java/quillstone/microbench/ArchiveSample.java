@@ -1,5 +1,6 @@
 package quillstone.microbench;
 
+import com.carrotsearch.hppc.IntObjectHashMap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,11 +9,12 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import com.carrotsearch.hppc.IntObjectHashMap;
+import java.util.stream.Stream;
 import quillstone.bench.workload.Clause;
 import quillstone.bench.workload.Corpus;
 import quillstone.bench.workload.Document;
@@ -33,8 +35,10 @@ import quillstone.model.search.Task;
 /**
  * What a coordinator would know of an archive that is too large to index here: its statistics, and
  * the floor that a pilot finds. Both come from evenly spaced samples of its documents.
+ *
+ * @param folder keeps both between runs with the same queries
  */
-record ArchiveSample(Corpus corpus, long documents) {
+record ArchiveSample(Corpus corpus, long documents, Path folder) {
   /** The n-th best of a sample of n in 105 documents is on average the archive's 105th. */
   private static final int FLOOR_RANK = 105;
 
@@ -44,11 +48,18 @@ record ArchiveSample(Corpus corpus, long documents) {
   private static final Archive ONE_SHARD = new Archive("sample", 1, Mapping.DEFAULT);
 
   /** The statistics of each query. */
-  List<Statistics> statistics(List<TextQuery> queries) {
+  List<Statistics> statistics(List<TextQuery> queries) throws IOException {
     var statistics = new ArrayList<Statistics>();
     var fields = new HashMap<String, Statistics.Field>();
     var frequencies = new HashMap<Query.Term, Long>();
-    FIELDS.forEach(field -> fields.put(field, count(field, queries, frequencies)));
+    List<Clause.Word> words = queries.stream().flatMap(query -> words(query).stream()).toList();
+    for (String field : FIELDS) {
+      List<Long> counts = kept(field, () -> count(field, words), Long::valueOf);
+      for (int i = 0; i < words.size(); i++) {
+        frequencies.put(new Query.Term(field, words.get(i).text()), counts.get(i));
+      }
+      fields.put(field, new Statistics.Field(documents, counts.getLast()));
+    }
     for (TextQuery query : queries) {
       var own = new HashMap<Query.Term, Long>();
       for (Clause.Word word : words(query)) {
@@ -61,28 +72,35 @@ record ArchiveSample(Corpus corpus, long documents) {
     return statistics;
   }
 
-  /**
-   * Each task's floor, which is its best score of this rank in the sample.
-   *
-   * @param file keeps them between runs
-   */
-  List<ScoreFloor> floors(List<Task.Rank> tasks, int rank, Path file) throws IOException {
-    if (!Files.exists(file)) {
-      List<List<Float>> best = new ArrayList<>();
-      tasks.forEach(_ -> best.add(new ArrayList<>(Collections.nCopies(rank, 0f))));
-      long sampled = documents * rank / FLOOR_RANK;
-      LongStream.range(0, sampled / BUFFERED_DOCUMENTS)
-          .parallel()
-          .forEach(part -> search(index(part, documents / sampled), tasks, best));
-      Files.write(file, best.stream().map(scores -> scores.getLast().toString()).toList());
-    }
-    return Files.readAllLines(file).stream().map(Float::valueOf).map(ScoreFloor::of).toList();
+  /** Each task's floor, which is its best score of this rank in the sample. */
+  List<ScoreFloor> floors(List<Task.Rank> tasks, int rank) throws IOException {
+    return kept("floors-" + rank, () -> pilot(tasks, rank), Float::valueOf).stream()
+        .map(ScoreFloor::of)
+        .toList();
   }
 
-  private Statistics.Field count(
-      String field, List<TextQuery> queries, Map<Query.Term, Long> frequencies) {
+  private <T> List<T> kept(String name, Supplier<List<T>> work, Function<String, T> parser)
+      throws IOException {
+    Path file = Files.createDirectories(folder).resolve(name);
+    if (!Files.exists(file)) {
+      Files.write(file, work.get().stream().map(String::valueOf).toList());
+    }
+    return Files.readAllLines(file).stream().map(parser).toList();
+  }
+
+  private List<Float> pilot(List<Task.Rank> tasks, int rank) {
+    List<List<Float>> best = new ArrayList<>();
+    tasks.forEach(_ -> best.add(new ArrayList<>(Collections.nCopies(rank, 0f))));
+    long sampled = documents * rank / FLOOR_RANK;
+    LongStream.range(0, sampled / BUFFERED_DOCUMENTS)
+        .parallel()
+        .forEach(part -> search(index(part, documents / sampled), tasks, best));
+    return best.stream().map(List::getLast).toList();
+  }
+
+  /** How many documents hold each word in the field, and then how many words it has in all. */
+  private List<Long> count(String field, List<Clause.Word> words) {
     var holders = new IntObjectHashMap<LongAdder>();
-    List<Clause.Word> words = queries.stream().flatMap(query -> words(query).stream()).toList();
     words.forEach(word -> holders.put(word.term(), new LongAdder()));
     long terms =
         IntStream.range(0, (int) (documents / COUNTED_ONE_IN))
@@ -100,12 +118,10 @@ record ArchiveSample(Corpus corpus, long documents) {
                   return text.length;
                 })
             .sum();
-    for (Clause.Word word : words) {
-      // A word that the sample lacks is taken to be a tenth as common as one that it has once.
-      long held = Math.max(COUNTED_ONE_IN / 10, holders.get(word.term()).sum());
-      frequencies.put(new Query.Term(field, word.text()), held);
-    }
-    return new Statistics.Field(documents, terms * COUNTED_ONE_IN);
+    // A word that the sample lacks is taken to be a tenth as common as one that it has once.
+    Stream<Long> held =
+        words.stream().map(word -> Math.max(COUNTED_ONE_IN / 10, holders.get(word.term()).sum()));
+    return Stream.concat(held, Stream.of(terms * COUNTED_ONE_IN)).toList();
   }
 
   private EngineIndex index(long part, long spacing) {

@@ -21,8 +21,8 @@ interface Contender {
 
     @Override
     public Supplier<@Nullable Answer> prepare(Task.Rank task, ShardSet shards) {
-      return index.prepare(
-          new Task.Rank(task.search(), task.statistics(), ScoreFloor.NONE), shards);
+      var unbounded = new Task.Rank(task.search(), task.statistics(), ScoreFloor.NONE);
+      return index.prepare(unbounded, shards);
     }
   }
 

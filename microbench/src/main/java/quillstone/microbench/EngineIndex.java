@@ -33,9 +33,13 @@ record EngineIndex(Archive archive, List<SegmentView> views) implements Contende
     var top = new TopScores(search.limit(), task.floor());
     long total = 0;
     for (SegmentView view : views) {
+      if (search.countUpTo() == 0) {
+        new SegmentSearch(plan, view, shards, top.barScore()).rank(top);
+        continue;
+      }
       var segment = new SegmentSearch(plan, view, shards);
       while (segment.nextWindow()) {
-        total += search.countUpTo() == 0 ? 0 : segment.retainMatches().count();
+        total += segment.retainMatches().count();
         segment.rankWindow(top);
       }
     }

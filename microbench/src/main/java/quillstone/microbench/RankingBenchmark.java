@@ -164,12 +164,14 @@ public final class RankingBenchmark implements Callable<Integer> {
   private List<Comparison.Job> archiveJobs(Corpus corpus) throws IOException {
     var mix = new QueryMix(mixKind, corpus, archive, seed);
     List<TextQuery> drawn = Stream.generate(mix::next).limit(queries).toList();
-    var sample = new ArchiveSample(corpus, archive);
+    String name = "archive-%s-%d-%d-%d".formatted(mixKind, seed, archive, queries);
+    var sample = new ArchiveSample(corpus, archive, folder.resolve(name));
     List<Statistics> statistics = sample.statistics(drawn);
     List<Task.Rank> tasks =
-        IntStream.range(0, queries).mapToObj(i -> task(drawn.get(i), 0, statistics.get(i))).toList();
-    String name = "floors-%s-%d-%d-%d-%d".formatted(mixKind, seed, archive, queries, pilotRank);
-    List<ScoreFloor> floors = sample.floors(tasks, pilotRank, folder.resolve(name));
+        IntStream.range(0, queries)
+            .mapToObj(i -> task(drawn.get(i), 0, statistics.get(i)))
+            .toList();
+    List<ScoreFloor> floors = sample.floors(tasks, pilotRank);
     var jobs = new ArrayList<Comparison.Job>();
     for (int i = 0; i < queries; i++) {
       if (onlyClass == null || onlyClass == drawn.get(i).queryClass()) {

@@ -32,8 +32,6 @@ import quillstone.model.search.Task;
  * classes have the names of today's, so they get a class loader of their own.
  */
 final class ReleasedIndex implements Contender {
-  private static final BooleanSupplier NEVER_ABANDONED = () -> false;
-
   private final ClassLoader loader;
   private final Object shards;
   private final Object snapshot;
@@ -49,13 +47,15 @@ final class ReleasedIndex implements Contender {
       }
     }
     loader = new URLClassLoader(jars.toArray(new URL[0]), ClassLoader.getPlatformClassLoader());
-    shards = call(method("model.cluster.ShardSet", "range"), null, 0, workload.shards());
-    rank = method("postings.PostingsSnapshot", "rank");
-    score = method("postings.rank.Match", "score");
+    shards = call(method("model.cluster.ShardSet", "range", 2), null, 0, workload.shards());
+    rank = method("postings.PostingsSnapshot", "rank", 3);
+    score = method("postings.rank.Match", "score", 0);
     var pool = ForkJoinPool.commonPool();
-    Object settings = call(method("postings.PostingsSettings", "standard"), null, Long.MAX_VALUE);
+    Object settings =
+        call(method("postings.PostingsSettings", "standard", 1), null, Long.MAX_VALUE);
     Object postings =
-        create("postings.NodePostings", constant("model.schema.Mapping", "DEFAULT"), settings, pool);
+        create(
+            "postings.NodePostings", constant("model.schema.Mapping", "DEFAULT"), settings, pool);
     List<Object> stored =
         IntStream.range(0, workload.documents())
             .filter(number -> !workload.isDeleted(number))
@@ -65,11 +65,11 @@ final class ReleasedIndex implements Contender {
             .stream()
             .map(numbers -> storedDocuments(workload, numbers))
             .toList();
-    Method load = method("postings.NodePostings", "load");
+    Method load = method("postings.NodePostings", "load", 4);
     ((CompletableFuture<?>) requireNonNull(call(load, postings, shards, List.of(), stored, pool)))
         .join();
-    var _ = call(method("postings.NodePostings", "awaitMerges"), postings);
-    snapshot = requireNonNull(call(method("postings.NodePostings", "snapshot"), postings));
+    var _ = call(method("postings.NodePostings", "awaitMerges", 0), postings);
+    snapshot = requireNonNull(call(method("postings.NodePostings", "snapshot", 0), postings));
   }
 
   @Override
@@ -81,27 +81,32 @@ final class ReleasedIndex implements Contender {
   public Supplier<@Nullable Answer> prepare(Task.Rank task, ShardSet ignored) {
     Object search =
         call(
-            method("model.search.Search", "top"),
+            method("model.search.Search", "top", 3),
             null,
             translate(task.search().query()),
             task.search().limit(),
             constant("model.search.Fetch", "NOTHING"));
     Object own = create("model.search.Task$Rank", search, translate(task.statistics()), 0f);
+    BooleanSupplier abandoned = () -> false;
     return () ->
-        call(rank, snapshot, own, shards, NEVER_ABANDONED) instanceof List<?> hits
+        call(rank, snapshot, own, shards, abandoned) instanceof List<?> hits
             ? new Answer(hits.stream().map(hit -> (Float) call(score, hit)).toList(), 0)
             : null;
   }
 
   private Object storedDocuments(Workload workload, List<Integer> numbers) {
-    Method label = method("postings.segment.Label", "of");
+    Method label = method("postings.segment.Label", "of", 2);
     InvocationHandler handler =
         (_, method, arguments) ->
             switch (method.getName()) {
               case "size" -> numbers.size();
               case "isWanted" -> true;
               case "label" ->
-                  call(label, null, translate(workload.key(numbers.get((int) arguments[0]))), new byte[0]);
+                  call(
+                      label,
+                      null,
+                      translate(workload.key(numbers.get((int) arguments[0]))),
+                      new byte[0]);
               case "source" -> workload.source(numbers.get((int) arguments[0]));
               default -> throw new UnsupportedOperationException(method.getName());
             };
@@ -133,9 +138,9 @@ final class ReleasedIndex implements Contender {
     return reflect(() -> loader.loadClass("quillstone." + name));
   }
 
-  private Method method(String type, String name) {
+  private Method method(String type, String name, int parameters) {
     return Arrays.stream(type(type).getMethods())
-        .filter(method -> method.getName().equals(name))
+        .filter(method -> method.getName().equals(name) && method.getParameterCount() == parameters)
         .findFirst()
         .orElseThrow();
   }

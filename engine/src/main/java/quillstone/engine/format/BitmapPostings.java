@@ -1,48 +1,21 @@
 package quillstone.engine.format;
 
-import java.nio.ByteOrder;
-import jdk.incubator.vector.ByteVector;
-import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorSpecies;
-import quillstone.engine.io.Section;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.ImpactScale;
-import quillstone.engine.segment.Positions;
-import quillstone.engine.segment.Postings;
+import quillstone.engine.segment.PostingBatch;
 
-/** Postings in the layouts {@link PostingsLayout#BITMAP} and {@link PostingsLayout#DENSE}. */
-final class BitmapPostings implements Postings {
-  private static final VectorSpecies<Byte> BYTES =
-      ByteVector.SPECIES_PREFERRED.length() > Long.SIZE
-          ? ByteVector.SPECIES_512
-          : ByteVector.SPECIES_PREFERRED;
-
-  private final Section section;
-  private final TermEntry term;
+/** A bit for each document, the rank at each 64th document, and an impact for each posting. */
+final class BitmapPostings extends ImpactArrayPostings {
   private final int words;
-  private final boolean dense;
   private final long bitmap;
   private final long ranks;
-  private final long impacts;
 
-  BitmapPostings(Section section, TermEntry term, int documents, boolean dense) {
-    this.section = section;
-    this.term = term;
-    this.dense = dense;
-    words = Math.ceilDiv(documents, Long.SIZE);
+  BitmapPostings(FieldData field, TermEntry term) {
+    int count = Math.ceilDiv(field.documents(), Long.SIZE);
+    super(field, term, (long) count * (Long.BYTES + Integer.BYTES));
+    words = count;
     bitmap = term.postingsOffset();
     ranks = bitmap + (long) words * Long.BYTES;
-    impacts = ranks + (long) words * Integer.BYTES;
-  }
-
-  @Override
-  public int size() {
-    return term.size();
-  }
-
-  @Override
-  public int maxImpact() {
-    return term.maxImpact();
   }
 
   @Override
@@ -52,19 +25,16 @@ final class BitmapPostings implements Postings {
   }
 
   @Override
-  public void impacts(int[] docs, int count, int[] found) {
-    if (dense) {
-      for (int i = 0; i < count; i++) {
-        found[i] = section.getByte(impacts + docs[i]);
-      }
-      return;
-    }
+  public int find(int[] docs, int count, int[] indexes, int[] found) {
     for (int i = 0; i < count; i++) {
-      // An absent document loads its neighbour's impact and masks it, which spares a branch.
       long upToDoc = word(docs[i] >> 6) << ~docs[i];
-      int rank = rankOfWord(docs[i] >> 6) + Long.bitCount(upToDoc) - 1;
-      found[i] = section.getByte(impacts + rank) & (int) (upToDoc >> 63);
+      found[i] = (Long.bitCount(upToDoc) - 1) | ~(int) (upToDoc >> 63);
     }
+    int present = listFound(indexes, found, count);
+    for (int i = 0; i < present; i++) {
+      found[i] += rankOfWord(docs[indexes[i]] >> 6);
+    }
+    return present;
   }
 
   @Override
@@ -73,10 +43,9 @@ final class BitmapPostings implements Postings {
     int first = found.firstWord();
     int count = found.words();
     if (minImpact <= ImpactScale.MIN) {
-      addAllTo(found);
-    } else if (dense) {
-      for (int i = among.nextOccupiedWord(0); i < count; i = among.nextOccupiedWord(i + 1)) {
-        bits[i] |= atLeast(minImpact, (first + i) * Long.SIZE);
+      long offset = bitmap + (long) first * Long.BYTES;
+      for (int i = 0; i < count; i++) {
+        bits[i] |= section.getLong(offset + (long) i * Long.BYTES);
       }
     } else {
       for (int i = among.nextOccupiedWord(0); i < count; i = among.nextOccupiedWord(i + 1)) {
@@ -86,34 +55,22 @@ final class BitmapPostings implements Postings {
   }
 
   @Override
-  public void addAllTo(DocWindow found) {
-    long[] bits = found.bits();
-    long offset = bitmap + (long) found.firstWord() * Long.BYTES;
-    for (int i = 0, count = found.words(); i < count; i++) {
-      bits[i] |= section.getLong(offset + (long) i * Long.BYTES);
-    }
-  }
-
-  @Override
-  public int read(int from, int to, int[] docs, int[] found) {
-    int count = 0;
-    int end = Math.min(words, Math.ceilDiv(to, Long.SIZE));
-    long wanted = -1L << from;
-    for (int i = from >> 6; i < end && count + Long.SIZE <= docs.length; i++, wanted = -1) {
-      count = DocWindow.appendDocs(word(i) & wanted, i, docs, count);
-    }
-    while (count > 0 && docs[count - 1] >= to) {
-      count--;
-    }
-    if (dense || count == 0) {
-      impacts(docs, count, found);
-    } else {
-      long first = impacts + rank(docs[0]);
-      for (int i = 0; i < count; i++) {
-        found[i] = section.getByte(first + i);
+  public int read(int from, int to, int minImpact, PostingBatch batch) {
+    int last = Math.min(words - 1, (to - 1) >> 6);
+    int i = from >> 6;
+    for (long wanted = -1L << from; i <= last && batch.hasRoom(); i++, wanted = -1) {
+      long word = word(i);
+      int rank = rankOfWord(i);
+      long passing = Long.expand(atLeast(minImpact, rank), word) & wanted;
+      passing &= i == to >> 6 ? ~(-1L << to) : -1;
+      int filled = batch.size;
+      for (; passing != 0; passing &= passing - 1) {
+        batch.docs[filled] = i * Long.SIZE + Long.numberOfTrailingZeros(passing);
+        batch.impacts[filled++] = impact(rank + Long.bitCount(word & ~passing & (passing - 1)));
       }
+      batch.size = filled;
     }
-    return count;
+    return i > last ? to : Math.max(from, i * Long.SIZE);
   }
 
   @Override
@@ -123,28 +80,11 @@ final class BitmapPostings implements Postings {
     }
   }
 
-  @Override
-  public Positions positions() {
-    return new MappedPositions(section, term.positionsEnd(), term.size());
-  }
-
   private long word(int index) {
     return section.getLong(bitmap + (long) index * Long.BYTES);
   }
 
   private int rankOfWord(int index) {
     return section.getInt(ranks + (long) index * Integer.BYTES);
-  }
-
-  /** A bit for each of the 64 impacts from this index on. */
-  private long atLeast(int minImpact, int index) {
-    long passing = 0;
-    for (int lane = 0; lane < Long.SIZE; lane += BYTES.length()) {
-      long offset = impacts + index + lane;
-      var some =
-          ByteVector.fromMemorySegment(BYTES, section.memory(), offset, ByteOrder.nativeOrder());
-      passing |= some.compare(VectorOperators.UGE, (byte) minImpact).toLong() << lane;
-    }
-    return passing;
   }
 }

@@ -54,6 +54,7 @@ final class FieldWriter {
     for (var merger = new TermMerger(order, sources); merger.next(); ) {
       writeTerm(merger, entries);
     }
+    positions.finish(directory);
     DictionaryWriter pairTerms = pairs.write(postings, directory);
     directory.writeVInt(Float.floatToIntBits(scale.averageLength()));
     directory.writeVLong(out.position());
@@ -86,10 +87,11 @@ final class FieldWriter {
       entries[i] =
           ListPostings.entryOf(doc, scale.impact(frequency, Byte.toUnsignedInt(norms[doc])));
     }
+    long positionsOffset = 0;
     if (type == Mapping.Type.TEXT) {
-      positions.finishTerm();
+      positionsOffset = positions.finishTerm();
       pairs.consider(term, size, occurrences);
     }
-    postings.write(entries, size, terms.add(term));
+    postings.write(entries, size, positionsOffset, terms.add(term));
   }
 }

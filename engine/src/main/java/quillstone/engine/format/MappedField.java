@@ -31,14 +31,15 @@ final class MappedField implements FieldIndex {
   MappedField(Section section, int documents, Mapping mapping, int field, SectionInput directory) {
     this.section = section;
     this.documents = documents;
+    var data = new FieldData(section, documents, new PositionExtents(directory));
     for (int left = directory.readVInt(); left > 0; left--) {
       commonTerms.put(new BytesRef(directory.readBytes()), commonTerms.size());
     }
     scale = new ImpactScale(mapping.b(), Float.intBitsToFloat(directory.readVInt()));
     norms = directory.readVLong();
     lengths = PackedArray.read(section, directory);
-    terms = new TermDictionary(section, documents, directory);
-    pairs = new TermDictionary(section, documents, directory);
+    terms = new TermDictionary(data, directory);
+    pairs = new TermDictionary(data, directory);
     boolean textual = mapping.fields().get(field).type().isTextual();
     column = new MappedColumn(section, documents, textual ? terms : null, directory);
     section.check(norms, directory.readVLong());

@@ -1,20 +1,48 @@
 package quillstone.engine.format;
 
+import java.nio.ByteOrder;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorOperators;
+import jdk.incubator.vector.VectorSpecies;
+import org.jspecify.annotations.Nullable;
 import quillstone.engine.io.Section;
+import quillstone.engine.segment.ImpactScale;
 import quillstone.engine.segment.ListPostings;
 import quillstone.engine.segment.Positions;
+import quillstone.engine.segment.Postings;
 
-/** Postings in the layout {@link PostingsLayout#LIST}. */
+/** A short list or a tier: an int for each posting. */
 final class MappedListPostings extends ListPostings {
-  private final Section section;
-  private final long offset;
-  private final long positionsEnd;
+  private static final VectorSpecies<Integer> INTS =
+      VectorSpecies.of(int.class, ImpactArrayPostings.BYTES.vectorShape());
 
-  MappedListPostings(Section section, TermEntry term) {
+  private final FieldData field;
+  private final Section section;
+  private final TermEntry term;
+  private final long offset;
+
+  MappedListPostings(FieldData field, TermEntry term) {
     super(term.size(), term.maxImpact());
-    this.section = section;
+    this.field = field;
+    this.term = term;
+    section = field.section();
     offset = term.postingsOffset();
-    positionsEnd = term.positionsEnd();
+    section.check(offset, end());
+  }
+
+  @Override
+  public int minImpact() {
+    return term.minImpact();
+  }
+
+  @Override
+  public @Nullable Postings best() {
+    return term.openTier(field, end());
+  }
+
+  @Override
+  public Positions positions() {
+    return field.positions(term);
   }
 
   @Override
@@ -23,7 +51,17 @@ final class MappedListPostings extends ListPostings {
   }
 
   @Override
-  public Positions positions() {
-    return new MappedPositions(section, positionsEnd, size());
+  protected long atLeast(int minImpact, int rank, int count) {
+    long passing = 0;
+    for (int lane = 0; lane < count; lane += INTS.length()) {
+      long at = offset + (long) (rank + lane) * Integer.BYTES;
+      var some = IntVector.fromMemorySegment(INTS, section.memory(), at, ByteOrder.LITTLE_ENDIAN);
+      passing |= some.and(ImpactScale.MAX).compare(VectorOperators.GE, minImpact).toLong() << lane;
+    }
+    return passing & (-1L >>> -count);
+  }
+
+  private long end() {
+    return offset + (long) size() * Integer.BYTES;
   }
 }

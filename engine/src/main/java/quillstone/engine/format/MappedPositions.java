@@ -7,12 +7,15 @@ import quillstone.engine.segment.Positions;
  * A term's positions, any one of which is read without decoding others.
  *
  * <p>They come in blocks of 32 postings. A block has two widths in bits, then for each posting how
- * many repeats the block has up to its end, and then the positions. After the blocks, an int for
- * each tells how far before the table it starts.
+ * many repeats the block has up to its end, and then the positions. Several blocks are followed by
+ * a table, in which an int for each tells how far before the table it starts. Only the blocks that
+ * are read are checked.
  */
 final class MappedPositions implements Positions {
   static final int BLOCK_POSTINGS = 32;
-  static final int HEADER_BYTES = 2;
+
+  private static final int HEADER_BYTES = 2;
+  private static final int MAX_HEAD_BYTES = HEADER_BYTES + BLOCK_POSTINGS * Integer.BYTES;
 
   private final Section section;
   private final int size;
@@ -20,12 +23,12 @@ final class MappedPositions implements Positions {
   private long firstBit;
   private int width;
 
-  MappedPositions(Section section, long end, int size) {
+  /** Takes the offset of the table, or of the only block. */
+  MappedPositions(Section section, long table, int size) {
     this.section = section;
     this.size = size;
-    table = end - (long) Math.ceilDiv(size, BLOCK_POSTINGS) * Integer.BYTES;
-    section.check(table, end);
-    section.check(table - Integer.toUnsignedLong(section.getInt(table)), table);
+    this.table = table;
+    section.check(table, table + (long) Math.ceilDiv(size, BLOCK_POSTINGS) * Integer.BYTES);
   }
 
   @Override
@@ -33,7 +36,8 @@ final class MappedPositions implements Positions {
     int index = rank % BLOCK_POSTINGS;
     int postings = Math.min(BLOCK_POSTINGS, size - (rank - index));
     long slot = table + (long) (rank / BLOCK_POSTINGS) * Integer.BYTES;
-    long block = table - Integer.toUnsignedLong(section.getInt(slot));
+    long block = size <= BLOCK_POSTINGS ? table : table - section.getInt(slot);
+    section.check(block, block + MAX_HEAD_BYTES);
     int repeatWidth = section.getByte(block);
     width = section.getByte(block + 1);
     long repeats = (block + HEADER_BYTES) * Byte.SIZE;
@@ -41,6 +45,7 @@ final class MappedPositions implements Positions {
     int before = index == 0 ? 0 : (int) section.getBits(own - repeatWidth, repeatWidth);
     int frequency = (int) section.getBits(own, repeatWidth) - before + 1;
     firstBit = repeats + (long) postings * repeatWidth + (long) (index + before) * width;
+    section.check(firstBit >>> 3, ((firstBit + (long) frequency * width) >>> 3) + 1);
     return frequency;
   }
 

@@ -18,7 +18,7 @@ import quillstone.model.schema.Mapping;
  * of it, may throw {@link CorruptSectionException}. The memory must outlive the searches.
  */
 public final class MappedSegment implements Segment {
-  static final int VERSION = 2;
+  static final int VERSION = 3;
 
   private final Section section;
   private final int size;
@@ -95,6 +95,11 @@ public final class MappedSegment implements Segment {
   @Override
   public int[] ranges(ShardSet shards) {
     return ids.ranges(shards);
+  }
+
+  @Override
+  public boolean hasExactRanges() {
+    return true;
   }
 
   @Override

@@ -24,6 +24,10 @@ final class PairWriter {
   /** These many words are about half of English text, so a quarter of its pairs are of them. */
   private static final int MAX_COMMON_TERMS = 127;
 
+  // A common term is in so many documents at least, and in one of so many.
+  private static final int MIN_POSTINGS = 32;
+  private static final int MAX_SPACING = 8;
+
   private record Candidate(BytesRef term, long occurrences) {}
 
   private record Reader(int code, Postings postings, Positions positions) {}
@@ -54,7 +58,7 @@ final class PairWriter {
   }
 
   void consider(BytesRef term, int postings, long occurrences) {
-    if (PostingsLayout.of(postings, order.size()) == PostingsLayout.DENSE) {
+    if (postings >= Math.max(MIN_POSTINGS, order.size() / MAX_SPACING)) {
       candidates.add(new Candidate(BytesRef.deepCopyOf(term), occurrences));
     }
   }
@@ -85,7 +89,10 @@ final class PairWriter {
       if (!list.isEmpty()) {
         Arrays.sort(list.buffer, 0, list.size());
         out.write(
-            list.buffer, list.size(), dictionary.add(key(pair / commonCount, pair % commonCount)));
+            list.buffer,
+            list.size(),
+            0,
+            dictionary.add(key(pair / commonCount, pair % commonCount)));
       }
     }
     return dictionary;

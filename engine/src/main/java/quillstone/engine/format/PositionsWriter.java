@@ -2,16 +2,25 @@ package quillstone.engine.format;
 
 import com.carrotsearch.hppc.LongArrayList;
 import java.io.IOException;
+import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.ArrayUtil;
 import quillstone.engine.io.BitPacker;
 import quillstone.engine.io.SectionOutput;
 import quillstone.engine.segment.Positions;
 
-/** Writes {@link MappedPositions}, one term after another. */
+/** Writes {@link MappedPositions}, one term after another, in {@link PositionExtents}. */
 final class PositionsWriter {
+  private static final int EXTENT_BYTES = 4 << 20;
+
   private final SectionOutput out;
-  private final BitPacker packer;
-  private final LongArrayList blockOffsets = new LongArrayList();
+  private final BitPacker packer = new BitPacker();
+  private final LongArrayList blockStarts = new LongArrayList();
+
+  /** For each extent, its start among the positions and its offset in the section. */
+  private final LongArrayList extents = new LongArrayList();
+
+  private long drainedBytes;
+  private long drainedUpTo = -1;
 
   private final int[] repeats = new int[MappedPositions.BLOCK_POSTINGS];
   private int[] positions = new int[0];
@@ -21,7 +30,6 @@ final class PositionsWriter {
 
   PositionsWriter(SectionOutput out) {
     this.out = out;
-    packer = new BitPacker(out);
   }
 
   /** Copies the posting that the source has turned to. */
@@ -39,23 +47,42 @@ final class PositionsWriter {
     }
   }
 
-  void finishTerm() throws IOException {
+  /** Returns {@link TermEntry#positions}. Nothing else may be written during a term. */
+  long finishTerm() throws IOException {
     if (postingCount > 0) {
       writeBlock();
     }
-    long table = out.position();
-    for (int i = 0; i < blockOffsets.size(); i++) {
-      out.writeInt(Math.toIntExact(table - blockOffsets.get(i)));
+    long start = blockStarts.get(0);
+    long table = blockStarts.size() == 1 ? start : size();
+    for (int i = 0; i < blockStarts.size() && table > start; i++) {
+      int distance = Math.toIntExact(table - blockStarts.get(i));
+      packer.add(distance, Integer.SIZE);
     }
-    blockOffsets.clear();
+    blockStarts.elementsCount = 0;
+    if (start < drainedBytes) {
+      drain();
+    }
+    return table;
+  }
+
+  void finish(DataOutput directory) throws IOException {
+    drain();
+    directory.writeVInt(extents.size() / 2);
+    for (long number : extents.toArray()) {
+      directory.writeVLong(number);
+    }
+  }
+
+  private long size() {
+    return drainedBytes + packer.size();
   }
 
   private void writeBlock() throws IOException {
     int repeatWidth = BitPacker.widthOf(repeats[postingCount - 1]);
     int width = BitPacker.widthOf(maxPosition);
-    blockOffsets.add(out.position());
-    out.writeByte((byte) repeatWidth);
-    out.writeByte((byte) width);
+    blockStarts.add(size());
+    packer.add(repeatWidth, Byte.SIZE);
+    packer.add(width, Byte.SIZE);
     for (int i = 0; i < postingCount; i++) {
       packer.add(repeats[i], repeatWidth);
     }
@@ -66,5 +93,17 @@ final class PositionsWriter {
     postingCount = 0;
     positionCount = 0;
     maxPosition = 0;
+    if (packer.size() >= EXTENT_BYTES) {
+      drain();
+    }
+  }
+
+  private void drain() throws IOException {
+    if (out.position() != drainedUpTo) {
+      extents.add(drainedBytes, out.position());
+    }
+    drainedBytes = size();
+    packer.drainTo(out);
+    drainedUpTo = out.position();
   }
 }

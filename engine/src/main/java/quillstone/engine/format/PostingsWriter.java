@@ -1,54 +1,95 @@
 package quillstone.engine.format;
 
 import static quillstone.engine.segment.ListPostings.docOf;
+import static quillstone.engine.segment.ListPostings.entryOf;
 import static quillstone.engine.segment.ListPostings.impactOf;
 
+import com.carrotsearch.hppc.IntArrayList;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.util.BitUtil;
 import quillstone.engine.io.SectionOutput;
 import quillstone.engine.segment.DocWindow;
+import quillstone.engine.segment.ImpactScale;
 
-/** Writes each term's postings in its {@link PostingsLayout}. */
+/** Writes each term's postings in its {@link PostingsLayout}, and then its tiers. */
 final class PostingsWriter {
+  /** A tier has at most one in so many of the postings before it. */
+  private static final int TIER_RATIO = 14;
+
   private final int documents;
   private final SectionOutput out;
   private final DocWindow present;
-  private final byte[] impacts;
+  private final byte[] bytes;
+  private final int[] countsByImpact = new int[ImpactScale.MAX + 1];
+  private final IntArrayList tiers = new IntArrayList();
 
   PostingsWriter(int documents, SectionOutput out) {
     this.documents = documents;
     this.out = out;
     present = new DocWindow(0, documents);
-    impacts = new byte[present.to()];
+    bytes = new byte[documents];
   }
 
-  /** Takes the ascending entries of a list, and gives the dictionary its {@link TermEntry}. */
-  void write(int[] entries, int size, DataOutput dictionary) throws IOException {
+  /**
+   * Takes the ascending entries of a list, which it overwrites, and gives the dictionary its {@link
+   * TermEntry}.
+   */
+  void write(int[] entries, int size, long positions, DataOutput dictionary) throws IOException {
     int maxImpact = 0;
     for (int i = 0; i < size; i++) {
       maxImpact = Math.max(maxImpact, impactOf(entries[i]));
     }
     dictionary.writeVInt(size);
     dictionary.writeByte((byte) maxImpact);
+    dictionary.writeVLong(positions);
+    if (size <= TermEntry.MAX_INLINE_POSTINGS) {
+      writeList(entries, size, dictionary);
+      return;
+    }
     dictionary.writeVLong(out.position());
-    PostingsLayout layout = PostingsLayout.of(size, documents);
-    if (layout == PostingsLayout.LIST) {
-      DataOutput list = size <= TermEntry.MAX_INLINE_POSTINGS ? dictionary : out;
-      for (int i = 0; i < size; i++) {
-        list.writeInt(entries[i]);
-      }
-    } else {
-      writeBitmap(entries, size, layout == PostingsLayout.DENSE);
+    switch (PostingsLayout.of(size, documents)) {
+      case LIST -> writeList(entries, size, out);
+      case BUCKETS -> writeBuckets(entries, size);
+      case BITMAP -> writeBitmap(entries, size);
+    }
+    if (size >= TermEntry.MIN_TIERED_POSTINGS) {
+      writeTiers(entries, size);
+      dictionary.writeByte((byte) tiers.size());
+      writeList(tiers.buffer, tiers.size(), dictionary);
     }
   }
 
-  private void writeBitmap(int[] entries, int size, boolean dense) throws IOException {
+  private static void writeList(int[] entries, int size, DataOutput list) throws IOException {
+    for (int i = 0; i < size; i++) {
+      list.writeInt(entries[i]);
+    }
+  }
+
+  private void writeBuckets(int[] entries, int size) throws IOException {
+    int cellShift = BucketPostings.cellShift(size, documents);
+    int count = BucketPostings.bucketCount(cellShift, documents);
+    for (int bucket = 0, rank = 0; bucket <= count; bucket++) {
+      long start = rank;
+      int cells = 0;
+      int end = (bucket + 1) << (cellShift + BucketPostings.BUCKET_BITS);
+      for (; rank < size && docOf(entries[rank]) < end; rank++) {
+        cells |= 1 << (docOf(entries[rank]) >> cellShift);
+      }
+      out.writeLong(start << Integer.SIZE | Integer.toUnsignedLong(cells));
+    }
+    for (int i = 0; i < size; i++) {
+      BitUtil.VH_LE_SHORT.set(bytes, i * Character.BYTES, (short) docOf(entries[i]));
+    }
+    out.writeBytes(bytes, size * Character.BYTES);
+    writeImpacts(entries, size);
+  }
+
+  private void writeBitmap(int[] entries, int size) throws IOException {
     present.clear();
-    Arrays.fill(impacts, (byte) 0);
     for (int i = 0; i < size; i++) {
       present.add(docOf(entries[i]));
-      impacts[dense ? docOf(entries[i]) : i] = (byte) impactOf(entries[i]);
     }
     for (long word : present.bits()) {
       out.writeLong(word);
@@ -58,6 +99,37 @@ final class PostingsWriter {
       out.writeInt(rank);
       rank += Long.bitCount(word);
     }
-    out.writeBytes(impacts, dense ? impacts.length : size);
+    writeImpacts(entries, size);
+  }
+
+  private void writeImpacts(int[] entries, int size) throws IOException {
+    for (int i = 0; i < size; i++) {
+      bytes[i] = (byte) impactOf(entries[i]);
+    }
+    out.writeBytes(bytes, size);
+  }
+
+  private void writeTiers(int[] entries, int size) throws IOException {
+    Arrays.fill(countsByImpact, 0);
+    for (int i = 0; i < size; i++) {
+      countsByImpact[impactOf(entries[i])]++;
+    }
+    tiers.clear();
+    for (int left = size; left >= TermEntry.MIN_TIERED_POSTINGS; ) {
+      int minImpact = ImpactScale.MAX + 1;
+      for (int room = left / TIER_RATIO; countsByImpact[minImpact - 1] <= room; ) {
+        room -= countsByImpact[--minImpact];
+      }
+      int kept = 0;
+      for (int i = 0; i < left; i++) {
+        entries[kept] = entries[i];
+        kept += (minImpact - 1 - impactOf(entries[i])) >>> 31;
+      }
+      if (kept > 0) {
+        writeList(entries, kept, out);
+        tiers.add(entryOf(kept, minImpact));
+      }
+      left = kept;
+    }
   }
 }

@@ -23,7 +23,7 @@ final class TermDictionary {
   static final int GROUP_TERMS = 16;
 
   private final Section section;
-  private final int documents;
+  private final FieldData field;
   private final int size;
   private final int seed;
   private final int offsetBits;
@@ -32,9 +32,9 @@ final class TermDictionary {
   private final long entries;
   private final PackedArray groups;
 
-  TermDictionary(Section section, int documents, SectionInput directory) {
-    this.section = section;
-    this.documents = documents;
+  TermDictionary(FieldData field, SectionInput directory) {
+    this.field = field;
+    section = field.section();
     size = directory.readVInt();
     seed = directory.readVInt();
     offsetBits = directory.readVInt();
@@ -67,7 +67,7 @@ final class TermDictionary {
       if (offsetPlusOne >>> offsetBits == 0) {
         var in = new SectionInput(section, entries + offsetPlusOne - 1);
         if (readAndCompare(in, term) == 0) {
-          return TermEntry.read(in).open(section, documents);
+          return TermEntry.read(in).open(field);
         }
       }
     }
@@ -133,7 +133,7 @@ final class TermDictionary {
     @Override
     public Postings postings() {
       var in = new SectionInput(section, groupOffset + term.offset + term.length);
-      return TermEntry.read(in).open(section, documents);
+      return TermEntry.read(in).open(field);
     }
 
     BytesRef seek(int wanted) {

@@ -1,34 +1,68 @@
 package quillstone.engine.format;
 
-import quillstone.engine.io.Section;
+import org.jspecify.annotations.Nullable;
 import quillstone.engine.io.SectionInput;
+import quillstone.engine.segment.ImpactScale;
+import quillstone.engine.segment.ListPostings;
 import quillstone.engine.segment.Postings;
 
 /**
  * What the dictionary knows of a term: the number of its postings, their highest impact, and where
- * its positions end. The postings start there too, unless they are so few that they follow in the
- * dictionary itself. A prefix with hundreds of rare spellings then reads one stretch of memory.
+ * its positions and postings are. A few postings follow in the dictionary itself, so that a prefix
+ * with hundreds of rare spellings reads one stretch of memory. For many, the number of tiers
+ * follows, and an int for each with its size above its lowest impact.
+ *
+ * @param positions an offset among the field's {@link PositionExtents}
+ * @param minImpact above {@link ImpactScale#MIN} only if this stands for a tier
  */
-record TermEntry(int size, int maxImpact, long positionsEnd, long postingsOffset) {
+record TermEntry(
+    int size,
+    int maxImpact,
+    long positions,
+    long postingsOffset,
+    int minImpact,
+    int tiers,
+    long tiersOffset) {
   static final int MAX_INLINE_POSTINGS = 16;
+
+  /** A shorter list is read sooner than a tier is found. */
+  static final int MIN_TIERED_POSTINGS = 512;
 
   static TermEntry read(SectionInput in) {
     int size = in.readVInt();
     int maxImpact = in.readByte();
-    long positionsEnd = in.readVLong();
-    if (size > MAX_INLINE_POSTINGS) {
-      return new TermEntry(size, maxImpact, positionsEnd, positionsEnd);
-    }
-    long inline = in.position();
-    in.skip((long) size * Integer.BYTES);
-    return new TermEntry(size, maxImpact, positionsEnd, inline);
+    long positions = in.readVLong();
+    boolean inline = size <= MAX_INLINE_POSTINGS;
+    long postings = inline ? in.position() : in.readVLong();
+    int tiers = size < MIN_TIERED_POSTINGS ? 0 : in.readByte();
+    long tiersOffset = in.position();
+    in.skip((long) (inline ? size : tiers) * Integer.BYTES);
+    return new TermEntry(size, maxImpact, positions, postings, ImpactScale.MIN, tiers, tiersOffset);
   }
 
-  Postings open(Section section, int documents) {
-    PostingsLayout layout = PostingsLayout.of(size, documents);
-    section.check(postingsOffset, postingsOffset + layout.bytes(size, documents));
-    return layout == PostingsLayout.LIST
-        ? new MappedListPostings(section, this)
-        : new BitmapPostings(section, this, documents, layout == PostingsLayout.DENSE);
+  Postings open(FieldData field) {
+    return switch (PostingsLayout.of(size, field.documents())) {
+      case LIST -> new MappedListPostings(field, this);
+      case BUCKETS -> new BucketPostings(field, this);
+      case BITMAP -> new BitmapPostings(field, this);
+    };
+  }
+
+  /** The next tier, which starts where these postings end. */
+  @Nullable Postings openTier(FieldData field, long end) {
+    if (tiers == 0) {
+      return null;
+    }
+    int tier = field.section().getInt(tiersOffset);
+    return new MappedListPostings(
+        field,
+        new TermEntry(
+            ListPostings.docOf(tier),
+            maxImpact,
+            0,
+            end,
+            ListPostings.impactOf(tier),
+            tiers - 1,
+            tiersOffset + Integer.BYTES));
   }
 }

@@ -17,11 +17,12 @@ public record PackedArray(Section section, long firstBit, int width) {
     int width = BitPacker.widthOf(all);
     directory.writeVLong(out.position());
     directory.writeVInt(width);
-    var packer = new BitPacker(out);
+    var packer = new BitPacker();
     for (int i = 0; i < count; i++) {
       packer.add(values.applyAsLong(i), width);
     }
     packer.finish();
+    packer.drainTo(out);
   }
 
   public static PackedArray read(Section section, SectionInput directory) {

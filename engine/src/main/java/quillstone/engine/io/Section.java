@@ -4,6 +4,8 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.zip.CRC32C;
 
 /**
@@ -16,6 +18,10 @@ public final class Section {
   public static final ValueLayout.OfLong LONG =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN);
 
+  private static final ValueLayout.OfChar CHAR =
+      ValueLayout.JAVA_CHAR_UNALIGNED.withOrder(LITTLE_ENDIAN);
+  private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
+
   static final int BLOCK_BYTES = 16 << 10;
 
   /** A word or a vector that starts in the data may be loaded whole. */
@@ -26,8 +32,8 @@ public final class Section {
   private final MemorySegment memory;
   private final long dataBytes;
 
-  /** A thread that misses another's mark only verifies the block again. */
-  private final boolean[] verified;
+  /** A bit for each block. A thread that misses another's mark only verifies the block again. */
+  private final long[] verified;
 
   /** Takes exactly the bytes that were written. */
   public Section(MemorySegment memory) {
@@ -40,7 +46,7 @@ public final class Section {
         || checksum(dataBytes, size - Integer.BYTES) != getInt(size - Integer.BYTES)) {
       throw new CorruptSectionException("the end of the section is damaged or missing");
     }
-    verified = new boolean[(int) blocks];
+    verified = new long[(int) (blocks / Long.SIZE) + 1];
   }
 
   /** What was given to {@link SectionOutput#finish}. */
@@ -53,15 +59,18 @@ public final class Section {
   }
 
   public int blockCount() {
-    return verified.length;
+    return (int) Math.ceilDiv(dataBytes, BLOCK_BYTES);
   }
 
   /** Throws {@link CorruptSectionException} if the range has a block that fails its first check. */
   public void check(long from, long to) {
-    for (int block = (int) (from / BLOCK_BYTES); (long) block * BLOCK_BYTES < to; block++) {
-      if (!verified[block]) {
+    long end = Math.min(to, dataBytes);
+    for (int block = (int) (from / BLOCK_BYTES); (long) block * BLOCK_BYTES < end; ) {
+      int sound = Long.numberOfTrailingZeros(~(verified[block >> 6] >>> block));
+      if (sound == 0) {
         verify(block);
       }
+      block += Math.max(1, sound);
     }
   }
 
@@ -74,8 +83,10 @@ public final class Section {
   public void verify(int block) {
     long from = (long) block * BLOCK_BYTES;
     int expected = getInt(dataBytes + (long) block * Integer.BYTES);
-    verified[block] = checksum(from, Math.min(dataBytes, from + BLOCK_BYTES)) == expected;
-    if (!verified[block]) {
+    if (checksum(from, Math.min(dataBytes, from + BLOCK_BYTES)) == expected) {
+      WORDS.getAndBitwiseOr(verified, block >> 6, 1L << block);
+    } else {
+      WORDS.getAndBitwiseAnd(verified, block >> 6, ~(1L << block));
       throw new CorruptSectionException("the block at byte " + from + " fails its checksum");
     }
   }
@@ -83,6 +94,10 @@ public final class Section {
   /** The byte, from 0 to 255. */
   public int getByte(long offset) {
     return Byte.toUnsignedInt(memory.get(ValueLayout.JAVA_BYTE, offset));
+  }
+
+  public char getChar(long offset) {
+    return memory.get(CHAR, offset);
   }
 
   public int getInt(long offset) {

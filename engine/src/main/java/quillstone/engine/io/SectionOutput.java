@@ -48,7 +48,8 @@ public final class SectionOutput extends DataOutput {
 
   @Override
   public void writeLong(long value) throws IOException {
-    writeLowBytes(value, Long.BYTES);
+    BitUtil.VH_LE_LONG.set(buffer, buffered, value);
+    advance(Long.BYTES);
   }
 
   @Override
@@ -76,11 +77,6 @@ public final class SectionOutput extends DataOutput {
     }
     footer.putLong(flushed).putLong(root);
     out.write(footer.putInt(checksum(footer.array(), 0, footer.position())).array());
-  }
-
-  void writeLowBytes(long value, int count) throws IOException {
-    BitUtil.VH_LE_LONG.set(buffer, buffered, value);
-    advance(count);
   }
 
   private void advance(int bytes) throws IOException {

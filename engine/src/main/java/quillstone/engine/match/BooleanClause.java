@@ -6,22 +6,52 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A Boolean query. It is bound to the simplest matcher for the clauses that a segment can match.
- *
- * @param minimum how many should clauses have to match: at least one if nothing else is required
  */
-record BooleanClause(List<Clause> required, List<Clause> should, int minimum, List<Clause> excluded)
-    implements Clause {
+final class BooleanClause implements Clause.Binder {
+  private record Part(Clause clause, boolean required) {}
+
+  /** Those that can score most first, since they are the likeliest to be absent. */
+  private final Part[] parts;
+
+  private final int minimum;
+  private final List<Clause> excluded;
+  private final double ceiling;
+
+  private BooleanClause(
+      List<Clause> required, List<Clause> should, int minimum, List<Clause> excluded) {
+    this.minimum = minimum;
+    this.excluded = excluded;
+    ceiling = Clause.sumOfCeilings(required) + Clause.sumOfCeilings(should);
+    var all = new ArrayList<Part>(required.size() + should.size());
+    required.forEach(clause -> all.add(new Part(clause, true)));
+    should.forEach(clause -> all.add(new Part(clause, false)));
+    all.sort((a, b) -> Double.compare(b.clause.ceiling(), a.clause.ceiling()));
+    parts = all.toArray(new Part[0]);
+  }
+
+  /** So many should clauses have to match: at least one if nothing else is required. */
+  static Clause of(List<Clause> required, List<Clause> should, int minimum, List<Clause> excluded) {
+    var bool = new BooleanClause(required, should, minimum, excluded);
+    return new Clause(bool.ceiling, bool);
+  }
+
   @Override
-  public @Nullable Matcher bind(Scope scope) {
-    var musts = new ArrayList<Matcher>(required.size());
-    for (Clause clause : required) {
-      Matcher matcher = clause.bind(scope);
-      if (matcher == null) {
+  public @Nullable Matcher bind(Clause.Scope scope, double need) {
+    var musts = new ArrayList<Matcher>();
+    var shoulds = new ArrayList<Matcher>();
+    double others = ceiling;
+    for (Part part : parts) {
+      others -= part.clause.ceiling();
+      // Rounding may leave the others' sum a little below 0.
+      double own = need - Math.max(0, others);
+      Matcher matcher = part.clause.bind(scope, own);
+      if (matcher != null) {
+        others += matcher.maxScore;
+        (part.required ? musts : shoulds).add(matcher);
+      } else if (part.required || own > 0) {
         return null;
       }
-      musts.add(matcher);
     }
-    List<Matcher> shoulds = scope.bindAll(should);
     if (shoulds.size() < minimum) {
       return null;
     }
@@ -31,7 +61,7 @@ record BooleanClause(List<Clause> required, List<Clause> should, int minimum, Li
           case 1 -> shoulds.getFirst();
           default -> new DisjunctionMatcher(shoulds, Math.max(1, minimum));
         };
-    List<Matcher> nots = scope.bindAll(excluded);
+    List<Matcher> nots = excluded.isEmpty() ? List.of() : scope.bindAll(excluded, 0);
     if (nots.isEmpty() && musts.size() + (any == null ? 0 : 1) == 1) {
       return any == null ? musts.getFirst() : any;
     }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.match.CandidateChecks.Role;
 import quillstone.engine.segment.DocWindow;
 
 /** All of some clauses and none of others. A filter is a required clause that scores 0. */
@@ -28,6 +29,10 @@ final class ConjunctionMatcher extends Matcher {
     this.should = should;
     this.excluded = excluded;
     shouldIsOptional = should != null && !List.of(required).contains(should);
+    Matchers.adopt(this, required);
+    if (should != null) {
+      should.parent = this;
+    }
   }
 
   static Matcher of(
@@ -105,15 +110,57 @@ final class ConjunctionMatcher extends Matcher {
     }
     batch.roundScores();
     if (should != null) {
-      should.score(own, precision);
+      should.scoreUnlessSpent(own, precision);
       batch.addScores(own, shouldIsOptional ? 0 : NO_MATCH);
       batch.roundScores();
     }
     for (int c = 0; c < excluded.size() && precision.isExact(); c++) {
       excluded.get(c).score(own, Precision.MATCHES);
-      for (int i = 0; i < batch.size; i++) {
-        batch.scores[i] = own.scores[i] == NO_MATCH ? batch.scores[i] : NO_MATCH;
+      batch.ruleOut(own);
+    }
+  }
+
+  @Override
+  float refreshBound() {
+    if (!isSpent()) {
+      double sum = should != null && shouldIsOptional ? Math.max(0, should.refreshBound()) : 0;
+      for (Matcher clause : required) {
+        sum += clause.refreshBound();
       }
+      bound = (float) sum;
+    }
+    return bound;
+  }
+
+  @Override
+  void propose(PassChooser chooser, double need, int repeats) {
+    for (Matcher clause : required) {
+      clause.propose(chooser, need - ((double) bound - clause.bound), repeats);
+    }
+    if (should != null && shouldIsOptional && should.bound > 0) {
+      should.propose(chooser, need - ((double) bound - should.bound), PassChooser.MAX_REPEATS);
+    }
+  }
+
+  @Override
+  void addSiblings(Matcher child, CandidateChecks checks) {
+    Matchers.addUnspent(required, child, checks, Role.MUST);
+    if (should != null && shouldIsOptional && !should.equals(child) && !should.isSpent()) {
+      should.addTo(checks, Role.SHOULD);
+    }
+    for (Matcher clause : excluded) {
+      if (clause.narrowsExactly) {
+        checks.add(clause, Role.MUST_NOT);
+      }
+    }
+  }
+
+  @Override
+  void addTo(CandidateChecks checks, Role role) {
+    if (role == Role.MUST) {
+      addSiblings(this, checks);
+    } else {
+      checks.add(this, role);
     }
   }
 

@@ -2,6 +2,8 @@ package quillstone.engine.match;
 
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quillstone.engine.match.CandidateChecks.Role;
 import quillstone.engine.segment.DocWindow;
 
 /**
@@ -13,7 +15,7 @@ final class DisMaxMatcher extends Matcher {
   private final float tieBreaker;
   private final double sumOfMaxScores;
 
-  DisMaxMatcher(List<Matcher> clauses, float tieBreaker) {
+  private DisMaxMatcher(List<Matcher> clauses, float tieBreaker) {
     super(
         maxScore(clauses, tieBreaker),
         Matchers.sumOfEstimates(clauses),
@@ -21,6 +23,15 @@ final class DisMaxMatcher extends Matcher {
     this.clauses = clauses.toArray(new Matcher[0]);
     this.tieBreaker = tieBreaker;
     sumOfMaxScores = Matchers.sumOfMaxScores(clauses);
+    Matchers.adopt(this, this.clauses);
+  }
+
+  static @Nullable Matcher of(List<Matcher> clauses, float tieBreaker) {
+    return switch (clauses.size()) {
+      case 0 -> null;
+      case 1 -> clauses.getFirst();
+      default -> new DisMaxMatcher(clauses, tieBreaker);
+    };
   }
 
   @Override
@@ -69,12 +80,12 @@ final class DisMaxMatcher extends Matcher {
 
   @Override
   void score(DocBatch batch, Precision precision) {
-    clauses[0].score(batch, precision);
+    clauses[0].scoreUnlessSpent(batch, precision);
     DocBatch others = batch.spare();
     others.setScores(0);
     DocBatch own = others.spare();
     for (int c = 1; c < clauses.length; c++) {
-      clauses[c].score(own, precision);
+      clauses[c].scoreUnlessSpent(own, precision);
       for (int i = 0; i < batch.size; i++) {
         others.scores[i] += Math.max(0, Math.min(batch.scores[i], own.scores[i]));
         batch.scores[i] = Math.max(batch.scores[i], own.scores[i]);
@@ -82,6 +93,55 @@ final class DisMaxMatcher extends Matcher {
     }
     for (int i = 0; i < batch.size && tieBreaker > 0; i++) {
       batch.scores[i] = (float) (batch.scores[i] + others.scores[i] * tieBreaker);
+    }
+  }
+
+  @Override
+  float refreshBound() {
+    if (!isSpent()) {
+      double best = NO_MATCH;
+      double sum = 0;
+      for (Matcher clause : clauses) {
+        best = Math.max(best, clause.refreshBound());
+        sum += Math.max(0, clause.bound);
+      }
+      bound = best == NO_MATCH ? NO_MATCH : (float) (best + (sum - best) * tieBreaker);
+    }
+    return bound;
+  }
+
+  /** With a tie breaker every clause counts, and passes take their scores to add up in full. */
+  @Override
+  void propose(PassChooser chooser, double need, int repeats) {
+    if (tieBreaker > 0) {
+      Matchers.proposeAny(clauses, chooser, need, repeats);
+      return;
+    }
+    for (Matcher clause : clauses) {
+      // The best one stays, in case rounding has put it below the need: this bound is the same.
+      clause.bound = clause.bound < Math.min(need, bound) ? NO_MATCH : clause.bound;
+    }
+    int each = Math.min(PassChooser.MAX_REPEATS, repeats * Matchers.countUnspent(clauses));
+    for (Matcher clause : clauses) {
+      if (!clause.isSpent()) {
+        clause.propose(chooser, need, each);
+      }
+    }
+  }
+
+  @Override
+  void addSiblings(Matcher child, CandidateChecks checks) {
+    if (tieBreaker > 0) {
+      Matchers.addUnspent(clauses, child, checks, Role.SHOULD);
+    }
+  }
+
+  @Override
+  void addTo(CandidateChecks checks, Role role) {
+    if ((role == Role.SHOULD && tieBreaker == 1) || Matchers.countUnspent(clauses) == 1) {
+      Matchers.addUnspent(clauses, null, checks, role);
+    } else {
+      checks.add(this, role);
     }
   }
 

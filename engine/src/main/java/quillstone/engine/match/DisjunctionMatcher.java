@@ -3,6 +3,7 @@ package quillstone.engine.match;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.match.CandidateChecks.Role;
 import quillstone.engine.segment.DocWindow;
 
 /** At least so many of some clauses, which is one or more. */
@@ -25,6 +26,7 @@ final class DisjunctionMatcher extends Matcher {
     this.clauses = clauses.toArray(new Matcher[0]);
     Arrays.sort(this.clauses, (a, b) -> Float.compare(b.maxScore, a.maxScore));
     remaining = Matchers.remainingScores(this.clauses);
+    Matchers.adopt(this, this.clauses);
   }
 
   @Override
@@ -74,7 +76,7 @@ final class DisjunctionMatcher extends Matcher {
     Arrays.fill(batch.counts, 0, batch.size, clauses.length);
     for (Matcher clause : clauses) {
       DocBatch own = batch.spare();
-      clause.score(own, precision);
+      clause.scoreUnlessSpent(own, precision);
       batch.addScores(own, 0);
       for (int i = 0; i < batch.size; i++) {
         batch.counts[i] += (int) (Double.doubleToRawLongBits(own.scores[i]) >> 63);
@@ -82,6 +84,37 @@ final class DisjunctionMatcher extends Matcher {
     }
     for (int i = 0; i < batch.size; i++) {
       batch.scores[i] = batch.counts[i] < minimum ? NO_MATCH : (float) batch.scores[i];
+    }
+  }
+
+  @Override
+  float refreshBound() {
+    if (!isSpent()) {
+      double sum = 0;
+      for (Matcher clause : clauses) {
+        sum += Math.max(0, clause.refreshBound());
+      }
+      bound = Matchers.countUnspent(clauses) < minimum ? NO_MATCH : (float) sum;
+    }
+    return bound;
+  }
+
+  @Override
+  void propose(PassChooser chooser, double need, int repeats) {
+    Matchers.proposeAny(clauses, chooser, need, repeats);
+  }
+
+  @Override
+  void addSiblings(Matcher child, CandidateChecks checks) {
+    Matchers.addUnspent(clauses, child, checks, Role.SHOULD);
+  }
+
+  @Override
+  void addTo(CandidateChecks checks, Role role) {
+    if (role == Role.SHOULD || Matchers.countUnspent(clauses) == 1) {
+      Matchers.addUnspent(clauses, null, checks, role);
+    } else {
+      checks.add(this, role);
     }
   }
 

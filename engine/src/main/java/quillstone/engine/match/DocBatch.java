@@ -1,39 +1,42 @@
 package quillstone.engine.match;
 
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.DocWindow;
+import quillstone.engine.segment.PostingBatch;
 
 /**
- * Ascending documents of one window, with a score or a bound for each. A loop over many documents
- * for one clause lets the processor overlap their cache misses. Each thread has one, and reuses it.
+ * Ascending documents, with a score or a bound for each. A loop over many documents for one clause
+ * lets the processor overlap their cache misses. Each thread has one, and reuses it.
  */
-final class DocBatch {
-  private static final int CAPACITY = 512;
+final class DocBatch extends PostingBatch {
+  private static final int SCORE_BINS = 64;
   private static final ThreadLocal<DocBatch> BATCHES =
       ThreadLocal.withInitial(() -> new DocBatch(new int[CAPACITY]));
-
-  final int[] docs;
 
   /** Doubles, since Lucene adds scores as doubles. A clause's exact score is a float. */
   final double[] scores = new double[CAPACITY];
 
   // Room for the clause that is scoring the batch.
-  final int[] impacts = new int[CAPACITY];
   final int[] indexes = new int[CAPACITY];
   final int[] counts = new int[CAPACITY];
 
-  int size;
-
   private int nextWord;
   private @Nullable DocBatch spare;
+  private @Nullable DocBatch best;
 
   private DocBatch(int[] docs) {
-    this.docs = docs;
+    super(docs);
   }
 
   static DocBatch ofThread() {
     return BATCHES.get();
+  }
+
+  /** It needs no branch. */
+  static int oneIfAtLeast(double score, double least) {
+    return (int) (~Double.doubleToRawLongBits(score - least) >>> 63);
   }
 
   /** The same documents with other scores. Spares form a stack, as those of a window do. */
@@ -82,6 +85,13 @@ final class DocBatch {
     }
   }
 
+  /** Gives no match to the documents that an excluded clause matches. */
+  void ruleOut(DocBatch clause) {
+    for (int i = 0; i < size; i++) {
+      scores[i] = clause.scores[i] == Matcher.NO_MATCH ? scores[i] : Matcher.NO_MATCH;
+    }
+  }
+
   void roundScores() {
     for (int i = 0; i < size; i++) {
       scores[i] = (float) scores[i];
@@ -95,18 +105,76 @@ final class DocBatch {
       double score = scores[i];
       docs[kept] = docs[i];
       scores[kept] = score;
-      kept += (int) (~Double.doubleToRawLongBits(score - least) >>> 63);
+      kept += oneIfAtLeast(score, least);
     }
     size = kept;
   }
 
-  /** Lists in {@link #indexes} the documents that have an impact, and returns how many they are. */
-  int listPresent() {
-    int present = 0;
+  /** Impacts and scores move with their documents. */
+  void removeIf(IntPredicate unwanted) {
+    int kept = 0;
     for (int i = 0; i < size; i++) {
-      indexes[present] = i;
-      present += -impacts[i] >>> 31;
+      int doc = docs[i];
+      docs[kept] = doc;
+      impacts[kept] = impacts[i];
+      scores[kept] = scores[i];
+      kept += unwanted.test(doc) ? 0 : 1;
     }
-    return present;
+    size = kept;
+  }
+
+  /** Keeps, with their impacts, the documents in some ranges. None is after the last range. */
+  void retainRanges(int[] ranges) {
+    int kept = 0;
+    for (int i = 0, edge = 0; i < size; i++) {
+      while (ranges[edge] <= docs[i]) {
+        edge++;
+      }
+      docs[kept] = docs[i];
+      impacts[kept] = impacts[i];
+      kept += edge & 1;
+    }
+    size = kept;
+  }
+
+  /** Moves to another batch the documents with the highest scores: so many or a few more. */
+  DocBatch takeBest(int count) {
+    double least = scoreOfBest(count);
+    if (best == null) {
+      best = new DocBatch(new int[CAPACITY]);
+    }
+    int kept = 0;
+    int taken = 0;
+    for (int i = 0; i < size; i++) {
+      int isBest = oneIfAtLeast(scores[i], least);
+      best.docs[taken] = docs[i];
+      docs[kept] = docs[i];
+      scores[kept] = scores[i];
+      taken += isBest;
+      kept += 1 - isBest;
+    }
+    size = kept;
+    best.size = taken;
+    return best;
+  }
+
+  /** A score that so many documents reach, from a histogram. */
+  private double scoreOfBest(int count) {
+    double low = scores[0];
+    double high = low;
+    for (int i = 1; i < size; i++) {
+      low = scores[i] < low ? scores[i] : low;
+      high = scores[i] > high ? scores[i] : high;
+    }
+    double binsPerPoint = SCORE_BINS / (high - low + Float.MIN_NORMAL);
+    Arrays.fill(counts, 0, SCORE_BINS + 1, 0);
+    for (int i = 0; i < size; i++) {
+      counts[(int) ((scores[i] - low) * binsPerPoint)]++;
+    }
+    int bin = SCORE_BINS;
+    for (int reached = counts[bin]; reached < count; reached += counts[bin]) {
+      bin--;
+    }
+    return Math.min(high, low + bin / binsPerPoint);
   }
 }

@@ -1,6 +1,7 @@
 package quillstone.engine.match;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.DocWindow;
 
 /**
@@ -8,9 +9,16 @@ import quillstone.engine.segment.DocWindow;
  *
  * <p>A <em>need</em> is the score that the clause must give for a document to be of interest. One
  * of 0 or less asks for every match. It has been lowered by more than any rounding error.
+ *
+ * <p>A clause <em>counts</em> for a document if it matches, and neither it nor a clause around it
+ * loses to a rival for the best score. Passes keep this true: if a document that can reach the bar
+ * is still to be found, no clause that counts for it gives more than its {@link #bound}.
  */
 abstract class Matcher {
   static final float NO_MATCH = Float.NEGATIVE_INFINITY;
+
+  /** A need is below the bar by this share of the highest score, which outweighs all rounding. */
+  private static final double ROUNDING = 1e-4;
 
   /** No document scores more, to the last bit. */
   final float maxScore;
@@ -21,10 +29,31 @@ abstract class Matcher {
   /** Whether {@link #narrow} with no need leaves only matches. */
   final boolean narrowsExactly;
 
+  /**
+   * It starts as the highest score, and ends as {@link #NO_MATCH}: the clause is <em>spent</em>.
+   */
+  float bound;
+
+  @Nullable Matcher parent;
+
   Matcher(float maxScore, long estimate, boolean narrowsExactly) {
     this.maxScore = maxScore;
     this.estimate = estimate;
     this.narrowsExactly = narrowsExactly;
+    bound = maxScore;
+  }
+
+  /** The need of a whole query whose score can be no higher than this, and must reach the bar. */
+  static double needOf(float bar, double maxScore) {
+    return bar - ROUNDING * maxScore - Float.MIN_VALUE;
+  }
+
+  final double needOf(float bar) {
+    return needOf(bar, maxScore);
+  }
+
+  final boolean isSpent() {
+    return bound == NO_MATCH;
   }
 
   /** Removes documents that surely do not match with the need, 64 at a time. */
@@ -73,6 +102,43 @@ abstract class Matcher {
       score(batch, Precision.IMPACTS);
       batch.retainFrom(0);
       sums.add(batch);
+    }
+  }
+
+  /** Works its bound out again from those of its clauses, and returns it. */
+  float refreshBound() {
+    return bound;
+  }
+
+  /**
+   * Tells the chooser of the passes that could lower its bound, which meets the need.
+   *
+   * @param repeats spending so many clauses like this one would spend the whole query
+   */
+  void propose(PassChooser chooser, double need, int repeats) {}
+
+  /** Adds the checks for the documents for which one of its own clauses counts. */
+  void addSiblings(Matcher child, CandidateChecks checks) {}
+
+  /** Adds itself as a check, or else its clauses if that says the same. */
+  void addTo(CandidateChecks checks, CandidateChecks.Role role) {
+    checks.add(this, role);
+  }
+
+  /** Adds to each document's score a bound on its own, and keeps those that then have the least. */
+  void check(DocBatch batch, double least, boolean required) {
+    DocBatch own = batch.spare();
+    score(own, Precision.IMPACTS);
+    batch.addScores(own, required ? NO_MATCH : 0);
+    batch.retainFrom(least);
+  }
+
+  /** Like {@link #score}, but bounds by impacts leave out a clause that is spent. */
+  final void scoreUnlessSpent(DocBatch batch, Precision precision) {
+    if (precision == Precision.IMPACTS && isSpent()) {
+      batch.setScores(NO_MATCH);
+    } else {
+      score(batch, precision);
     }
   }
 

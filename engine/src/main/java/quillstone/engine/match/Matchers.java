@@ -3,6 +3,7 @@ package quillstone.engine.match;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.DocWindow;
 
 /** What the matchers with several clauses have in common. */
@@ -39,6 +40,47 @@ final class Matchers {
       }
     }
     return flat;
+  }
+
+  static void adopt(Matcher parent, Matcher[] clauses) {
+    for (Matcher clause : clauses) {
+      clause.parent = parent;
+    }
+  }
+
+  static int countUnspent(Matcher[] clauses) {
+    int count = 0;
+    for (Matcher clause : clauses) {
+      count += clause.isSpent() ? 0 : 1;
+    }
+    return count;
+  }
+
+  /** Adds as checks the clauses that are not spent, but for one. */
+  static void addUnspent(
+      Matcher[] clauses,
+      @Nullable Matcher except,
+      CandidateChecks checks,
+      CandidateChecks.Role role) {
+    for (Matcher clause : clauses) {
+      if (!clause.equals(except) && !clause.isSpent()) {
+        clause.addTo(checks, role);
+      }
+    }
+  }
+
+  /** Proposes the passes of clauses of which any may match, and whose scores add up. */
+  static void proposeAny(Matcher[] clauses, PassChooser chooser, double need, int repeats) {
+    double sum = 0;
+    for (Matcher clause : clauses) {
+      sum += Math.max(0, clause.bound);
+    }
+    int each = Math.min(PassChooser.MAX_REPEATS, repeats * countUnspent(clauses));
+    for (Matcher clause : clauses) {
+      if (!clause.isSpent()) {
+        clause.propose(chooser, need - (sum - clause.bound), each);
+      }
+    }
   }
 
   static long sumOfEstimates(List<Matcher> clauses) {

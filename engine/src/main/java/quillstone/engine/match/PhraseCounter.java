@@ -33,10 +33,8 @@ abstract class PhraseCounter {
     return (int) frequencies[0];
   }
 
-  /** Scores the batch's documents that have an impact. With no scorer, a match gets 0. */
-  final void score(DocBatch batch, @Nullable Bm25 bm25) {
-    batch.setScores(Matcher.NO_MATCH);
-    int present = batch.listPresent();
+  /** Scores so many documents that the batch's indexes list. With no scorer, a match gets 0. */
+  final void score(DocBatch batch, int present, @Nullable Bm25 bm25) {
     for (int done = 0; done < present; done += docs.length) {
       int count = Math.min(docs.length, present - done);
       for (int i = 0; i < count; i++) {

@@ -41,8 +41,8 @@ public final class QueryPlan {
     root = compile(query, 1);
   }
 
-  @Nullable Matcher bind(Clause.Scope scope) {
-    return root.bind(scope);
+  @Nullable Matcher bind(Clause.Scope scope, float bar) {
+    return root.bind(scope, Matcher.needOf(bar, root.ceiling()));
   }
 
   /** As in Lucene, boosts multiply on the way down. */
@@ -62,7 +62,8 @@ public final class QueryPlan {
       case Query.Range range -> range(range, boost);
       case Query.Ids(List<String> ids) -> ids(ids, boost);
       case Query.Exists(String name) -> exists(name, boost);
-      case Query.MatchAll _ -> scope -> new DocSetMatcher.All(scope.segment().size(), boost);
+      case Query.MatchAll _ ->
+          new Clause(boost, (scope, _) -> new DocSetMatcher.All(scope.segment().size(), boost));
       case Query.MatchNone _ -> Clause.NONE;
     };
   }
@@ -81,6 +82,7 @@ public final class QueryPlan {
     boolean keyword = isOfType(term.field(), Mapping.Type.KEYWORD);
     return onField(
         term.field(),
+        weight.weight(),
         (field, _) -> {
           Postings postings = field.postings(text);
           return postings == null
@@ -101,6 +103,7 @@ public final class QueryPlan {
     var phrase = PhraseTerms.of(query);
     return onField(
         query.field(),
+        weight.weight(),
         (field, _) -> {
           Postings[] words = phrase.postings(field);
           if (words == null) {
@@ -108,14 +111,14 @@ public final class QueryPlan {
           }
           return phrase.slop() == 0
               ? PhraseMatcher.of(field, phrase, words, new Bm25(weight, field))
-              : new ProximityMatcher(phrase, words, new Bm25(weight, field));
+              : ProximityMatcher.of(field, phrase, words, weight);
         });
   }
 
   private Clause bool(Query.Bool bool, float boost) {
     List<Clause> required = compileAll(bool.must(), boost);
     required.addAll(compileAll(bool.filter(), 0));
-    return new BooleanClause(
+    return BooleanClause.of(
         required,
         compileAll(bool.should(), boost),
         Math.max(bool.minimumShouldMatch(), required.isEmpty() ? 1 : 0),
@@ -124,36 +127,41 @@ public final class QueryPlan {
 
   private Clause disMax(Query.DisMax disMax, float boost) {
     List<Clause> clauses = compileAll(disMax.clauses(), boost);
-    return scope -> {
-      List<Matcher> matchers = scope.bindAll(clauses);
-      return switch (matchers.size()) {
-        case 0 -> null;
-        case 1 -> matchers.getFirst();
-        default -> new DisMaxMatcher(matchers, disMax.tieBreaker());
-      };
-    };
+    double best = 0;
+    for (Clause clause : clauses) {
+      best = Math.max(best, clause.ceiling());
+    }
+    double ceiling = best + disMax.tieBreaker() * (Clause.sumOfCeilings(clauses) - best);
+    if (disMax.tieBreaker() > 0) {
+      return new Clause(
+          ceiling, (scope, _) -> DisMaxMatcher.of(scope.bindAll(clauses, 0), disMax.tieBreaker()));
+    }
+    return new Clause(ceiling, (scope, need) -> DisMaxMatcher.of(scope.bindAll(clauses, need), 0));
   }
 
   private Clause anyOf(Query.Terms terms) {
     List<Clause> each =
         terms.texts().stream().map(text -> term(new Query.Term(terms.field(), text), 0)).toList();
-    return new BooleanClause(List.of(), each, 1, List.of());
+    return BooleanClause.of(List.of(), each, 1, List.of());
   }
 
   private static Clause constant(Clause unscored, float score) {
-    return scope -> {
-      Matcher matcher = unscored.bind(scope);
-      return matcher == null || score == 0 ? matcher : new ConstantScoreMatcher(matcher, score);
-    };
+    return new Clause(
+        score,
+        (scope, _) -> {
+          Matcher matcher = unscored.bind(scope, 0);
+          return matcher == null || score == 0 ? matcher : new ConstantScoreMatcher(matcher, score);
+        });
   }
 
   private Clause termSet(String name, TermSetClause.Expansion expansion, float score) {
-    return onField(name, new TermSetClause(expansion, score, abandoned));
+    return onField(name, score, new TermSetClause(expansion, score, abandoned));
   }
 
   private Clause range(Query.Range query, float score) {
     return onField(
         query.field(),
+        score,
         (field, _) -> {
           NumberRange range = field.column().range(query.min(), query.max());
           return range.estimate() == 0 ? null : new DocSetMatcher.OfRange(range, score);
@@ -163,22 +171,25 @@ public final class QueryPlan {
   private Clause exists(String name, float score) {
     return onField(
         name,
+        score,
         (field, scope) ->
             new DocSetMatcher.OfSet(field.withValue(), scope.segment().size(), score));
   }
 
   private Clause ids(List<String> ids, float score) {
     List<Key> keys = ids.stream().map(archive::keyOf).toList();
-    return scope -> {
-      var set = new DocWindow(scope.from(), scope.to());
-      for (Key key : keys) {
-        int doc = scope.segment().find(key.shard(), key.id().getBytes(UTF_8));
-        if (scope.from() <= doc && doc < scope.to()) {
-          set.add(doc);
-        }
-      }
-      return set.isEmpty() ? null : new DocSetMatcher.OfSet(set, keys.size(), score);
-    };
+    return new Clause(
+        score,
+        (scope, _) -> {
+          var set = new DocWindow(scope.from(), scope.to());
+          for (Key key : keys) {
+            int doc = scope.segment().find(key.shard(), key.id().getBytes(UTF_8));
+            if (scope.from() <= doc && doc < scope.to()) {
+              set.add(doc);
+            }
+          }
+          return set.isEmpty() ? null : new DocSetMatcher.OfSet(set, keys.size(), score);
+        });
   }
 
   private Bm25.Weight weight(String field, float weight) {
@@ -186,15 +197,17 @@ public final class QueryPlan {
     return new Bm25.Weight(weight, mapping.k1(), mapping.b(), statistics.averageLength(field));
   }
 
-  private Clause onField(String name, Clause.OnField clause) {
+  private Clause onField(String name, float ceiling, Clause.OnField clause) {
     int number = archive.mapping().numberOf(name);
     if (number < 0) {
       return Clause.NONE;
     }
-    return scope -> {
-      FieldIndex field = scope.segment().field(number);
-      return field == null ? null : clause.bind(field, scope);
-    };
+    return new Clause(
+        ceiling,
+        (scope, _) -> {
+          FieldIndex field = scope.segment().field(number);
+          return field == null ? null : clause.bind(field, scope);
+        });
   }
 
   private boolean isOfType(String name, Mapping.Type type) {

@@ -2,6 +2,7 @@ package quillstone.engine.match;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.DocWindow;
@@ -24,6 +25,8 @@ public final class SegmentSearch {
   private static final ThreadLocal<DocWindow> WINDOWS =
       ThreadLocal.withInitial(() -> new DocWindow(0, DocWindow.MAX_DOCS));
 
+  private static final DocWindow NO_WINDOW = new DocWindow(0, 0);
+
   private final SegmentView view;
   private final Segment segment;
   private final ShardSet shards;
@@ -31,14 +34,21 @@ public final class SegmentSearch {
 
   // Both are null if nothing can match, and there is then no window.
   private final @Nullable Matcher matcher;
-  private final @Nullable WindowRanker ranker;
+  private final @Nullable CandidateScorer scorer;
 
-  private DocWindow window = WINDOWS.get();
+  private @Nullable PassRanker passes;
+  private @Nullable WindowRanker ranker;
+  private DocWindow window = NO_WINDOW;
   private boolean holdsOnlyMatches;
   private int range;
   private int nextDoc;
 
   public SegmentSearch(QueryPlan plan, SegmentView view, ShardSet shards) {
+    this(plan, view, shards, 0);
+  }
+
+  /** A search that may miss, or score too low, any match whose score is below the bar. */
+  public SegmentSearch(QueryPlan plan, SegmentView view, ShardSet shards, float bar) {
     this.view = view;
     this.shards = shards;
     segment = view.segment();
@@ -46,8 +56,38 @@ public final class SegmentSearch {
     matcher =
         ranges.length == 0
             ? null
-            : plan.bind(new Clause.Scope(segment, ranges[0], ranges[ranges.length - 1]));
-    ranker = matcher == null ? null : new WindowRanker(matcher, segment, shards);
+            : plan.bind(new Clause.Scope(segment, ranges[0], ranges[ranges.length - 1]), bar);
+    scorer = matcher == null ? null : new CandidateScorer(matcher, segment);
+  }
+
+  /**
+   * Offers some hits among the documents that no window has covered yet, without any window. Once
+   * it returns false, the windows that are left, if any, have to be ranked. None may be counted.
+   */
+  public boolean rankByPass(TopScores top) {
+    if (matcher == null || range == ranges.length) {
+      return false;
+    }
+    if (passes == null) {
+      int[] left = nextDoc == 0 ? ranges : Arrays.copyOfRange(ranges, range, ranges.length);
+      left[0] = Math.max(left[0], nextDoc);
+      passes = new PassRanker(matcher, view, shards, left, requireNonNull(scorer));
+    }
+    if (passes.isDone(top)) {
+      range = ranges.length;
+      return false;
+    }
+    return passes.rankBatch(top);
+  }
+
+  /** Offers all the hits that are left. */
+  public void rank(TopScores top) {
+    for (boolean more = true; more; ) {
+      more = rankByPass(top);
+    }
+    while (nextWindow()) {
+      rankWindow(top);
+    }
   }
 
   /** Moves to the next window, which then has its live documents. False if none can match. */
@@ -120,7 +160,7 @@ public final class SegmentSearch {
 
   /** Removes from the window documents that surely do not match with this score or more. */
   public void narrowToScore(float bar) {
-    requireNonNull(ranker).narrow(window, bar);
+    ranker().narrow(window, bar);
   }
 
   /** How many documents match in the windows that are left. */
@@ -155,9 +195,16 @@ public final class SegmentSearch {
   /** Offers the window's documents that may be hits, and leaves the window undefined. */
   public void rankWindow(TopScores top) {
     if (holdsOnlyMatches) {
-      requireNonNull(ranker).rankMatches(window, top);
+      ranker().rankMatches(window, top);
     } else {
-      requireNonNull(ranker).rank(window, top);
+      ranker().rank(window, top);
     }
+  }
+
+  private WindowRanker ranker() {
+    if (ranker == null) {
+      ranker = new WindowRanker(requireNonNull(matcher), segment, shards, requireNonNull(scorer));
+    }
+    return ranker;
   }
 }

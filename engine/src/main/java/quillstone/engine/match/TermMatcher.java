@@ -8,15 +8,13 @@ import quillstone.engine.segment.Postings;
 import quillstone.model.schema.Mapping;
 
 /** One term. */
-final class TermMatcher extends Matcher {
+final class TermMatcher extends PostingsMatcher {
   private final Postings postings;
-  private final Bm25 bm25;
   private @Nullable Positions positions;
 
   private TermMatcher(Postings postings, Bm25 bm25, float maxScore) {
-    super(maxScore, postings.size(), true);
+    super(new Postings[] {postings}, false, bm25, maxScore, true);
     this.postings = postings;
-    this.bm25 = bm25;
   }
 
   /** All documents of a keyword tie. Knowing their very score lets a search skip them by id. */
@@ -29,11 +27,6 @@ final class TermMatcher extends Matcher {
   }
 
   @Override
-  void narrow(DocWindow window, double need) {
-    postings.retain(window, bm25.minImpact(need));
-  }
-
-  @Override
   void collect(DocWindow among, double need, DocWindow found) {
     postings.collect(among, bm25.minImpact(need), found);
   }
@@ -41,23 +34,18 @@ final class TermMatcher extends Matcher {
   @Override
   void accumulate(DocWindow among, ScoreSums sums) {
     DocBatch batch = DocBatch.ofThread();
-    int count = postings.read(among.from(), among.to(), batch.docs, batch.impacts);
-    while (count > 0) {
-      for (int i = 0; i < count; i++) {
+    for (int from = among.from(); from < among.to(); ) {
+      batch.size = 0;
+      from = postings.read(from, among.to(), ImpactScale.MIN, batch);
+      for (int i = 0; i < batch.size; i++) {
         sums.add(batch.docs[i], bm25.boundOfImpact(batch.impacts[i]));
       }
-      count = postings.read(batch.docs[count - 1] + 1, among.to(), batch.docs, batch.impacts);
     }
   }
 
   @Override
-  void score(DocBatch batch, Precision precision) {
-    postings.impacts(batch.docs, batch.size, batch.impacts);
-    if (precision == Precision.IMPACTS || precision == Precision.MATCHES || maxScore == 0) {
-      bm25.boundImpacts(batch);
-    } else {
-      bm25.scoreImpacts(batch, this::frequency);
-    }
+  void scorePresent(DocBatch batch, int present, Precision precision, boolean unscored) {
+    bm25.scoreImpacts(batch, present, this::frequency);
   }
 
   /** Never needed for a keyword, whose impact always gives the frequency 1. */

@@ -75,7 +75,7 @@ public final class TopScores {
     return hasTied;
   }
 
-  float barScore() {
+  public float barScore() {
     return barScore;
   }
 

@@ -6,9 +6,6 @@ import quillstone.model.cluster.ShardSet;
 
 /** Offers the documents of a segment's windows that may be hits, and scores as few as it can. */
 final class WindowRanker {
-  /** A need is below the bar by this share of the highest score, which outweighs all rounding. */
-  private static final double ROUNDING = 1e-4;
-
   /** So many matches are scored sooner than they are pruned. */
   private static final int FEW_MATCHES = 64;
 
@@ -18,9 +15,11 @@ final class WindowRanker {
   private final Matcher root;
   private final Segment segment;
   private final ShardSet shards;
+  private final CandidateScorer scorer;
   private final TiePruner ties;
 
-  WindowRanker(Matcher root, Segment segment, ShardSet shards) {
+  WindowRanker(Matcher root, Segment segment, ShardSet shards, CandidateScorer scorer) {
+    this.scorer = scorer;
     this.root = root;
     this.segment = segment;
     this.shards = shards;
@@ -51,8 +50,8 @@ final class WindowRanker {
 
   /** Removes documents that surely do not match with this score or more. */
   void narrow(DocWindow window, float bar) {
-    if (need(bar) > 0) {
-      root.prune(window, need(bar), segment.size());
+    if (root.needOf(bar) > 0) {
+      root.prune(window, root.needOf(bar), segment.size());
     } else {
       root.narrow(window, 0);
     }
@@ -63,7 +62,7 @@ final class WindowRanker {
       narrow(slice, top.barScore());
     } else {
       // Most of the tying clause's documents reach the bar, so it is no use to add up their bounds.
-      root.narrow(slice, need(top.barScore()));
+      root.narrow(slice, root.needOf(top.barScore()));
       ties.prune(slice, top);
     }
     segment.retainShards(slice, shards);
@@ -73,18 +72,7 @@ final class WindowRanker {
   private void offer(DocWindow window, TopScores top) {
     DocBatch batch = DocBatch.ofThread();
     for (batch.start(); batch.takeNext(window); ) {
-      if (!root.narrowsExactly) {
-        root.score(batch, Precision.LENGTHS);
-        top.retainWanted(segment, batch);
-      }
-      if (batch.size > 0) {
-        root.score(batch, Precision.EXACT);
-        top.offer(segment, batch);
-      }
+      scorer.offer(batch, top);
     }
-  }
-
-  private double need(float bar) {
-    return bar - ROUNDING * root.maxScore;
   }
 }

@@ -10,6 +10,16 @@ interface HitCollector {
   /** A document among the best, before its text has been fetched. */
   record Candidate(Segment segment, int doc, byte[] id, float score, List<Value> sortValues) {}
 
+  /** No match with a lower score is wanted. */
+  default float barScore() {
+    return 0;
+  }
+
+  /** Takes some hits without any window. False once the windows that are left are needed. */
+  default boolean collectByPass(SegmentSearch search) {
+    return false;
+  }
+
   /** Begins a segment. True if it has already taken the hits, and so needs none of its windows. */
   boolean startSegment(Segment segment, SegmentSearch search);
 

@@ -113,7 +113,7 @@ final class HitSearch implements SteppedTask {
     SegmentView view = snapshot.views().get(nextView);
     opening = true;
     try {
-      open = new SegmentSearch(plan, view, shards);
+      open = new SegmentSearch(plan, view, shards, isCounting() ? 0 : collector.barScore());
     } catch (CancellationException _) {
       budget.lengthenNextTurn();
       return;
@@ -125,23 +125,26 @@ final class HitSearch implements SteppedTask {
   }
 
   private boolean searchNextWindow(SegmentSearch segment) {
-    boolean counting = facets != null || (search.countUpTo() > 0 && total <= search.countUpTo());
-    if (hasItsHits && !counting) {
-      countedAll = false;
-      return false;
+    boolean counting = isCounting();
+    countedAll &= counting;
+    if (!counting && (hasItsHits || collector.collectByPass(segment))) {
+      return !hasItsHits;
     }
     if (!segment.nextWindow(windows.start())) {
       return false;
     }
     searchedDocs += (long) segment.window().words() * Long.SIZE;
     if (!counting) {
-      countedAll = false;
       collector.collectAmong(segment);
     } else {
       countAndCollect(segment);
     }
     windows.end();
     return true;
+  }
+
+  private boolean isCounting() {
+    return facets != null || (search.countUpTo() > 0 && total <= search.countUpTo());
   }
 
   private void countAndCollect(SegmentSearch segment) {

@@ -51,6 +51,16 @@ record ScoreCollector(TopScores top, boolean sorted, boolean allTie) implements 
   }
 
   @Override
+  public float barScore() {
+    return top.barScore();
+  }
+
+  @Override
+  public boolean collectByPass(SegmentSearch search) {
+    return search.rankByPass(top);
+  }
+
+  @Override
   public void collectMatches(SegmentSearch search) {
     search.rankWindow(top);
   }

@@ -58,6 +58,11 @@ public final class ImpactScale {
     return MAX_DENSITIES[impact];
   }
 
+  /** An impact that bounds the sum of two densities. */
+  public static int sum(int first, int second) {
+    return impactOf(maxDensity(first) + maxDensity(second));
+  }
+
   public float averageLength() {
     return averageLength;
   }

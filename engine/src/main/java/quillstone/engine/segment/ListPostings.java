@@ -5,10 +5,7 @@ public abstract class ListPostings implements Postings {
   private static final int IMPACT_BITS = 8;
 
   /** Searching for a document costs as much as stepping over this many entries. */
-  private static final int SEARCH_COST = 16;
-
-  private static final ThreadLocal<byte[]> IMPACTS_BY_DOC =
-      ThreadLocal.withInitial(() -> new byte[DocWindow.MAX_DOCS]);
+  private static final int SEARCH_COST = 8;
 
   private final int size;
   private final int maxImpact;
@@ -52,32 +49,36 @@ public abstract class ListPostings implements Postings {
   }
 
   @Override
-  public final void impacts(int[] docs, int count, int[] impacts) {
-    int start = seek(docs[0]);
-    int searchFrom = start + count * SEARCH_COST;
-    if (searchFrom < size && docOf(entry(searchFrom)) < docs[count - 1]) {
+  public final int find(int[] docs, int count, int[] indexes, int[] ranks) {
+    int rank = seek(docs[0]);
+    int found = 0;
+    if (size - rank > count * SEARCH_COST) {
       for (int i = 0; i < count; i++) {
-        int rank = rank(docs[i]);
-        impacts[i] = rank < 0 ? 0 : impactOf(entry(rank));
+        indexes[found] = i;
+        ranks[found] = rank(docs[i]);
+        found += ~ranks[found] >>> 31;
       }
-      return;
+      return found;
     }
-    // Spreading the postings over a table needs no branch that the processor could not predict.
-    byte[] table = IMPACTS_BY_DOC.get();
-    for (int i = 0; i < count; i++) {
-      table[(char) docs[i]] = 0;
-    }
-    int rank = start;
-    for (int last = entryOf(docs[count - 1], ImpactScale.MAX); rank < size; rank++) {
-      int entry = entry(rank);
-      if (entry > last) {
-        break;
-      }
-      table[(char) docOf(entry)] = (byte) entry;
+    // A merge with no branch that the processor could not predict.
+    for (int i = 0; i < count && rank < size; ) {
+      int ahead = docOf(entry(rank)) - docs[i];
+      int notBehind = ~ahead >>> 31;
+      int notAhead = (ahead - 1) >>> 31;
+      indexes[found] = i;
+      ranks[found] = rank;
+      found += notBehind & notAhead;
+      i += notBehind;
+      rank += notAhead;
     }
     cursor = rank;
+    return found;
+  }
+
+  @Override
+  public final void toImpacts(int[] ranks, int count) {
     for (int i = 0; i < count; i++) {
-      impacts[i] = Byte.toUnsignedInt(table[(char) docs[i]]);
+      ranks[i] = impactOf(entry(ranks[i]));
     }
   }
 
@@ -98,24 +99,31 @@ public abstract class ListPostings implements Postings {
   }
 
   @Override
-  public final void addAllTo(DocWindow found) {
-    collect(found, ImpactScale.MIN, found);
+  public final int read(int from, int to, int minImpact, PostingBatch batch) {
+    int rank = seek(from);
+    int end = seek(to);
+    while (rank < end && batch.hasRoom()) {
+      int count = Math.min(Long.SIZE, end - rank);
+      int filled = batch.size;
+      for (long rest = atLeast(minImpact, rank, count); rest != 0; rest &= rest - 1) {
+        int entry = entry(rank + Long.numberOfTrailingZeros(rest));
+        batch.docs[filled] = docOf(entry);
+        batch.impacts[filled++] = impactOf(entry);
+      }
+      batch.size = filled;
+      rank += count;
+    }
+    cursor = rank;
+    return rank < end ? docOf(entry(rank)) : to;
   }
 
-  @Override
-  public final int read(int from, int to, int[] docs, int[] impacts) {
-    int start = seek(from);
-    int count = 0;
-    for (int most = Math.min(docs.length, size - start); count < most; count++) {
-      int entry = entry(start + count);
-      if (docOf(entry) >= to) {
-        break;
-      }
-      docs[count] = docOf(entry);
-      impacts[count] = impactOf(entry);
+  /** A bit for each of up to 64 postings from this rank on, set if its impact is at least this. */
+  protected long atLeast(int minImpact, int rank, int count) {
+    long passing = 0;
+    for (int i = 0; i < count; i++) {
+      passing |= (minImpact - 1L - impactOf(entry(rank + i))) >>> 63 << i;
     }
-    cursor = start + count;
-    return count;
+    return passing;
   }
 
   @Override
@@ -127,8 +135,8 @@ public abstract class ListPostings implements Postings {
 
   /** The rank of the first posting at or after the document. It gallops from the last one. */
   private int seek(int doc) {
-    int low = cursor;
-    int high = cursor;
+    int low = doc > docOf(entry(size - 1)) ? size : doc == 0 ? 0 : cursor;
+    int high = low;
     for (int step = 1; high < size && docOf(entry(high)) < doc; step *= 2) {
       low = high + 1;
       high = Math.min(size, high + step);

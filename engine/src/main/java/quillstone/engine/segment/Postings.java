@@ -1,5 +1,7 @@
 package quillstone.engine.segment;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The documents of a segment that hold one term, dead ones included. Owned by one thread. Calls may
  * name documents in any order, and are quickest when those ascend.
@@ -10,11 +12,29 @@ public interface Postings {
   /** No posting has a higher impact. */
   int maxImpact();
 
+  /** It has all the term's postings with this impact or more. */
+  default int minImpact() {
+    return ImpactScale.MIN;
+  }
+
+  /** A <em>tier</em>: a copy of the best sixteenth or less, with no positions. Null if short. */
+  default @Nullable Postings best() {
+    return null;
+  }
+
   /** The rank of the document's posting, or a negative number if it has none. */
   int rank(int doc);
 
-  /** The impacts of the first so many documents, which ascend within a window; 0 for no posting. */
-  void impacts(int[] docs, int count, int[] impacts);
+  /**
+   * Finds which of so many ascending documents have a posting, and returns how many do.
+   *
+   * @param indexes gets their places among the documents
+   * @param ranks gets their postings' ranks
+   */
+  int find(int[] docs, int count, int[] indexes, int[] ranks);
+
+  /** Replaces so many ranks by their postings' impacts. */
+  void toImpacts(int[] ranks, int count);
 
   /**
    * Adds to {@code found} the documents of {@code among} whose impact is at least this, and perhaps
@@ -23,7 +43,9 @@ public interface Postings {
   void collect(DocWindow among, int minImpact, DocWindow found);
 
   /** Adds all of its documents that lie in the window's stretch. */
-  void addAllTo(DocWindow found);
+  default void addAllTo(DocWindow found) {
+    collect(found, ImpactScale.MIN, found);
+  }
 
   /** Keeps the documents whose impact is at least this. */
   default void retain(DocWindow window, int minImpact) {
@@ -33,10 +55,10 @@ public interface Postings {
   }
 
   /**
-   * Reads the postings from one document up to another, or the first of those if the arrays, which
-   * must have room for 64, have too little. Returns how many it read.
+   * Appends the postings from one document up to another whose impact is at least this, while the
+   * batch has room. Returns the document to go on from, which is {@code to} or more at the end.
    */
-  int read(int from, int to, int[] docs, int[] impacts);
+  int read(int from, int to, int minImpact, PostingBatch batch);
 
   /** Writes all of its documents, in ascending order. */
   void readDocs(int[] docs);

@@ -27,9 +27,13 @@ public interface Segment {
 
   /**
    * Ascending ranges of documents, each a start and an end, that hold all of these shards'. They
-   * hold no others unless {@link #retainShards} has work to do.
+   * hold no others if it {@link #hasExactRanges}.
    */
   int[] ranges(ShardSet shards);
+
+  default boolean hasExactRanges() {
+    return false;
+  }
 
   /** Removes the documents of other shards from a window that lies in these shards' ranges. */
   void retainShards(DocWindow window, ShardSet shards);

@@ -186,6 +186,7 @@ class RankingTest {
 
     var plan = new QueryPlan(new Archive("test", SHARDS, mapping), query, statistics, () -> false);
     var ranked = new TopScores(search.limit(), floor);
+    var rankedByPasses = new TopScores(search.limit(), floor);
     var rankedAmongMatches = new TopScores(search.limit(), floor);
     var nextPage = new TopScores(search.limit() - hits.size(), ScoreFloor.NONE, floor);
     long total = 0;
@@ -194,10 +195,13 @@ class RankingTest {
       while (ranking.nextWindow()) {
         ranking.rankWindow(ranked);
       }
-      var paging = new SegmentSearch(plan, view, shards);
-      while (paging.nextWindow()) {
+      new SegmentSearch(plan, view, shards, rankedByPasses.barScore()).rank(rankedByPasses);
+      // A search that has counted enough turns to passes in the middle of a segment.
+      var paging = new SegmentSearch(plan, view, shards, nextPage.barScore());
+      if (random.nextBoolean() && paging.nextWindow(Long.SIZE)) {
         paging.rankWindow(nextPage);
       }
+      paging.rank(nextPage);
       var counting = new SegmentSearch(plan, view, shards);
       while (counting.nextWindow()) {
         total += counting.retainMatches().count();
@@ -214,6 +218,7 @@ class RankingTest {
                 .toList());
     assertThat(total).as("%s", query).isEqualTo(expected.total());
     assertThat(describe(ranked)).as("%s", query).isEqualTo(hits);
+    assertThat(describe(rankedByPasses)).as("%s", query).isEqualTo(hits);
     assertThat(describe(rankedAmongMatches)).as("%s", query).isEqualTo(hits);
   }
 }

@@ -1,0 +1,31 @@
+package quillstone.engine.format;
+
+import java.util.Arrays;
+import quillstone.engine.io.SectionInput;
+
+/**
+ * Where a field's positions are. Only phrases read them, so they lie in long extents of their own
+ * and share no pages with postings. No term's positions span two extents.
+ */
+final class PositionExtents {
+  /** For each extent, how many bytes of positions come before it. */
+  private final long[] starts;
+
+  private final long[] offsets;
+
+  PositionExtents(SectionInput directory) {
+    starts = new long[directory.readVInt()];
+    offsets = new long[starts.length];
+    for (int i = 0; i < starts.length; i++) {
+      starts[i] = directory.readVLong();
+      offsets[i] = directory.readVLong();
+    }
+  }
+
+  /** The offset in the section of the byte with so many bytes of positions before it. */
+  long locate(long position) {
+    int found = Arrays.binarySearch(starts, position);
+    int extent = found >= 0 ? found : -found - 2;
+    return offsets[extent] + position - starts[extent];
+  }
+}

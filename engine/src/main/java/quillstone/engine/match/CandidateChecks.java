@@ -1,0 +1,82 @@
+package quillstone.engine.match;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The clauses whose scores add to that of a pass's driver, or that can rule its candidates out. A
+ * clause that the driver competes with for the best score is not among them: a document that it
+ * wins is found by its own passes.
+ */
+final class CandidateChecks {
+  /** What a candidate has to do about a clause. */
+  enum Role {
+    MUST,
+    SHOULD,
+    MUST_NOT
+  }
+
+  private static final class Check {
+    final Matcher clause;
+    Role role;
+
+    Check(Matcher clause, Role role) {
+      this.clause = clause;
+      this.role = role;
+    }
+
+    /** Those that rule most candidates out come first. */
+    long order() {
+      return role == Role.MUST
+          ? clause.estimate
+          : role == Role.SHOULD ? 4 * clause.estimate : 1L << 40;
+    }
+  }
+
+  private final List<Check> checks = new ArrayList<>();
+  private double sumOfBounds;
+
+  /** Gathers the checks of a pass that looks for documents with this need. */
+  void prepare(Matcher driver, double need) {
+    checks.clear();
+    sumOfBounds = 0;
+    for (Matcher child = driver; child.parent != null; child = child.parent) {
+      child.parent.addSiblings(child, this);
+    }
+    for (Check check : checks) {
+      if (check.role == Role.SHOULD && driver.bound + sumOfBounds - check.clause.bound < need) {
+        check.role = Role.MUST;
+      }
+    }
+    checks.sort((a, b) -> Long.compare(a.order(), b.order()));
+  }
+
+  void add(Matcher clause, Role role) {
+    if (role != Role.SHOULD || clause.bound > 0) {
+      checks.add(new Check(clause, role));
+      sumOfBounds += role == Role.MUST_NOT ? 0 : clause.bound;
+    }
+  }
+
+  /** The most that they add to a score. */
+  double sumOfBounds() {
+    return sumOfBounds;
+  }
+
+  /** Adds their bounds to the candidates', and drops each once the rest cannot save it. */
+  void apply(DocBatch batch, double need) {
+    double rest = sumOfBounds;
+    for (int c = 0; c < checks.size() && batch.size > 0; c++) {
+      Check check = checks.get(c);
+      if (check.role == Role.MUST_NOT) {
+        DocBatch unwanted = batch.spare();
+        check.clause.score(unwanted, Precision.MATCHES);
+        batch.ruleOut(unwanted);
+        batch.retainFrom(need);
+      } else {
+        rest -= check.clause.bound;
+        check.clause.check(batch, need - Math.max(0, rest), check.role == Role.MUST);
+      }
+    }
+  }
+}

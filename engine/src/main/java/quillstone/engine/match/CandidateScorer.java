@@ -1,0 +1,58 @@
+package quillstone.engine.match;
+
+import com.carrotsearch.hppc.IntHashSet;
+import org.jspecify.annotations.Nullable;
+import quillstone.engine.segment.Segment;
+
+/** Scores the live candidates of one segment exactly, and offers each at most once. */
+final class CandidateScorer {
+  private final Matcher root;
+  private final Segment segment;
+
+  /** The documents that passes have offered, which a later pass or a window may find again. */
+  private @Nullable IntHashSet offered;
+
+  CandidateScorer(Matcher root, Segment segment) {
+    this.root = root;
+    this.segment = segment;
+  }
+
+  /** Takes a window's candidates. */
+  void offer(DocBatch batch, TopScores top) {
+    score(batch, top);
+    if (offered != null) {
+      batch.removeIf(offered::contains);
+    }
+    top.offer(segment, batch);
+  }
+
+  /** Takes a pass's candidates with their bounds. The best raise the bar for the others. */
+  void offerBestFirst(DocBatch batch, TopScores top) {
+    for (long count = top.limit() + 4L; batch.size > 2 * count; count *= 3) {
+      offerOnce(batch.takeBest((int) count), top);
+      batch.retainFrom(root.needOf(top.barScore()));
+    }
+    offerOnce(batch, top);
+  }
+
+  private void offerOnce(DocBatch batch, TopScores top) {
+    score(batch, top);
+    top.retainWanted(segment, batch);
+    if (batch.size > 0) {
+      IntHashSet seen = offered == null ? new IntHashSet(2 * batch.size) : offered;
+      offered = seen;
+      batch.removeIf(doc -> !seen.add(doc));
+      top.offer(segment, batch);
+    }
+  }
+
+  private void score(DocBatch batch, TopScores top) {
+    if (batch.size > 0 && !root.narrowsExactly) {
+      root.score(batch, Precision.LENGTHS);
+      top.retainWanted(segment, batch);
+    }
+    if (batch.size > 0) {
+      root.score(batch, Precision.EXACT);
+    }
+  }
+}

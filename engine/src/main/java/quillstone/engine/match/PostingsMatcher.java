@@ -1,0 +1,194 @@
+package quillstone.engine.match;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import quillstone.engine.segment.DocWindow;
+import quillstone.engine.segment.ImpactScale;
+import quillstone.engine.segment.Postings;
+
+/**
+ * A term or a phrase: a document needs a posting in each of its <em>parts</em>, whose impacts bound
+ * its score. The rarest part can drive a pass.
+ */
+abstract class PostingsMatcher extends Matcher {
+  /** Going down from a known point of a list, its postings double about every so many impacts. */
+  private static final int IMPACTS_PER_DOUBLING = 6;
+
+  final Bm25 bm25;
+
+  /** The rarest first. */
+  private final Postings[] parts;
+
+  /** Whether the parts' densities add up to the bound. Otherwise the lowest sets it. */
+  private final boolean addsParts;
+
+  private @Nullable Tier tiers;
+
+  /** Passes have found the documents whose impact in the rarest part is this or more. */
+  private int foundFrom = ImpactScale.MAX + 1;
+
+  /** The rarest part or one of its tiers, and the better tiers. */
+  private record Tier(Postings postings, @Nullable Tier better) {
+    static Tier of(Postings postings) {
+      Postings best = postings.best();
+      return new Tier(postings, best == null ? null : of(best));
+    }
+
+    /** About how many postings have this impact or more, which no better tier has all of. */
+    int estimate(int minImpact) {
+      long known = better == null ? 2 : better.postings.size();
+      int from = better == null ? postings.maxImpact() : better.postings.minImpact();
+      int doublings = Math.clamp((from - minImpact) / IMPACTS_PER_DOUBLING, 0, 30);
+      return (int) Math.min(postings.size(), known << doublings);
+    }
+  }
+
+  PostingsMatcher(
+      Postings[] rarestFirst, boolean addsParts, Bm25 bm25, float maxScore, boolean exact) {
+    super(maxScore, rarestFirst[0].size(), exact);
+    parts = rarestFirst;
+    this.addsParts = addsParts;
+    this.bm25 = bm25;
+  }
+
+  /** The highest impact that a document can have in all of these. */
+  static int maxImpact(Postings[] parts) {
+    int max = ImpactScale.MAX;
+    for (Postings part : parts) {
+      max = Math.min(max, part.maxImpact());
+    }
+    return max;
+  }
+
+  @Override
+  final void narrow(DocWindow window, double need) {
+    int minImpact = minImpact(need);
+    for (int i = 0; i < parts.length && (i == 0 || !window.isEmpty()); i++) {
+      parts[i].retain(window, minImpact);
+    }
+  }
+
+  @Override
+  final void propose(PassChooser chooser, double need, int repeats) {
+    if (tiers == null) {
+      tiers = Tier.of(parts[0]);
+    }
+    int minImpact = minImpact(need);
+    Tier tier = tiers;
+    while (tier.better != null && tier.better.postings.minImpact() <= minImpact) {
+      tier = tier.better;
+    }
+    double gap = bound - need;
+    double passes = gap <= bound ? 1 : Math.min(repeats, gap / bound);
+    chooser.consider(this, tier.postings, tier.estimate(minImpact), passes, true);
+    for (tier = tier.better; tier != null && !addsParts; tier = tier.better) {
+      double drop = bound - bm25.boundOfImpact(tier.postings.minImpact() - 1);
+      if (drop > 0 && tier.postings.minImpact() < foundFrom) {
+        chooser.consider(this, tier.postings, tier.postings.size(), Math.max(1, gap / drop), false);
+      }
+    }
+  }
+
+  /** No document with a lower impact in any part meets the need. */
+  final int minImpact(double need) {
+    return addsParts ? ImpactScale.MIN : bm25.minImpact(need);
+  }
+
+  /** Takes postings of the rarest part, and leaves those that may match, each with its bound. */
+  final void nominate(DocBatch batch) {
+    if (parts.length > 1) {
+      for (int i = 0; i < batch.size; i++) {
+        batch.indexes[i] = i;
+      }
+      batch.size = findInOtherParts(batch, batch.size);
+      for (int i = 0; i < batch.size; i++) {
+        batch.docs[i] = batch.docs[batch.indexes[i]];
+      }
+    }
+    for (int i = 0; i < batch.size; i++) {
+      batch.scores[i] = bm25.boundOfImpact(batch.impacts[i]);
+    }
+  }
+
+  /** Notes that a pass has read a tier, or the whole list, for the documents with this need. */
+  final void finishPass(Postings read, double need) {
+    foundFrom = read.minImpact();
+    bound =
+        foundFrom <= minImpact(need)
+            ? NO_MATCH
+            : Math.min(bound, bm25.boundOfImpact(foundFrom - 1));
+  }
+
+  @Override
+  final void check(DocBatch batch, double least, boolean required) {
+    int present = find(batch);
+    int[] docs = batch.docs;
+    double[] scores = batch.scores;
+    if (required) {
+      int kept = 0;
+      for (int p = 0; p < present; p++) {
+        int i = batch.indexes[p];
+        double score = scores[i] + bm25.boundOfImpact(batch.impacts[p]);
+        docs[kept] = docs[i];
+        scores[kept] = score;
+        kept += DocBatch.oneIfAtLeast(score, least);
+      }
+      batch.size = kept;
+    } else {
+      for (int p = 0; p < present; p++) {
+        scores[batch.indexes[p]] += bm25.boundOfImpact(batch.impacts[p]);
+      }
+      batch.retainFrom(least);
+    }
+  }
+
+  @Override
+  final void score(DocBatch batch, Precision precision) {
+    int present = find(batch);
+    batch.setScores(NO_MATCH);
+    boolean unscored = precision == Precision.MATCHES || maxScore == 0;
+    if (precision == Precision.IMPACTS || (unscored && (narrowsExactly || !precision.isExact()))) {
+      bm25.boundImpacts(batch, present);
+    } else if (present > 0) {
+      scorePresent(batch, present, precision, unscored);
+    }
+  }
+
+  /** Scores more closely than by impacts the documents that {@link #find} has listed. */
+  abstract void scorePresent(DocBatch batch, int present, Precision precision, boolean unscored);
+
+  /** Lists the indexes and impacts of the documents with all parts, and returns their number. */
+  private int find(DocBatch batch) {
+    int present = parts[0].find(batch.docs, batch.size, batch.indexes, batch.impacts);
+    toImpacts(parts[0], batch.impacts, present);
+    return findInOtherParts(batch, present);
+  }
+
+  private int findInOtherParts(DocBatch batch, int count) {
+    int present = count;
+    for (int part = 1; part < parts.length && present > 0; part++) {
+      DocBatch own = batch.spare();
+      for (int p = 0; p < present; p++) {
+        own.counts[p] = batch.docs[batch.indexes[p]];
+      }
+      present = parts[part].find(own.counts, present, own.indexes, own.impacts);
+      toImpacts(parts[part], own.impacts, present);
+      for (int p = 0; p < present; p++) {
+        int before = batch.impacts[own.indexes[p]];
+        batch.indexes[p] = batch.indexes[own.indexes[p]];
+        batch.impacts[p] =
+            addsParts ? ImpactScale.sum(before, own.impacts[p]) : Math.min(before, own.impacts[p]);
+      }
+    }
+    return present;
+  }
+
+  /** A filter has no use for its impacts. */
+  private void toImpacts(Postings part, int[] ranks, int count) {
+    if (maxScore > 0) {
+      part.toImpacts(ranks, count);
+    } else {
+      Arrays.fill(ranks, 0, count, ImpactScale.MAX);
+    }
+  }
+}

@@ -1,0 +1,19 @@
+package quillstone.engine.segment;
+
+/** Ascending documents, with an impact for each. Owned by one thread, and reused. */
+public class PostingBatch {
+  public static final int CAPACITY = 512;
+
+  public final int[] docs;
+  public final int[] impacts = new int[CAPACITY];
+  public int size;
+
+  protected PostingBatch(int[] docs) {
+    this.docs = docs;
+  }
+
+  /** Whether 64 more documents fit. */
+  public final boolean hasRoom() {
+    return size <= CAPACITY - Long.SIZE;
+  }
+}
