@@ -96,7 +96,7 @@ final class AsciiWords {
     long before = 0;
     for (int at = from; at <= to; at += Long.SIZE) {
       long inTerms = lowerAndFindTerms(tokens.bytes, at, from, to);
-      long edges = inTerms ^ (inTerms << 1 | before);
+      long edges = inTerms ^ ((inTerms << 1) | before);
       int[] bounds = tokens.boundsWithRoom(edge + Long.SIZE, (to - at) / 2);
       for (; edges != 0; edges &= edges - 1) {
         bounds[edge++] = at + Long.numberOfTrailingZeros(edges);
@@ -114,9 +114,9 @@ final class AsciiWords {
     for (int i = 0; i < count; i += Long.BYTES) {
       // What lies past the piece may not be ASCII, but it can carry only into later bytes.
       long eight = (long) BitUtil.VH_LE_LONG.get(text, start + i);
-      long letters = within((eight | 0x20 * ONES) & ~TOPS, 'a', 'z') & ~eight;
+      long letters = within((eight | (0x20 * ONES)) & ~TOPS, 'a', 'z') & ~eight;
       long digits = within(eight, '0', '9');
-      BitUtil.VH_LE_LONG.set(text, start + i, eight | letters >>> 2);
+      BitUtil.VH_LE_LONG.set(text, start + i, eight | (letters >>> 2));
       inTerms |= gathered(letters | digits) << i;
       marks |= gathered(within(eight, '\'', ';') & ~digits) << i;
     }
@@ -144,7 +144,7 @@ final class AsciiWords {
   }
 
   private static long gathered(long tops) {
-    return tops * TOPS_TO_BYTE >>> (Long.SIZE - Byte.SIZE);
+    return (tops * TOPS_TO_BYTE) >>> (Long.SIZE - Byte.SIZE);
   }
 
   private static boolean arePlain(long eight) {

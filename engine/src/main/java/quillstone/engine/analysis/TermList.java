@@ -33,6 +33,11 @@ public final class TermList {
     return view;
   }
 
+  /** Loads the start of a term's bytes, and returns some number that depends on it. */
+  public int touch(int term) {
+    return bytes[Math.min(starts[term], bytes.length - 1)];
+  }
+
   /** Puts these terms in the order of their bytes. */
   public void sort(int[] terms) {
     TermSorter.sort(terms, this);

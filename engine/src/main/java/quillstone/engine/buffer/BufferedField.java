@@ -1,7 +1,6 @@
 package quillstone.engine.buffer;
 
 import java.util.Arrays;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +21,7 @@ record BufferedField(
     int[] lengths,
     TermTable table,
     @Nullable PrefixIndex prefixes,
-    IntFunction<Postings> postingsByTerm,
+    TermPostings postingsByTerm,
     Column column)
     implements FieldIndex {
   @Override
@@ -43,7 +42,7 @@ record BufferedField(
   @Override
   public @Nullable Postings postings(BytesRef term) {
     int number = table.find(term);
-    return number < 0 ? null : postingsByTerm.apply(number);
+    return number < 0 ? null : postingsByTerm.of(number);
   }
 
   @Override
@@ -83,10 +82,15 @@ record BufferedField(
   }
 
   private static final class Cursor implements TermCursor {
+    private static final int TOUCHED_TERMS = 32;
+
     private final int[] terms;
     private final BufferedField field;
     private final BytesRef text = new BytesRef();
     private int at = -1;
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
+    private int touched;
 
     Cursor(int[] terms, BufferedField field) {
       this.terms = terms;
@@ -98,8 +102,20 @@ record BufferedField(
       if (++at >= terms.length) {
         return false;
       }
+      if (at % TOUCHED_TERMS == 0) {
+        touchAhead();
+      }
       field.table.list().textOf(terms[at], text);
       return true;
+    }
+
+    /** Terms in order lie all over the heap. In a loop so short, the cache misses overlap. */
+    private void touchAhead() {
+      int loaded = 0;
+      for (int i = at; i < Math.min(terms.length, at + TOUCHED_TERMS); i++) {
+        loaded += field.table.list().touch(terms[i]) + field.postingsByTerm.touch(terms[i]);
+      }
+      touched = loaded;
     }
 
     @Override
@@ -109,7 +125,7 @@ record BufferedField(
 
     @Override
     public Postings postings() {
-      return field.postingsByTerm.apply(terms[at]);
+      return field.postingsByTerm.of(terms[at]);
     }
   }
 }

@@ -1,8 +1,5 @@
 package quillstone.engine.buffer;
 
-import java.util.function.IntFunction;
-import quillstone.engine.segment.Postings;
-
 /** Where one field of the write buffer keeps which documents hold each term, by its number. */
 sealed interface PostingsBuffer permits TermLists, TermRows {
   /**
@@ -15,6 +12,6 @@ sealed interface PostingsBuffer permits TermLists, TermRows {
 
   long heapBytes();
 
-  /** Gives each term's postings in the documents so far. Any thread may use it. */
-  IntFunction<Postings> snapshot(int docs, int termCount);
+  /** The documents so far. */
+  TermPostings snapshot(int docs, int termCount);
 }

@@ -1,6 +1,5 @@
 package quillstone.engine.buffer;
 
-import java.util.function.IntFunction;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.internal.hppc.IntIntHashMap;
 import org.apache.lucene.util.ArrayUtil;
@@ -56,11 +55,22 @@ final class TermLists implements PostingsBuffer {
   }
 
   @Override
-  public IntFunction<Postings> snapshot(int docs, int termCount) {
-    long[] shownFirsts = firsts;
-    int[][] shownLists = lists;
-    int[] shownRepeats = repeats.buffer;
-    return term -> GrowingPostings.of(shownFirsts, shownLists, term, docs, shownRepeats);
+  public TermPostings snapshot(int docs, int termCount) {
+    return new Snapshot(firsts, lists, repeats.buffer, docs);
+  }
+
+  private record Snapshot(long[] firsts, int[][] lists, int[] repeats, int docs)
+      implements TermPostings {
+    @Override
+    public Postings of(int term) {
+      return GrowingPostings.of(firsts, lists, term, docs, repeats);
+    }
+
+    @Override
+    public int touch(int term) {
+      int[] list = lists[term];
+      return list == null ? (int) firsts[term] : list.length;
+    }
   }
 
   /** Returns the row's different terms, and changes the row to hold their places among those. */

@@ -1,6 +1,5 @@
 package quillstone.engine.buffer;
 
-import java.util.function.IntFunction;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.ImpactScale;
@@ -41,11 +40,11 @@ final class TermRows implements PostingsBuffer {
   }
 
   @Override
-  public IntFunction<Postings> snapshot(int docs, int termCount) {
+  public TermPostings snapshot(int docs, int termCount) {
     return new Inversion(rows, norms, Math.min(docs, rows.length), termCount, scale);
   }
 
-  private static final class Inversion implements IntFunction<Postings> {
+  private static final class Inversion implements TermPostings {
     private final int[] @Nullable [] rows;
     private final byte[] norms;
     private final int docs;
@@ -67,10 +66,20 @@ final class TermRows implements PostingsBuffer {
     }
 
     @Override
-    public Postings apply(int term) {
-      int[] known = starts;
-      int[] bounds = known == null ? invert() : known;
+    public Postings of(int term) {
+      int[] bounds = starts();
       return GrowingPostings.of(occurrences, bounds[term], bounds[term + 1], norms, scale);
+    }
+
+    @Override
+    public int touch(int term) {
+      int start = starts()[term];
+      return (int) occurrences[start];
+    }
+
+    private int[] starts() {
+      int[] known = starts;
+      return known == null ? invert() : known;
     }
 
     private synchronized int[] invert() {

@@ -93,12 +93,12 @@ record IdFilter(Section section, long offset, int blocks) {
 
   private static long bitsOf(int hash, int word) {
     long mixed = mix(hash, 0) >>> (12 * word);
-    return 1L << mixed | 1L << (mixed >>> 6);
+    return (1L << mixed) | (1L << (mixed >>> 6));
   }
 
   /** It is one-to-one in each argument, so any change to one word changes the sum. */
   private static long mix(long sum, long word) {
     long mixed = (sum + word) * MIXER;
-    return mixed ^ mixed >>> Integer.SIZE;
+    return mixed ^ (mixed >>> Integer.SIZE);
   }
 }

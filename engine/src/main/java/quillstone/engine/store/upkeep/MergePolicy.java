@@ -12,8 +12,10 @@ import quillstone.engine.store.state.MaskedSource;
  * @param expiredBeforeMillis a segment with text that died before this time must be rewritten
  */
 record MergePolicy(int fanIn, MergeLimit limit, long expiredBeforeMillis, long nowMillis) {
-  /** While the node is only written: a version is rewritten once for each tenfold growth. */
-  static final int LOADING_FAN_IN = 10;
+  /**
+   * While the node is only written: so many flushes make about the largest segment, in one merge.
+   */
+  static final int LOADING_FAN_IN = 30;
 
   /** While it is searched too, when each segment costs every search. */
   static final int SEARCHED_FAN_IN = 4;

@@ -37,7 +37,7 @@ public final class Merger implements AutoCloseable {
   private static final int URGENT_BACKLOG = 24;
 
   /** From so many, each further one delays every flush by a step, and so in the end the puts. */
-  private static final int SLOWING_BACKLOG = 40;
+  private static final int SLOWING_BACKLOG = 70;
 
   private static final long SLOWING_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int MAX_SLOWING_STEPS = 20;
@@ -135,7 +135,13 @@ public final class Merger implements AutoCloseable {
 
   /** Waste and old text are left to the thread that can take any segment. */
   private Choice admittedBy(MergeLimit small) {
-    return (free, room) -> policy(fanIn(), small).choosePeers(free, room);
+    return (free, room) -> {
+      // In a load it steps in only if the other thread is behind, or documents would be merged
+      // twice.
+      int fanIn = fanIn();
+      int least = fanIn == MergePolicy.LOADING_FAN_IN ? fanIn + fanIn / 3 : fanIn;
+      return policy(least, small).choosePeers(free, room);
+    };
   }
 
   private MergePolicy policy(int fanIn, MergeLimit most) {

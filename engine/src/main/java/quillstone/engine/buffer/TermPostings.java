@@ -1,0 +1,11 @@
+package quillstone.engine.buffer;
+
+import quillstone.engine.segment.Postings;
+
+/** The postings in one snapshot of a field, by the numbers of their terms. Thread-safe. */
+interface TermPostings {
+  Postings of(int term);
+
+  /** Loads the start of a term's postings, and returns some number that depends on it. */
+  int touch(int term);
+}
