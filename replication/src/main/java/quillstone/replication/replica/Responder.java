@@ -112,9 +112,13 @@ final class Responder {
         declineAsBusy();
       } else {
         long before = clocks.raise(survey.keys(), survey.clock());
-        await(
-            local.store.heads(survey.keys()),
-            heads -> reply(new Reply.Surveyed(heads, before, clocks.highest())));
+        Consumer<List<Head>> then =
+            heads -> reply(new Reply.Surveyed(heads, before, clocks.highest()));
+        if (survey.intent() == Intent.PUT) {
+          local.screen.survey(survey.keys(), then, () -> decline(Obstacle.NOT_READY));
+        } else {
+          await(local.store.heads(survey.keys()), then);
+        }
       }
     }
 

@@ -1,5 +1,7 @@
 package quillstone.replication.storage;
 
+import java.util.HashSet;
+import java.util.ArrayList;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.List;
@@ -16,10 +18,20 @@ import quillstone.model.store.ShardStore;
  * Keeps the puts of taken-down ids out of the log. A put that began before the takedown can arrive
  * at any later time. It would lose in the index, but its text would be back on a disk that has been
  * erased. Owned by the replica's loop.
+ *
+ * <p>A look-up that finds no takedown holds until the next erasure begins, since that erasure trims
+ * the log. So the one that a write's survey makes serves for its put too.
  */
 public final class PutScreen {
+  /** Several bulks' worth. A put whose id has been forgotten is looked up again. */
+  private static final int MAX_PASSED = 16_384;
+
   private final Loop loop;
   private final ShardStore store;
+
+  /** The ids that surveys have found not taken down since the last erasure began. */
+  private final Set<Key> passed = new HashSet<>();
+
   private long erasures;
 
   public PutScreen(Loop loop, ShardStore store) {
@@ -30,6 +42,26 @@ public final class PutScreen {
   /** Notes that an erasure is about to trim the log, which covers no put that is taken later. */
   public void erasureBegins() {
     erasures++;
+    passed.clear();
+  }
+
+  /** Looks up ids that are about to be put. */
+  public void survey(List<Key> keys, Consumer<List<Head>> then, Runnable onFailure) {
+    long erasuresBefore = erasures;
+    loop.when(
+        store.heads(keys),
+        heads -> {
+          if (passed.size() > MAX_PASSED) {
+            passed.clear();
+          }
+          for (Head head : heads) {
+            if (erasures == erasuresBefore && !head.version().takenDown()) {
+              passed.add(head.key());
+            }
+          }
+          then.accept(heads);
+        },
+        _ -> onFailure.run());
   }
 
   /**
@@ -37,7 +69,12 @@ public final class PutScreen {
    * the others are under {@link Intake#ticketOfAllShown}.
    */
   public void screen(List<Change> changes, Consumer<List<Change>> then, Runnable onFailure) {
-    List<Key> keys = changes.stream().filter(PutScreen::isPut).map(Change::key).toList();
+    var keys = new ArrayList<Key>();
+    for (Change change : changes) {
+      if (isPut(change) && !passed.remove(change.key())) {
+        keys.add(change.key());
+      }
+    }
     if (keys.isEmpty()) {
       then.accept(changes);
       return;

@@ -1,5 +1,6 @@
 package quillstone.replication.storage;
 
+import quillstone.model.document.Head;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 import static quillstone.testkit.world.Delay.MILLIS;
@@ -36,6 +37,63 @@ class PutScreenTest {
     screen.erasureBegins();
 
     assertThat(world.await(kept)).containsExactly(other);
+  }
+
+  @Test
+  void aPutNeedsNoLookUpAfterItsSurvey() {
+    Change put = change("filing", false);
+    node.store().preload(ShardSet.of(0));
+    world.await(survey(put));
+
+    assertThat(screen(put)).isCompletedWithValue(List.of(put));
+  }
+
+  @Test
+  void aSurveyThatFindsATakedownLetsNoPutPass() {
+    node.store().preload(ShardSet.of(0));
+    node.store().preload(change("sealed", true));
+    world.await(survey(change("sealed", false)));
+
+    assertThat(world.await(screen(change("sealed", false)))).isEmpty();
+  }
+
+  @Test
+  void aSurveyFromBeforeAnErasureLetsNoPutPass() {
+    Change put = change("sealed", false);
+    node.store().preload(ShardSet.of(0));
+    world.await(survey(put));
+
+    node.store().preload(change("sealed", true));
+    screen.erasureBegins();
+
+    assertThat(world.await(screen(put))).isEmpty();
+  }
+
+  @Test
+  void aSurveyDuringWhichAnErasureBeganLetsNoPutPass() {
+    Change put = change("sealed", false);
+    node.store().preload(ShardSet.of(0));
+    node.store().setLatency(Delay.fixed(SECONDS));
+    CompletableFuture<List<Head>> surveyed = survey(put);
+    world.runFor(1_500 * MILLIS);
+
+    node.store().preload(change("sealed", true));
+    screen.erasureBegins();
+
+    assertThat(world.await(surveyed)).containsExactly(Head.absent(put.key()));
+    assertThat(world.await(screen(put))).isEmpty();
+  }
+
+  private CompletableFuture<List<Head>> survey(Change change) {
+    var heads = new CompletableFuture<List<Head>>();
+    screen.survey(List.of(change.key()), heads::complete, () -> fail());
+    return heads;
+  }
+
+  private CompletableFuture<List<Change>> screen(Change change) {
+    var kept = new CompletableFuture<List<Change>>();
+    screen.screen(List.of(change), kept::complete, () -> fail());
+    return kept;
   }
 
   private static Change change(String id, boolean takenDown) {
