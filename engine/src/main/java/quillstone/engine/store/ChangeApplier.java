@@ -28,6 +28,7 @@ final class ChangeApplier implements AutoCloseable {
   private final IndexState state;
   private final DocumentAnalyzer analyzer;
   private final Pace pace;
+  private final Workers promptPuts;
   private final Workers puts;
   private final Workers fewPuts;
   private final Workers largePuts = new Workers("index-apply-large", 1);
@@ -37,13 +38,22 @@ final class ChangeApplier implements AutoCloseable {
     this.pace = pace;
     this.state = state;
     this.analyzer = analyzer;
+    promptPuts = new Workers("index-put", settings.applyThreads());
     puts = new Workers("index-apply", settings.applyThreads());
     fewPuts = new Workers("index-apply-few", settings.threadsBesideSearches());
   }
 
+  /** Clients' writes come in bursts, which need all threads at full priority to be on time. */
   CompletableFuture<Void> apply(List<Change> changes) {
+    return apply(changes, promptPuts);
+  }
+
+  CompletableFuture<Void> applyInBulk(List<Change> changes) {
+    return apply(changes, pace.threadsOf(puts.threads()) < puts.threads() ? fewPuts : puts);
+  }
+
+  private CompletableFuture<Void> apply(List<Change> changes, Workers usual) {
     boolean onlyRemovals = changes.stream().noneMatch(change -> change.action() == Action.PUT);
-    Workers usual = pace.threadsOf(puts.threads()) < puts.threads() ? fewPuts : puts;
     var pieces = new ArrayList<CompletableFuture<Void>>();
     for (int from = 0, to = 0; from < changes.size(); from = to) {
       long bytes = 0;
@@ -59,6 +69,7 @@ final class ChangeApplier implements AutoCloseable {
 
   @Override
   public void close() {
+    promptPuts.close();
     puts.close();
     fewPuts.close();
     largePuts.close();

@@ -143,7 +143,12 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
 
   @Override
   public CompletableFuture<Void> apply(List<Change> changes) {
-    return watched(applier.apply(changes), () -> ShardSet.of(changes, each -> each.key().shard()));
+    return watched(applier.apply(changes), () -> shardsOf(changes));
+  }
+
+  @Override
+  public CompletableFuture<Void> applyInBulk(List<Change> changes) {
+    return watched(applier.applyInBulk(changes), () -> shardsOf(changes));
   }
 
   @Override
@@ -252,6 +257,10 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
     upkeep.close();
     janitor.close();
     files.close();
+  }
+
+  private static ShardSet shardsOf(List<Change> changes) {
+    return ShardSet.of(changes, change -> change.key().shard());
   }
 
   private CompletableFuture<List<Head>> page(Listing listing, Key after, int limit) {

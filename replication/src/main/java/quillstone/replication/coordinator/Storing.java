@@ -110,7 +110,7 @@ final class Storing implements Exchanges.Listener {
         }
       }
     }
-    return ended || changes.isEmpty() ? null : new Request.Store(changes);
+    return ended || changes.isEmpty() ? null : new Request.Store(changes, kind == Kind.BULK_PUTS);
   }
 
   @Override

@@ -33,9 +33,13 @@ public sealed interface Request {
   @Tag(2)
   record Raise(List<Key> keys, long clock) implements FromCoordinator {}
 
-  /** Makes the changes durable and searchable. */
+  /**
+   * Makes the changes durable and searchable.
+   *
+   * @param inBulk whether they are puts of a large call
+   */
   @Tag(3)
-  record Store(List<Change> changes) implements FromCoordinator {
+  record Store(List<Change> changes, boolean inBulk) implements FromCoordinator {
     /** Whether they are all deletes and takedowns, which go ahead of any put. */
     public boolean onlyRemoves() {
       return changes.stream().allMatch(change -> change.action() != Action.PUT);

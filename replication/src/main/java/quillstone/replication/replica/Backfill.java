@@ -95,7 +95,9 @@ final class Backfill {
 
   private void log(List<Change> changes, long bytes) {
     ticket = Math.max(ticket, local.intake.ticketOfAllShown());
-    ticket = Math.max(ticket, local.intake.take(shards, changes));
+    // What a pause made it miss is wanted at once: until then it is marked, and cannot be searched.
+    boolean inBulk = talk.purpose() != Purpose.CATCH_UP;
+    ticket = Math.max(ticket, local.intake.take(shards, changes, inBulk));
     talk.pace(bytes, () -> talk.awaitTicket(local.intake.hasBacklog() ? ticket : 0, this::fetch));
   }
 

@@ -129,7 +129,10 @@ public final class Replica implements Prover {
       }
       revived = revived.union(frame.rebuilt().intersect(replayed));
     }
-    holdings.apply(frames.stream().flatMap(frame -> frame.batches().stream()).toList(), next);
+    holdings.apply(
+        frames.stream().flatMap(frame -> frame.batches().stream()).toList(),
+        /* inBulk= */ true,
+        next);
   }
 
   private void boot(Opened log) {

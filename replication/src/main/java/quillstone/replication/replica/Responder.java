@@ -73,8 +73,9 @@ final class Responder {
           reply(new Reply.Done());
         }
         case Request.Store store when store.onlyRemoves() -> remove(store.changes());
-        case Request.Store(List<Change> changes) ->
-            local.screen.screen(changes, this::store, () -> decline(Obstacle.NOT_READY));
+        case Request.Store(List<Change> changes, boolean inBulk) ->
+            local.screen.screen(
+                changes, kept -> store(kept, inBulk), () -> decline(Obstacle.NOT_READY));
         case Request.Read(List<Key> keys) -> readBodies(keys);
         case Request.Fetch(List<Key> keys) -> readBodies(keys);
         case Request.Export() -> await(exports.open(call.id(), shards.next(0), now()), this::reply);
@@ -147,7 +148,7 @@ final class Responder {
       }
     }
 
-    private void store(List<Change> changes) {
+    private void store(List<Change> changes, boolean inBulk) {
       Obstacle obstacle = unfit();
       if (obstacle != null) {
         decline(obstacle);
@@ -156,7 +157,8 @@ final class Responder {
       } else if (!local.watermark.admits(changes)) {
         decline(Obstacle.DISK_FULL);
       } else {
-        long ticket = Math.max(local.intake.take(shards, changes), local.intake.ticketOfAllShown());
+        long ticket =
+            Math.max(local.intake.take(shards, changes, inBulk), local.intake.ticketOfAllShown());
         sayQueuedFromTimeToTime();
         local.intake.after(ticket, this::confirmPuts);
       }

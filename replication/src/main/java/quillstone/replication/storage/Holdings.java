@@ -92,14 +92,17 @@ public final class Holdings {
   }
 
   /** Makes the batches' changes searchable, in those of their shards that are still held. */
-  public void apply(List<Frame.Batch> batches, Runnable then) {
+  public void apply(List<Frame.Batch> batches, boolean inBulk, Runnable then) {
     Retry.untilDone(
         loop,
         "indexing",
         () -> {
           noticeLosses();
           List<Change> changes = batches.stream().flatMap(b -> b.changesOf(held)).toList();
-          return changes.isEmpty() ? CompletableFuture.completedFuture(null) : store.apply(changes);
+          if (changes.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+          }
+          return inBulk ? store.applyInBulk(changes) : store.apply(changes);
         },
         then);
   }

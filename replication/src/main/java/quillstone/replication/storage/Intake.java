@@ -47,6 +47,7 @@ public final class Intake {
     final List<Consumer<LogPosition>> removers = new ArrayList<>();
     ShardSet rebuilt = ShardSet.EMPTY;
     boolean startsSegment;
+    boolean hasBulk;
     long bytes;
     long removalBytes;
     int partsToApply;
@@ -129,8 +130,12 @@ public final class Intake {
     return heldBytes > frameBytes;
   }
 
-  /** Takes changes of the given shards, and returns the ticket that covers them all. */
-  public long take(ShardSet shards, List<Change> changes) {
+  /**
+   * Takes changes of the given shards, and returns the ticket that covers them all.
+   *
+   * @param inBulk whether they are part of a load or a copy, which may yield to searches
+   */
+  public long take(ShardSet shards, List<Change> changes, boolean inBulk) {
     var added = new ArrayList<Change>(changes.size());
     Draft draft = null;
     long ticket = 0;
@@ -148,6 +153,7 @@ public final class Intake {
     }
     if (draft != null) {
       draft.batches.add(new Frame.Batch(shards, added));
+      draft.hasBulk |= inBulk;
     }
     return ticket;
   }
@@ -286,6 +292,7 @@ public final class Intake {
     draft.partsToApply = 2;
     holdings.apply(
         draft.removals,
+        /* inBulk= */ false,
         () -> {
           applied(draft, frame);
           if (!draft.removers.isEmpty()) {
@@ -293,7 +300,7 @@ public final class Intake {
             draft.removers.forEach(remover -> remover.accept(frame.position()));
           }
         });
-    holdings.apply(draft.batches, () -> applied(draft, frame));
+    holdings.apply(draft.batches, draft.hasBulk, () -> applied(draft, frame));
   }
 
   private static long bytesOf(Change change) {

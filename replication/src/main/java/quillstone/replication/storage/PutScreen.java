@@ -1,9 +1,9 @@
 package quillstone.replication.storage;
 
-import java.util.HashSet;
-import java.util.ArrayList;
 import static java.util.stream.Collectors.toSet;
 
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;

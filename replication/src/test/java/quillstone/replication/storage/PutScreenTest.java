@@ -1,6 +1,5 @@
 package quillstone.replication.storage;
 
-import quillstone.model.document.Head;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 import static quillstone.testkit.world.Delay.MILLIS;
@@ -11,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
+import quillstone.model.document.Head;
 import quillstone.model.document.Key;
 import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
