@@ -1,7 +1,9 @@
 package quillstone.microbench;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import quillstone.engine.search.ResultPages;
 import quillstone.model.search.Facet;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Query;
@@ -22,10 +24,14 @@ enum HuntMode {
   BY_PARTY,
   BY_PAGES,
   LAST_ID,
+  DEEP_NEWEST,
+  BY_SCORE_AND_DATE,
+  HISTOGRAMS,
   PARTIES,
   DOCKETS;
 
   private static final int PAGE = 20;
+  private static final List<Integer> HISTOGRAM_DAYS = List.of(1, 2, 7, 14, 30, 91, 365, 3650);
   private static final SortKey BY_ID = new SortKey(SortKey.ID, false);
 
   static HuntMode of(String label) {
@@ -53,8 +59,13 @@ enum HuntMode {
       case BY_PARTY -> sorted(query, "party", true);
       case BY_PAGES -> sorted(query, "pages", true);
       case LAST_ID -> sorted(query, SortKey.ID, true);
-      case PARTIES -> counted(query, "party");
-      case DOCKETS -> counted(query, "docket");
+      case DEEP_NEWEST ->
+          new Search(query, 10_000, ResultPages.NEWEST_FIRST, null, 0, List.of(), Fetch.NOTHING);
+      case BY_SCORE_AND_DATE ->
+          sorted(query, new SortKey(SortKey.SCORE, true), new SortKey("published", true));
+      case HISTOGRAMS -> counted(query, HISTOGRAM_DAYS.stream().map(HuntMode::histogram).toList());
+      case PARTIES -> counted(query, List.of(new Facet.ByValue("party")));
+      case DOCKETS -> counted(query, List.of(new Facet.ByValue("docket")));
     };
   }
 
@@ -66,8 +77,11 @@ enum HuntMode {
     return new Search(query, PAGE, List.of(keys), null, 0, List.of(), Fetch.NOTHING);
   }
 
-  private static Search counted(Query query, String field) {
-    return new Search(
-        query, 0, List.of(), null, 0, List.of(new Facet.ByValue(field)), Fetch.NOTHING);
+  private static Facet histogram(int days) {
+    return new Facet.ByInterval("published", Duration.ofDays(days).toMillis());
+  }
+
+  private static Search counted(Query query, List<Facet> facets) {
+    return new Search(query, 0, List.of(), null, 0, facets, Fetch.NOTHING);
   }
 }

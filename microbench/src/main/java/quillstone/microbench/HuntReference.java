@@ -4,7 +4,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -22,14 +21,11 @@ import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.CollectorManager;
-import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.FieldDoc;
 import org.apache.lucene.search.FieldExistsQuery;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.ScoreDoc;
-import org.apache.lucene.search.ScoreMode;
-import org.apache.lucene.search.Scorer;
 import org.apache.lucene.search.Sort;
 import org.apache.lucene.search.SortField;
 import org.apache.lucene.search.SortedNumericSelector;
@@ -40,14 +36,12 @@ import org.apache.lucene.search.TermRangeQuery;
 import org.apache.lucene.search.TopDocs;
 import org.apache.lucene.search.TopFieldCollectorManager;
 import org.apache.lucene.search.TopScoreDocCollectorManager;
-import org.apache.lucene.search.Weight;
 import org.apache.lucene.search.WildcardQuery;
 import org.apache.lucene.store.MMapDirectory;
 import org.apache.lucene.util.BytesRef;
 import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.SourceParser;
-import quillstone.model.search.Facet;
 import quillstone.model.search.FacetCounts;
 import quillstone.model.search.LuceneLeaves;
 import quillstone.model.search.LuceneRewrite;
@@ -110,10 +104,7 @@ final class HuntReference implements Closeable {
   HuntAnswer search(Search search) throws IOException {
     var query = LuceneRewrite.toLucene(search.query(), HuntReference::leaf);
     if (search.limit() == 0) {
-      var facets = new ArrayList<FacetCounts>();
-      for (Facet facet : search.facets()) {
-        facets.add(count(query, facet.field()));
-      }
+      List<FacetCounts> facets = LuceneFacets.count(searcher, query, search.facets());
       long total = search.countUpTo() > 0 ? searcher.count(query) : 0;
       return new HuntAnswer(List.of(), List.of(), total, facets);
     }
@@ -146,7 +137,9 @@ final class HuntReference implements Closeable {
         after == null
             ? 0
             : (int) ids.lookupTerm(new BytesRef(((Value.Text) after.getLast()).value()));
-    if (keys.isEmpty() || keys.getFirst().field().equals(SortKey.SCORE)) {
+    if (keys.isEmpty()
+        || (keys.getFirst().field().equals(SortKey.SCORE)
+            && keys.getLast().field().equals(SortKey.ID))) {
       ScoreDoc last =
           after == null ? null : new ScoreDoc(lastDoc, ((Value.Score) after.getFirst()).value());
       return new TopScoreDocCollectorManager(limit, last, counted);
@@ -159,32 +152,14 @@ final class HuntReference implements Closeable {
     return new TopFieldCollectorManager(sort(keys.subList(0, 1)), limit, last, counted);
   }
 
-  private FacetCounts count(org.apache.lucene.search.Query query, String field) throws IOException {
-    SortedSetDocValues values = DocValues.getSortedSet(segment, field);
-    var counts = new int[(int) values.getValueCount()];
-    Weight weight = searcher.createWeight(searcher.rewrite(query), ScoreMode.COMPLETE_NO_SCORES, 1);
-    Scorer scorer = weight.scorer(reader.leaves().getFirst());
-    DocIdSetIterator docs = scorer == null ? DocIdSetIterator.empty() : scorer.iterator();
-    while (docs.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
-      for (int i = values.advanceExact(docs.docID()) ? values.docValueCount() : 0; i > 0; i--) {
-        counts[(int) values.nextOrd()]++;
-      }
-    }
-    var buckets =
-        new FacetCounts.Builder(false, (int) Arrays.stream(counts).filter(n -> n > 0).count());
-    for (int ord = 0; ord < counts.length; ord++) {
-      if (counts[ord] > 0) {
-        buckets.add(BytesRef.deepCopyOf(values.lookupOrd(ord)).bytes, counts[ord]);
-      }
-    }
-    return buckets.build();
-  }
-
   private static Sort sort(List<SortKey> keys) {
     return new Sort(keys.stream().map(HuntReference::sortField).toArray(SortField[]::new));
   }
 
   private static SortField sortField(SortKey key) {
+    if (key.field().equals(SortKey.SCORE)) {
+      return SortField.FIELD_SCORE;
+    }
     boolean down = key.descending();
     Mapping.Field field = HuntCorpus.MAPPING.field(key.field());
     if (field == null || field.type().isTextual()) {
