@@ -169,6 +169,11 @@ final class RangeBitmaps {
     }
 
     @Override
+    public boolean isShort() {
+      return (long) estimate * Long.SIZE <= (long) documents * ENTRIES_PER_WORD;
+    }
+
+    @Override
     public boolean contains(int doc) {
       for (int i = column.start(doc), end = column.start(doc + 1); i < end; i++) {
         int ordinal = column.ordinal(i);

@@ -57,14 +57,19 @@ abstract class DocSetMatcher extends Matcher {
   static final class OfRange extends DocSetMatcher {
     private final NumberRange range;
 
+    /** The loose ends of a short range would be most of it, so it narrows exactly. */
     OfRange(NumberRange range, float score) {
-      super(score, range.estimate(), false);
+      super(score, range.estimate(), range.isShort());
       this.range = range;
     }
 
     @Override
     void narrow(DocWindow window, double need) {
-      range.narrow(window);
+      if (narrowsExactly) {
+        range.retain(window);
+      } else {
+        range.narrow(window);
+      }
     }
 
     /** Exact, since the loose ends of many short ranges would together cover the segment. */

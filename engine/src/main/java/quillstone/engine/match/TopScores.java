@@ -9,6 +9,7 @@ import java.util.List;
 import org.apache.lucene.util.LongHeap;
 import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.segment.Bisection;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.IdOrder;
 import quillstone.engine.segment.Segment;
@@ -140,15 +141,7 @@ public final class TopScores {
 
   /** Takes wanted hits that are in order. No keys may be waiting. */
   void settle(List<ScoredDoc> hits) {
-    int size = Math.min(limit, settled.size() + hits.size());
-    var merged = new ArrayList<ScoredDoc>(size);
-    for (int old = 0, added = 0; merged.size() < size; ) {
-      boolean oldFirst =
-          added == hits.size()
-              || (old < settled.size() && ScoredDoc.compare(settled.get(old), hits.get(added)) < 0);
-      merged.add(oldFirst ? settled.get(old++) : hits.get(added++));
-    }
-    settled = merged;
+    settled = Bisection.merge(settled, hits, ScoredDoc::compare, limit);
     findBar();
   }
 

@@ -8,7 +8,7 @@ import quillstone.model.search.Value;
 /** Keeps the best hits of the windows that it is shown. */
 interface HitCollector {
   /** A document among the best, before its text has been fetched. */
-  record Candidate(Segment segment, int doc, byte[] id, float score, List<Value> sortValues) {}
+  record Candidate(Segment segment, int doc, float score, List<Value> sortValues) {}
 
   /** No match with a lower score is wanted. */
   default float barScore() {

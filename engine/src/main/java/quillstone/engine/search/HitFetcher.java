@@ -2,12 +2,16 @@ package quillstone.engine.search;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.highlight.Highlighter;
 import quillstone.engine.search.HitCollector.Candidate;
+import quillstone.engine.segment.Segment;
 import quillstone.engine.store.Snapshot;
 import quillstone.engine.store.StoredDocument;
 import quillstone.engine.store.Summary;
@@ -19,6 +23,7 @@ import quillstone.model.search.Search;
 
 /** Makes hits of the very versions that were ranked. One search owns it. */
 final class HitFetcher {
+  private static final int BATCH = 64;
   private static final byte[] NO_SOURCE = new byte[0];
 
   private final Snapshot snapshot;
@@ -27,16 +32,23 @@ final class HitFetcher {
   private final @Nullable Summary summaries;
   private final @Nullable Highlighter highlighter;
 
+  private final List<Candidate> candidates;
+  private final List<Hit> hits;
+  private StoredDocument[] batch = new StoredDocument[0];
+  private int loaded;
   private boolean readBody;
 
   HitFetcher(
       Mapping mapping,
       Search search,
+      List<Candidate> candidates,
       Snapshot snapshot,
       SearchMemory memory,
       BooleanSupplier abandoned) {
     this.snapshot = snapshot;
     this.memory = memory;
+    this.candidates = candidates;
+    hits = new ArrayList<>(candidates.size());
     Fetch fetch = search.fetch();
     filter = new SourceFilter(fetch.includes(), fetch.excludes());
     summaries = fetch.source() ? new Summary(filter) : null;
@@ -55,13 +67,51 @@ final class HitFetcher {
                 });
   }
 
-  /** Whether the last hit needed its body. */
-  boolean readBody() {
-    return readBody;
+  /**
+   * Makes more hits: a batch of them, or up to one that needs its body. Unpacking a long filing
+   * takes milliseconds, and a title no time. False once all are done.
+   */
+  boolean fetchSome() {
+    if (hits.size() == loaded && loaded < candidates.size()) {
+      loadBatch();
+    }
+    readBody = false;
+    while (hits.size() < loaded && !readBody) {
+      hits.add(fetch(candidates.get(hits.size()), batch[hits.size() % BATCH]));
+    }
+    return hits.size() < candidates.size();
   }
 
-  Hit fetch(Candidate candidate) {
-    StoredDocument stored = snapshot.document(candidate.segment(), candidate.doc());
+  List<Hit> hits() {
+    return hits;
+  }
+
+  /** Those of one segment are read together. */
+  @SuppressWarnings("ReferenceEquality") // A buffer compares by content, which is slow.
+  private void loadBatch() {
+    List<Candidate> next = candidates.subList(loaded, Math.min(candidates.size(), loaded + BATCH));
+    batch = new StoredDocument[next.size()];
+    int[] places = new int[next.size()];
+    int[] docs = new int[next.size()];
+    for (int first = 0; first < batch.length; first++) {
+      if (batch[first] == null) {
+        Segment segment = next.get(first).segment();
+        int count = 0;
+        for (int i = first; i < batch.length; i++) {
+          places[count] = i;
+          docs[count] = next.get(i).doc();
+          count += next.get(i).segment() == segment ? 1 : 0;
+        }
+        var stored = snapshot.documents(segment, Arrays.copyOf(docs, count));
+        for (int i = 0; i < count; i++) {
+          batch[places[i]] = stored.get(i);
+        }
+      }
+    }
+    loaded += batch.length;
+  }
+
+  private Hit fetch(Candidate candidate, StoredDocument stored) {
     byte[] source = summaries == null ? NO_SOURCE : summaries.filter(stored.summary());
     readBody = source == null || highlighter != null;
     byte[] body = readBody ? stored.body() : NO_SOURCE;
@@ -70,8 +120,8 @@ final class HitFetcher {
       memory.addText(source.length);
     }
     return new Hit(
-        candidate.segment().shard(candidate.doc()),
-        new String(candidate.id(), UTF_8),
+        stored.shard(),
+        new String(stored.id(), UTF_8),
         stored.version().number(),
         candidate.score(),
         candidate.sortValues(),

@@ -1,13 +1,11 @@
 package quillstone.engine.search;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.match.QueryPlan;
 import quillstone.engine.match.SegmentSearch;
-import quillstone.engine.search.HitCollector.Candidate;
 import quillstone.engine.search.facet.FacetCounter;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.SegmentView;
@@ -38,7 +36,6 @@ final class HitSearch implements SteppedTask {
   private final QueryPlan plan;
   private final HitCollector collector;
   private final @Nullable FacetCounter facets;
-  private final List<Hit> hits = new ArrayList<>();
   private final WindowSizer windows = new WindowSizer();
   private final boolean hasFloor;
 
@@ -52,7 +49,6 @@ final class HitSearch implements SteppedTask {
   private long searchedDocs;
   private long total;
   private boolean countedAll = true;
-  private List<Candidate> candidates = List.of();
   private @Nullable HitFetcher fetcher;
 
   HitSearch(
@@ -92,8 +88,8 @@ final class HitSearch implements SteppedTask {
       open = searchNextWindow(open) ? open : null;
     } else if (nextView < snapshot.views().size()) {
       openNextView();
-    } else if (!fetchSome()) {
-      return finding();
+    } else {
+      return fetchSome();
     }
     return null;
   }
@@ -161,22 +157,14 @@ final class HitSearch implements SteppedTask {
     }
   }
 
-  /** Unpacking a long filing takes milliseconds, and a title no time. False once all are done. */
-  private boolean fetchSome() {
+  private @Nullable Finding fetchSome() {
     if (fetcher == null) {
-      candidates = collector.hits();
-      fetcher = new HitFetcher(mapping, search, snapshot, memory, abandoned);
+      fetcher = new HitFetcher(mapping, search, collector.hits(), snapshot, memory, abandoned);
     }
-    while (hits.size() < candidates.size()) {
-      hits.add(fetcher.fetch(candidates.get(hits.size())));
-      if (fetcher.readBody()) {
-        break;
-      }
-    }
-    return hits.size() < candidates.size();
+    return fetcher.fetchSome() ? null : finding(fetcher.hits());
   }
 
-  private Finding finding() {
+  private Finding finding(List<Hit> hits) {
     boolean hitsAreAll = hits.size() < search.limit() && !hasFloor && search.after() == null;
     return new Finding.Ranked(
         hits,

@@ -74,12 +74,11 @@ record ScoreCollector(TopScores top, boolean sorted, boolean allTie) implements 
   public List<Candidate> hits() {
     var hits = new ArrayList<Candidate>();
     for (ScoredDoc hit : top.hits()) {
-      byte[] id = hit.id();
       List<Value> values =
           sorted
-              ? List.of(new Value.Score(hit.score()), new Value.Text(new String(id, UTF_8)))
+              ? List.of(new Value.Score(hit.score()), new Value.Text(new String(hit.id(), UTF_8)))
               : List.of();
-      hits.add(new Candidate(hit.segment(), hit.doc(), id, hit.score(), values));
+      hits.add(new Candidate(hit.segment(), hit.doc(), hit.score(), values));
     }
     return hits;
   }

@@ -19,6 +19,9 @@ final class SegmentSorter {
   /** So many documents are looked at sooner than their ties are taken out in bulk. */
   private static final int FEW_DOCS = 256;
 
+  /** Reading a keyword's postings costs as much as looking at this many documents. */
+  private static final int DOCS_PER_KEYWORD = 4;
+
   /** The sort's keys, and then the ascending id that breaks ties. */
   private final SortColumn[] columns;
 
@@ -34,6 +37,9 @@ final class SegmentSorter {
 
   private long[] bar;
   private long[] row;
+
+  /** If the first key is a keyword, the documents that could once pass the bar by it. */
+  private @Nullable DocWindow contenders;
 
   /**
    * Makes a sorter with no hits.
@@ -74,6 +80,8 @@ final class SegmentSorter {
       if (columns[1].kind == Kind.ID && window.count() > FEW_DOCS) {
         removeLosingTies(window);
       }
+    } else if (contenders != null) {
+      window.retainAll(window.spareCopyOf(contenders));
     } else if (bar[0] < SortColumn.LAST && first.kind == Kind.SCORE && first.descending) {
       search.narrowToScore(first.scoreAt(bar[0]));
     }
@@ -81,6 +89,14 @@ final class SegmentSorter {
 
   /** Takes the hits of a window that holds only matches, and leaves the window undefined. */
   void collect(SegmentSearch search) {
+    SortColumn first = columns[0];
+    if (first.kind == Kind.KEYWORD && contenders == null && bar[0] < SortColumn.LAST) {
+      int keywords = first.toIndex(after[0], bar[0]) - first.fromIndex(after[0], bar[0]);
+      if ((long) keywords * DOCS_PER_KEYWORD + FEW_DOCS < search.window().count()) {
+        contenders = first.withKeywordBetween(after[0], bar[0]);
+        narrow(search);
+      }
+    }
     if (scoreKey == 0) {
       search.scoreWindow((doc, score) -> offer(search, doc, score));
     } else {
@@ -88,10 +104,14 @@ final class SegmentSorter {
     }
   }
 
-  /** Gives the hits in any order, with a score of NaN if the sort has none. */
+  /** Gives up the hits, the best first, with a score of NaN if the sort has none. */
   void forEach(SegmentSearch.ScoreSink sink) {
     SortColumn byId = columns[columns.length - 1];
-    for (long[] hit : worstFirst) {
+    long[][] rows = new long[worstFirst.size()][];
+    for (int i = rows.length - 1; i >= 0; i--) {
+      rows[i] = worstFirst.pop();
+    }
+    for (long[] hit : rows) {
       long place = hit[columns.length - 1];
       sink.accept(
           ids.doc(byId.fromIndex(place, place)),

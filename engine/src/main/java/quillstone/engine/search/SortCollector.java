@@ -7,9 +7,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.match.SegmentSearch;
+import quillstone.engine.segment.Bisection;
 import quillstone.engine.segment.IdOrder;
 import quillstone.engine.segment.Segment;
 import quillstone.model.schema.Mapping;
@@ -33,8 +33,12 @@ final class SortCollector implements HitCollector {
   private final boolean needsScores;
   private final HitOrder hitOrder;
   private final Comparator<Candidate> order;
-  private final PriorityQueue<Candidate> worstFirst;
   private final SortColumn[] columns;
+
+  /** Hits of the write buffer that wait to be sorted into {@link #hits}. */
+  private final List<Candidate> pending = new ArrayList<>();
+
+  private List<Candidate> hits = List.of();
   private @Nullable Segment segment;
 
   /** Null for the write buffer. */
@@ -53,14 +57,13 @@ final class SortCollector implements HitCollector {
     hitOrder = new HitOrder(sort);
     order =
         Comparator.comparing(Candidate::sortValues, hitOrder::compareValues)
-            .thenComparing(Candidate::id, Arrays::compareUnsigned);
-    worstFirst = new PriorityQueue<>(order.reversed());
+            .thenComparing((a, b) -> a.segment().compareId(a.doc(), idOf(b)));
     columns = new SortColumn[sort.size() + 1];
   }
 
   @Override
   public boolean startSegment(Segment next, SegmentSearch search) {
-    finishSegment();
+    settle();
     segment = next;
     Arrays.setAll(
         columns, i -> new SortColumn(mapping, i < sort.size() ? sort.get(i) : TIE_BREAK, next));
@@ -84,14 +87,21 @@ final class SortCollector implements HitCollector {
 
   @Override
   public List<Candidate> hits() {
-    finishSegment();
-    return worstFirst.stream().sorted(order).toList();
+    settle();
+    return hits;
   }
 
-  private void finishSegment() {
-    if (sorter != null) {
-      sorter.forEach(this::offer);
+  private void settle() {
+    if (sorter == null) {
+      pending.sort(order);
+    } else {
+      sorter.forEach((doc, score) -> pending.add(candidate(doc, score)));
       sorter = null;
+    }
+    if (!pending.isEmpty()) {
+      hits = Bisection.merge(hits, pending, order, limit);
+      last = hits.size() == limit ? hits.getLast() : null;
+      pending.clear();
     }
   }
 
@@ -114,7 +124,7 @@ final class SortCollector implements HitCollector {
 
   private static List<Value> keysOf(Candidate hit) {
     var keys = new ArrayList<>(hit.sortValues());
-    keys.add(new Value.Text(new String(hit.id(), UTF_8)));
+    keys.add(new Value.Text(new String(idOf(hit), UTF_8)));
     return keys;
   }
 
@@ -134,25 +144,23 @@ final class SortCollector implements HitCollector {
         && HitOrder.compareValue(first, last.sortValues().getFirst(), firstKey.descending()) > 0) {
       return;
     }
-    var all = new Value[sort.size()];
-    Arrays.setAll(all, i -> i == 0 ? first : columns[i].value(doc, score));
-    List<Value> values = Arrays.asList(all);
-    Segment current = requireNonNull(segment);
-    if ((after == null || hitOrder.compareValues(values, after) > 0)
-        && beatsLast(current, doc, values)) {
-      worstFirst.add(new Candidate(current, doc, current.id(doc), score, values));
-      if (worstFirst.size() > limit) {
-        worstFirst.remove();
+    Candidate hit = candidate(doc, score);
+    if ((after == null || hitOrder.compareValues(hit.sortValues(), after) > 0)
+        && (last == null || order.compare(hit, last) < 0)) {
+      pending.add(hit);
+      if (pending.size() == limit) {
+        settle();
       }
-      last = worstFirst.size() == limit ? worstFirst.element() : null;
     }
   }
 
-  private boolean beatsLast(Segment current, int doc, List<Value> values) {
-    if (last == null) {
-      return true;
-    }
-    int comparison = hitOrder.compareValues(values, last.sortValues());
-    return (comparison != 0 ? comparison : current.compareId(doc, last.id())) < 0;
+  private Candidate candidate(int doc, float score) {
+    var values = new Value[sort.size()];
+    Arrays.setAll(values, i -> columns[i].value(doc, score));
+    return new Candidate(requireNonNull(segment), doc, score, Arrays.asList(values));
+  }
+
+  private static byte[] idOf(Candidate hit) {
+    return hit.segment().id(hit.doc());
   }
 }

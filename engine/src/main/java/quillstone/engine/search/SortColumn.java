@@ -11,6 +11,7 @@ import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.FieldIndex;
 import quillstone.engine.segment.NumberRange;
 import quillstone.engine.segment.Segment;
+import quillstone.engine.segment.TermCursor;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.HitOrder;
 import quillstone.model.search.SortKey;
@@ -38,14 +39,15 @@ final class SortColumn {
   final boolean descending;
   private final Segment segment;
 
-  /** Null for a score, an id, and a field that the segment is older than. */
+  // Both are null for a score, an id, and a field that the segment is older than.
+  private final @Nullable FieldIndex field;
   private final @Nullable Column column;
 
   SortColumn(Mapping mapping, SortKey key, Segment segment) {
     this.segment = segment;
     descending = key.descending();
     int number = mapping.numberOf(key.field());
-    FieldIndex field = number < 0 ? null : segment.field(number);
+    field = number < 0 ? null : segment.field(number);
     column = field == null ? null : field.column();
     boolean numeric = number >= 0 && !mapping.fields().get(number).type().isTextual();
     kind =
@@ -122,6 +124,20 @@ final class SortColumn {
     return column == null || from >= to
         ? null
         : column.range(column.number(from), column.number(to - 1));
+  }
+
+  /** The segment's documents with any keyword whose place is from one to another. */
+  DocWindow withKeywordBetween(long first, long last) {
+    var docs = new DocWindow(0, segment.size());
+    int from = fromIndex(first, last);
+    int to = toIndex(first, last);
+    if (field != null && from < to) {
+      TermCursor terms = field.terms(field.column().keywordReader().apply(from), null);
+      for (int left = to - from; left > 0 && terms.next(); left--) {
+        terms.postings().addAllTo(docs);
+      }
+    }
+    return docs;
   }
 
   /** Keeps the documents with a number that does not sort after this one. */

@@ -7,6 +7,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +37,8 @@ final class WarmUpSnapshot implements Snapshot, SnapshotSource {
   private static final int DELETED_ONE_IN = 50;
   private static final int AVERAGE_LENGTH = 20;
 
-  private record Stored(Version version, byte[] summary, byte[] body) implements StoredDocument {}
+  private record Stored(int shard, byte[] id, Version version, byte[] summary, byte[] body)
+      implements StoredDocument {}
 
   private final Archive archive;
   private final Map<String, Stored> documents = new HashMap<>();
@@ -66,8 +68,10 @@ final class WarmUpSnapshot implements Snapshot, SnapshotSource {
   }
 
   @Override
-  public StoredDocument document(Segment segment, int doc) {
-    return requireNonNull(documents.get(new String(segment.id(doc), UTF_8)));
+  public List<? extends StoredDocument> documents(Segment segment, int[] docs) {
+    return Arrays.stream(docs)
+        .mapToObj(doc -> requireNonNull(documents.get(new String(segment.id(doc), UTF_8))))
+        .toList();
   }
 
   @Override
@@ -100,7 +104,10 @@ final class WarmUpSnapshot implements Snapshot, SnapshotSource {
     for (int i = 0; i < count; i++) {
       byte[] source = sources.get();
       Key key = Key.of("d" + documents.size(), archive.shardCount());
-      documents.put(key.id(), new Stored(Version.NONE, Summary.of(source), source));
+      documents.put(
+          key.id(),
+          new Stored(
+              key.shard(), key.id().getBytes(UTF_8), Version.NONE, Summary.of(source), source));
       buffer.add(key, analyzer.analyze(source));
     }
     return new SegmentView(buffer.snapshot(), Deletions.NONE);

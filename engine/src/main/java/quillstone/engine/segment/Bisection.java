@@ -1,5 +1,8 @@
 package quillstone.engine.segment;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.IntPredicate;
 
 /** Binary search over anything that is numbered and in order. */
@@ -19,5 +22,36 @@ public final class Bisection {
       }
     }
     return low;
+  }
+
+  /** Like {@link #first}, and quicker the nearer that number is to the start. */
+  public static int gallop(int from, int to, IntPredicate passes) {
+    int low = from;
+    int step = 1;
+    for (; step <= to - low && !passes.test(low + step - 1); step *= 2) {
+      low += step;
+    }
+    return first(low, Math.min(to, low + step - 1), passes);
+  }
+
+  /** The first so many items of two sorted lists. Few are compared if the second is short. */
+  public static <T> List<T> merge(List<T> many, List<T> few, Comparator<T> order, int limit) {
+    var merged = new ArrayList<T>(Math.min(limit, many.size() + few.size()));
+    int next = 0;
+    for (T item : few) {
+      int most = Math.min(many.size(), next + limit - merged.size());
+      int end = gallop(next, most, i -> order.compare(many.get(i), item) > 0);
+      while (next < end) {
+        merged.add(many.get(next++));
+      }
+      if (merged.size() == limit) {
+        break;
+      }
+      merged.add(item);
+    }
+    while (next < many.size() && merged.size() < limit) {
+      merged.add(many.get(next++));
+    }
+    return merged;
   }
 }

@@ -7,6 +7,11 @@ public interface NumberRange {
 
   boolean contains(int doc);
 
+  /** Whether {@link #retain} costs about as little as {@link #narrow}. */
+  default boolean isShort() {
+    return false;
+  }
+
   /**
    * Removes most other documents from the window, at a cost that does not depend on their number.
    */

@@ -16,8 +16,8 @@ public interface Snapshot extends AutoCloseable {
   /** Written segments, largest first, and then write buffers. Only held shards have live ones. */
   List<SegmentView> views();
 
-  /** What is stored of a document in one of the {@link #views}. */
-  StoredDocument document(Segment segment, int doc);
+  /** What is stored of some documents of one of the {@link #views}, in the order given. */
+  List<? extends StoredDocument> documents(Segment segment, int[] docs);
 
   /** The live totals of a text or keyword field, which is given by its place in the mapping. */
   Statistics.Field totals(int field, ShardSet shards);

@@ -4,6 +4,11 @@ import quillstone.model.document.Version;
 
 /** What is kept of a document beside its terms. It is readable while its snapshot is open. */
 public interface StoredDocument {
+  int shard();
+
+  /** In UTF-8. The caller must not change it. */
+  byte[] id();
+
   Version version();
 
   /** Its short members: see {@link Summary}. */

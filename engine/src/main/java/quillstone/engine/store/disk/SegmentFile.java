@@ -7,6 +7,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -108,6 +109,11 @@ public final class SegmentFile implements VersionSource {
   @Override
   public StoredVersion document(int doc) {
     return all.document(doc);
+  }
+
+  @Override
+  public List<StoredVersion> documents(int[] docs) {
+    return all.documents(docs);
   }
 
   @Override

@@ -35,6 +35,16 @@ public record StoredVersion(VersionKey key, Version version, int doc, Content co
   }
 
   @Override
+  public int shard() {
+    return key.shard();
+  }
+
+  @Override
+  public byte[] id() {
+    return key.id();
+  }
+
+  @Override
   public byte[] summary() {
     return content.summary();
   }

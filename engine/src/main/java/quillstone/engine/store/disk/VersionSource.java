@@ -1,5 +1,7 @@
 package quillstone.engine.store.disk;
 
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.Segment;
 
@@ -12,6 +14,10 @@ public interface VersionSource {
   @Nullable Segment index();
 
   StoredVersion document(int doc);
+
+  default List<StoredVersion> documents(int[] docs) {
+    return Arrays.stream(docs).mapToObj(this::document).toList();
+  }
 
   @Nullable StoredVersion find(VersionKey key);
 

@@ -2,6 +2,8 @@ package quillstone.engine.store.disk;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.ByteArrayDataOutput;
@@ -121,6 +123,27 @@ final class VersionTable {
     return decode(offsets.get(Objects.checkIndex(doc, size)), doc);
   }
 
+  /** Each step is taken for all the documents, so that their cache misses overlap. */
+  List<StoredVersion> documents(int[] docs) {
+    long[] starts = new long[docs.length];
+    for (int i = 0; i < docs.length; i++) {
+      starts[i] = offsets.get(Objects.checkIndex(docs[i], size));
+    }
+    int[] lengths = new int[docs.length];
+    for (int i = 0; i < docs.length; i++) {
+      lengths[i] = checkedLengthAt(starts[i]);
+    }
+    var rows = new byte[docs.length][];
+    for (int i = 0; i < docs.length; i++) {
+      rows[i] = CheckedBytes.read(section, starts[i] + Short.BYTES, lengths[i], docs[i]);
+    }
+    var versions = new ArrayList<StoredVersion>(docs.length);
+    for (int i = 0; i < docs.length; i++) {
+      versions.add(decode(rows[i], docs[i]));
+    }
+    return versions;
+  }
+
   VersionCursor cursor(VersionKey from) {
     int low = 0;
     int high = Math.ceilDiv(size, stride);
@@ -169,7 +192,10 @@ final class VersionTable {
   }
 
   private StoredVersion decode(long offset, int number) {
-    byte[] row = row(offset, number);
+    return decode(row(offset, number), number);
+  }
+
+  private StoredVersion decode(byte[] row, int number) {
     var in = new ByteArrayDataInput(row);
     VersionKey key = readKey(in);
     Version version;
@@ -188,10 +214,14 @@ final class VersionTable {
   }
 
   private byte[] row(long offset, int number) {
+    return CheckedBytes.read(section, offset + Short.BYTES, checkedLengthAt(offset), number);
+  }
+
+  private int checkedLengthAt(long offset) {
     if (offset + Short.BYTES > section.root() || offset + lengthAt(offset) > section.root()) {
       throw new CorruptSectionException("the row at " + offset + " is outside its table");
     }
-    return CheckedBytes.read(section, offset + Short.BYTES, lengthAt(offset), number);
+    return lengthAt(offset);
   }
 
   private int lengthAt(long offset) {

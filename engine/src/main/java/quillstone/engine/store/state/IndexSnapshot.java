@@ -44,10 +44,10 @@ public final class IndexSnapshot implements Snapshot {
 
   @Override
   @SuppressWarnings("ReferenceEquality") // A buffer's index compares by content, which is slow.
-  public StoredDocument document(Segment segment, int doc) {
+  public List<? extends StoredDocument> documents(Segment segment, int[] docs) {
     for (MaskedSource masked : catalog.sources()) {
       if (masked.source().index() == segment) {
-        return masked.source().document(doc);
+        return masked.source().documents(docs);
       }
     }
     throw new IllegalArgumentException("the segment is not in this snapshot");
