@@ -56,6 +56,9 @@ final class ClusterOptions {
   @Option(names = "--no-hedging", description = "Never send a query to a second coordinator.")
   private boolean noHedging;
 
+  @Option(names = "--no-throttling", description = "Send every request, however many get 429.")
+  private boolean noThrottling;
+
   Target connect(Set<Fault> faults) throws IOException {
     require((directory == null) != (urls == null), "give either --dir or --url");
     require(threads > 0, "--threads must be at least 1");
@@ -65,6 +68,7 @@ final class ClusterOptions {
         ClientOptions.of(urls != null ? urls : local.coordinators())
             .withCollection(collection)
             .withHedging(!noHedging)
+            .withThrottling(!noThrottling)
             .withCredentials(certificate, apiKeyFile);
     return new Target(options, local, threads, faults.stream().anyMatch(Fault::stopsNodes));
   }

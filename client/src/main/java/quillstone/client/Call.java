@@ -17,11 +17,12 @@ final class Call {
 
   private static final int NOT_FOUND = 404;
   private static final int UNAVAILABLE = 503;
-  private static final int TOO_MANY_REQUESTS = 429;
+  static final int TOO_MANY_REQUESTS = 429;
 
   private final Request request;
   private final CompletableFuture<Response> result;
   private final Router router;
+  private final @Nullable Throttle throttle;
   private final List<ConnectionPool> pools;
   private final ScheduledExecutorService timers;
   private final long deadlineNanos;
@@ -36,12 +37,14 @@ final class Call {
       BitSet excluded,
       CompletableFuture<Response> result,
       Router router,
+      @Nullable Throttle throttle,
       List<ConnectionPool> pools,
       ScheduledExecutorService timers) {
     this.request = request;
     this.tried = excluded;
     this.result = result;
     this.router = router;
+    this.throttle = throttle;
     this.pools = pools;
     this.timers = timers;
     this.deadlineNanos = System.nanoTime() + request.timeout().toNanos();
@@ -49,6 +52,11 @@ final class Call {
 
   void start() {
     long nowNanos = System.nanoTime();
+    Response held = throttle == null ? null : throttle.hold(nowNanos);
+    if (held != null) {
+      result.complete(held);
+      return;
+    }
     armTimer(nowNanos);
     attempt(router.pick(tried, nowNanos), nowNanos);
   }
@@ -95,7 +103,8 @@ final class Call {
       return;
     }
     armTimer(nowNanos);
-    int target = mayHedge() ? router.pickHedge(tried, nowNanos) : Router.NONE;
+    boolean overloaded = throttle != null && throttle.isOn(nowNanos);
+    int target = mayHedge() && !overloaded ? router.pickHedge(tried, nowNanos) : Router.NONE;
     if (target != Router.NONE) {
       attempt(target, nowNanos);
     }
@@ -176,6 +185,9 @@ final class Call {
           };
       if (!waiting) {
         stopTimerIfIdle();
+        if (throttle != null && !result.isDone()) {
+          throttle.answered(response, nowNanos);
+        }
         result.complete(response);
       }
     }

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Talks to a cluster through any of its coordinators. Any thread may call it.
@@ -34,6 +35,9 @@ public final class Client implements AutoCloseable {
   private final EventLoop loop;
   private final List<ConnectionPool> pools;
   private final Router router;
+  private final boolean throttling;
+  private final Throttle searches = new Throttle();
+  private final Throttle puts = new Throttle();
   private final String collection;
   private final String collectionPath;
   private final Set<Call> unanswered = ConcurrentHashMap.newKeySet();
@@ -56,12 +60,25 @@ public final class Client implements AutoCloseable {
             .map(address -> new ConnectionPool(sockets, address, options))
             .toList();
     router = new Router(pools.size(), options.hedging(), new SplittableRandom());
+    throttling = options.throttling();
     collection = options.collection();
     collectionPath = "/" + Request.escape(options.collection());
   }
 
   public CompletableFuture<Response> send(Request request) {
-    return send(request, new BitSet());
+    return send(request, new BitSet(), throttling ? throttleOf(request) : null);
+  }
+
+  /** The cluster sheds only searches and puts. A delete or a takedown is always sent. */
+  private @Nullable Throttle throttleOf(Request request) {
+    return switch (request.kind()) {
+      case READ -> isUnder(request, "/_search") ? searches : null;
+      case WRITE -> request.method().equals("PUT") && isUnder(request, "/_doc/") ? puts : null;
+    };
+  }
+
+  private boolean isUnder(Request request, String endpoint) {
+    return request.target().startsWith(endpoint, collectionPath.length());
   }
 
   /** Sends to one coordinator only, named by its place in the options: for its metrics, say. */
@@ -69,12 +86,13 @@ public final class Client implements AutoCloseable {
     var others = new BitSet();
     others.set(0, pools.size());
     others.clear(Objects.checkIndex(coordinator, pools.size()));
-    return send(request, others);
+    return send(request, others, null);
   }
 
-  private CompletableFuture<Response> send(Request request, BitSet excluded) {
+  private CompletableFuture<Response> send(
+      Request request, BitSet excluded, @Nullable Throttle throttle) {
     var result = new CompletableFuture<Response>();
-    var call = new Call(request, excluded, result, router, pools, loop);
+    var call = new Call(request, excluded, result, router, throttle, pools, loop);
     unanswered.add(call);
     var _ = result.whenComplete((_, _) -> unanswered.remove(call));
     try {

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param coordinators addresses such as {@code http://127.0.0.1:9400}
  * @param collection the collection's name
  * @param hedging whether slow reads are also sent to another coordinator
+ * @param throttling whether the client itself refuses some calls while the cluster refuses many
  * @param tls whom to trust at https addresses, or null for the JDK's own trust store
  * @param apiKey sent as {@code Authorization: ApiKey ...}, or null
  */
@@ -25,6 +26,7 @@ public record ClientOptions(
     List<URI> coordinators,
     String collection,
     boolean hedging,
+    boolean throttling,
     @Nullable SslContext tls,
     @Nullable String apiKey) {
   public ClientOptions {
@@ -43,27 +45,31 @@ public record ClientOptions(
 
   /** Hedged reads of the collection {@code archive}, with no API key. */
   public static ClientOptions of(List<URI> coordinators) {
-    return new ClientOptions(coordinators, "archive", true, null, null);
+    return new ClientOptions(coordinators, "archive", true, true, null, null);
   }
 
   public ClientOptions withCoordinators(List<URI> addresses) {
-    return new ClientOptions(addresses, collection, hedging, tls, apiKey);
+    return new ClientOptions(addresses, collection, hedging, throttling, tls, apiKey);
   }
 
   public ClientOptions withCollection(String name) {
-    return new ClientOptions(coordinators, name, hedging, tls, apiKey);
+    return new ClientOptions(coordinators, name, hedging, throttling, tls, apiKey);
   }
 
   public ClientOptions withHedging(boolean on) {
-    return new ClientOptions(coordinators, collection, on, tls, apiKey);
+    return new ClientOptions(coordinators, collection, on, throttling, tls, apiKey);
+  }
+
+  public ClientOptions withThrottling(boolean on) {
+    return new ClientOptions(coordinators, collection, hedging, on, tls, apiKey);
   }
 
   public ClientOptions withTls(@Nullable SslContext context) {
-    return new ClientOptions(coordinators, collection, hedging, context, apiKey);
+    return new ClientOptions(coordinators, collection, hedging, throttling, context, apiKey);
   }
 
   public ClientOptions withApiKey(@Nullable String key) {
-    return new ClientOptions(coordinators, collection, hedging, tls, key);
+    return new ClientOptions(coordinators, collection, hedging, throttling, tls, key);
   }
 
   /**

@@ -9,7 +9,6 @@ import quillstone.http.document.WriteApi;
 import quillstone.http.mapping.IndexApi;
 import quillstone.http.search.SearchApi;
 import quillstone.http.search.SearchDefaults;
-import quillstone.http.server.Door;
 import quillstone.http.server.Route;
 import quillstone.model.document.Documents;
 import quillstone.model.schema.Archive;
@@ -27,10 +26,9 @@ public final class CollectionApi {
   /** The routes, with defaults that are looked up for each search. */
   public static List<Route> routes(
       Archive archive, Documents documents, Searches searches, Supplier<SearchDefaults> defaults) {
-    var door = new Door();
     return Stream.of(
-            new SearchApi(archive, searches, defaults, door).routes(),
-            new WriteApi(archive, documents, door).routes(),
+            new SearchApi(archive, searches, defaults).routes(),
+            new WriteApi(archive, documents, searches.gate()).routes(),
             new BulkApi(archive, documents).routes(),
             new GetApi(archive, documents).routes(),
             new IndexApi(archive).routes())

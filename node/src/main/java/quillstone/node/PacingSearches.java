@@ -2,6 +2,7 @@ package quillstone.node;
 
 import java.util.concurrent.CompletableFuture;
 import quillstone.model.search.Answer;
+import quillstone.model.search.Gate;
 import quillstone.model.search.Search;
 import quillstone.model.search.Searches;
 import quillstone.replication.coordinator.Coordinator;
@@ -21,5 +22,10 @@ record PacingSearches(Searches searches, Coordinator writes) implements Searches
             (answer, _) ->
                 writes.noteSearch(
                     answer instanceof Answer.Overloaded || System.nanoTime() - slowFromNanos > 0));
+  }
+
+  @Override
+  public Gate gate() {
+    return searches.gate();
   }
 }

@@ -8,6 +8,7 @@ import quillstone.model.freshness.EvidenceSource;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 import quillstone.model.search.Answer;
+import quillstone.model.search.Gate;
 import quillstone.model.search.Search;
 import quillstone.model.search.Searches;
 import quillstone.scatter.census.CommonWords;
@@ -17,11 +18,9 @@ import quillstone.scatter.message.Level;
 
 /** The top of the query path. */
 public final class SearchCoordinator implements Searches {
-  private final Loop loop;
   private final QueryBatcher batcher;
 
-  private SearchCoordinator(Loop loop, QueryBatcher batcher) {
-    this.loop = loop;
+  private SearchCoordinator(QueryBatcher batcher) {
     this.batcher = batcher;
   }
 
@@ -36,16 +35,17 @@ public final class SearchCoordinator implements Searches {
     var dispatcher = Dispatcher.start(Level.COORDINATOR, loop, network, maps, settings, meters);
     var commonWords = new CommonWords(loop, network, maps, dispatcher, evidence, meters);
     return new SearchCoordinator(
-        loop, new QueryBatcher(loop, dispatcher, evidence, commonWords, settings, meters));
+        new QueryBatcher(loop, dispatcher, evidence, commonWords, settings, meters));
   }
 
   @Override
   public CompletableFuture<Answer> search(
       Search search, boolean freshStatistics, long deadlineNanos) {
-    var answer = new CompletableFuture<Answer>();
-    long arrivedNanos = loop.nanos();
-    loop.execute(
-        () -> batcher.receive(search, freshStatistics, arrivedNanos, deadlineNanos, answer));
-    return answer;
+    return batcher.submit(search, freshStatistics, deadlineNanos);
+  }
+
+  @Override
+  public Gate gate() {
+    return batcher.gate();
   }
 }

@@ -17,8 +17,11 @@ final class CostlyBacklog {
   /** After so many costly searches in a row, the next of their kind is taken to be costly too. */
   private static final int COSTLY_STREAK = 3;
 
-  /** After so many late ones in a row, fewer of the kind are let in at once. */
-  private static final int LATE_STREAK = 4;
+  /**
+   * After so many late ones with no answer between them, fewer of the kind are let in at once. Each
+   * must have come after the last was late, since one stall makes all that are here late together.
+   */
+  private static final int LATE_STREAK = 3;
 
   /** A search is late when it has only this share of its time left. */
   private static final double LATE_SHARE = 0.35;
@@ -31,6 +34,7 @@ final class CostlyBacklog {
     final ScheduledWork work;
     private final Line line;
     private final long timeNanos;
+    private final int generation;
     private long ranNanos;
     private boolean late;
 
@@ -38,6 +42,7 @@ final class CostlyBacklog {
       this.work = work;
       this.line = line;
       this.timeNanos = timeNanos;
+      this.generation = line.generation;
       this.ranNanos = ranNanos;
     }
   }
@@ -51,6 +56,7 @@ final class CostlyBacklog {
 
     int costlyStreak;
     int lateStreak;
+    int generation;
     int limit = Integer.MAX_VALUE;
     boolean flooded;
     long refusedNanos;
@@ -140,7 +146,10 @@ final class CostlyBacklog {
       entry.late = true;
       line.hopeful--;
       line.troubledNanos = nowNanos;
-      line.lateStreak = Math.min(LATE_STREAK, line.lateStreak + 1);
+      if (entry.generation == line.generation) {
+        line.generation++;
+        line.lateStreak = Math.min(LATE_STREAK, line.lateStreak + 1);
+      }
       if (line.lateStreak == LATE_STREAK) {
         line.limit = Math.max(1, Math.min(line.limit, line.hopeful) / 2);
       }
@@ -151,7 +160,7 @@ final class CostlyBacklog {
     }
     line.hopeful -= entry.late ? 0 : 1;
     size--;
-    if (progress == Progress.ANSWERED && !entry.late) {
+    if (progress == Progress.ANSWERED) {
       line.lateStreak = 0;
       line.flooded = false;
       line.limit = line.limit == Integer.MAX_VALUE ? line.limit : line.limit + 1;

@@ -50,7 +50,7 @@ class CostlyBacklogTest {
 
   @Test
   void aKindThatKeepsRunningLateIsLetInOneAtATimeUntilItIsForgotten() {
-    runLate(8);
+    flood();
 
     assertThat(admitted(80, 225)).isEqualTo(1);
     assertThat(admitted(80, 30_000)).as("with a long timeout").isEqualTo(10);
@@ -66,8 +66,25 @@ class CostlyBacklogTest {
   }
 
   @Test
+  void aStallKeepsNoneOutHoweverManyItMakesLate() {
+    runLate(50);
+    runLate(50);
+    assertThat(admitted(80, 225)).isEqualTo(10);
+  }
+
+  @Test
+  void searchesThatAColdNodeAnswersSlowlyKeepNoneOut() {
+    for (int round = 0; round < 10; round++) {
+      assertThat(admitted(80, 225)).isEqualTo(10);
+      now += 200 * MS;
+      IntStream.range(0, 10).forEach(_ -> turn(Progress.UNFINISHED));
+      IntStream.range(0, 10).forEach(_ -> turn(Progress.ANSWERED));
+    }
+  }
+
+  @Test
   void eachAnswerInTimeLetsOneMoreIn() {
-    runLate(8);
+    flood();
     assertThat(admitted(80, 225)).isEqualTo(1);
     turn(Progress.ANSWERED);
     assertThat(admitted(80, 225)).isEqualTo(2);
@@ -75,7 +92,7 @@ class CostlyBacklogTest {
 
   @Test
   void aLateSearchIsHopelessOnlyIfItKeepsOthersOut() {
-    runLate(8);
+    flood();
     assertThat(backlog.offer(work(80, 225), 0, now)).isTrue();
     CostlyBacklog.Entry entry = backlog.next();
     now += 200 * MS;
@@ -94,6 +111,10 @@ class CostlyBacklogTest {
       now += 220 * MS;
       turn(Progress.UNFINISHED);
     }
+  }
+
+  private void flood() {
+    IntStream.range(0, 3).forEach(_ -> runLate(8));
   }
 
   private void runLate(int searches) {

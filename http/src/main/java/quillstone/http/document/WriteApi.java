@@ -6,7 +6,6 @@ import quillstone.http.input.Names;
 import quillstone.http.input.Options;
 import quillstone.http.server.Access;
 import quillstone.http.server.ApiException;
-import quillstone.http.server.Door;
 import quillstone.http.server.Parameters;
 import quillstone.http.server.Request;
 import quillstone.http.server.Response;
@@ -15,6 +14,7 @@ import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.model.schema.Archive;
+import quillstone.model.search.Gate;
 
 /** The put, delete and takedown of one document. */
 public final class WriteApi {
@@ -26,10 +26,10 @@ public final class WriteApi {
   private final Archive archive;
   private final Documents documents;
   private final Writes writes;
-  private final Door door;
+  private final Gate gate;
 
-  public WriteApi(Archive archive, Documents documents, Door door) {
-    this.door = door;
+  public WriteApi(Archive archive, Documents documents, Gate gate) {
+    this.gate = gate;
     this.archive = archive;
     this.documents = documents;
     this.writes = new Writes(archive.mapping());
@@ -52,18 +52,9 @@ public final class WriteApi {
 
   /** Only puts are shed. A delete or a takedown is cheap, and may be urgent. */
   private CompletableFuture<Response> put(Request request) {
-    if (!door.beginPut(System.nanoTime())) {
+    if (!gate.admitsPut()) {
       return CompletableFuture.completedFuture(OVERLOADED);
     }
-    try {
-      return parseAndPut(request).whenComplete((_, _) -> door.putEnded());
-    } catch (RuntimeException | StackOverflowError e) {
-      door.putEnded();
-      throw e;
-    }
-  }
-
-  private CompletableFuture<Response> parseAndPut(Request request) {
     Parameters url = checked(request);
     boolean create = url.choice("op_type", "index", "create").equals("create");
     String id = url.text("id");

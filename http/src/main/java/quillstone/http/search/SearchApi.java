@@ -14,7 +14,6 @@ import quillstone.http.input.Options;
 import quillstone.http.query.QueryParser;
 import quillstone.http.server.Access;
 import quillstone.http.server.ApiException;
-import quillstone.http.server.Door;
 import quillstone.http.server.Parameters;
 import quillstone.http.server.Request;
 import quillstone.http.server.Response;
@@ -42,12 +41,11 @@ public final class SearchApi {
   /** For findings that wait for the rest of their {@code _msearch}. */
   private final Allowance waiting = Allowance.shareOfHeap();
 
-  public SearchApi(
-      Archive archive, Searches searches, Supplier<SearchDefaults> defaults, Door door) {
+  public SearchApi(Archive archive, Searches searches, Supplier<SearchDefaults> defaults) {
     this.archive = archive;
     this.defaults = defaults;
     this.parser = new SearchParser(archive.mapping());
-    this.runner = new SearchRunner(searches, door, archive.shardCount());
+    this.runner = new SearchRunner(searches, archive.shardCount());
   }
 
   public List<Route> routes() {

@@ -7,7 +7,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import quillstone.http.server.ApiException;
-import quillstone.http.server.Door;
 import quillstone.http.server.Request;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.search.Answer;
@@ -19,20 +18,27 @@ import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
 
 /** Runs a search so that its response can leave within the timeout. */
-record SearchRunner(Searches searches, Door door, int shardCount) {
+record SearchRunner(Searches searches, int shardCount) {
   /**
    * The shards get all but a tenth of the timeout. Writing most responses takes microseconds: the
    * 25 ms are for a busy machine's delays in waking the threads that read the request and send it.
    */
   private static final int MARGIN_DIVISOR = 10;
 
-  /** A node that stalls for longer in overload keeps up to this many times as much. */
-  private static final int MOST_MARGINS = 3;
+  /** While searches are refused the processors are full, and those delays are longer. */
+  private static final int MARGINS_IN_OVERLOAD = 2;
+
+  /** A search with less time than this is answered as partial, however long it has waited. */
+  private static final long HARMLESS_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** Whether to refuse the request unread. A body that may ask for more time is always read. */
   boolean turnsAway(Request request, SearchRequest.Policy policy) {
-    return !door.admitsSearch(request.arrivalNanos(), policy.timeout().toNanos(), System.nanoTime())
-        && !new String(request.body(), ISO_8859_1).contains("\"timeout\"");
+    long timeoutNanos = policy.timeout().toNanos();
+    long waitedNanos = System.nanoTime() - request.arrivalNanos();
+    boolean expired =
+        waitedNanos > Math.max(timeoutNanos - timeoutNanos / MARGIN_DIVISOR, HARMLESS_NANOS);
+    return !new String(request.body(), ISO_8859_1).contains("\"timeout\"")
+        && (expired || !searches.gate().admitsSearch(waitedNanos, timeoutNanos));
   }
 
   /** Runs the search, and turns what was found into a result on the request's loop. */
@@ -43,23 +49,12 @@ record SearchRunner(Searches searches, Door door, int shardCount) {
       Function<Answer.Found, Result> present) {
     long timeoutNanos = policy.timeout().toNanos();
     long graceNanos = timeoutNanos / MARGIN_DIVISOR / 2;
-    long marginNanos =
-        Math.clamp(
-            door.stallNanos(System.nanoTime()) + graceNanos,
-            timeoutNanos / MARGIN_DIVISOR,
-            MOST_MARGINS * (timeoutNanos / MARGIN_DIVISOR));
-    long cutoffNanos = request.arrivalNanos() + timeoutNanos - marginNanos;
+    int margins = searches.gate().isRefusing() ? MARGINS_IN_OVERLOAD : 1;
+    long cutoffNanos =
+        request.arrivalNanos() + timeoutNanos - margins * (timeoutNanos / MARGIN_DIVISOR);
     var answer = new CompletableFuture<Answer>();
-    door.searchBegan();
     var _ =
-        searches
-            .search(search, policy.freshStatistics(), cutoffNanos)
-            .thenAccept(
-                given -> {
-                  door.searchEnded(
-                      given instanceof Answer.Overloaded, timeoutNanos, System.nanoTime());
-                  answer.complete(given);
-                });
+        searches.search(search, policy.freshStatistics(), cutoffNanos).thenAccept(answer::complete);
     // The coordinator's loop answers at the cutoff, unless it is itself behind. The deadline holds
     // even then, with an answer that covers nothing.
     Future<?> backstop =

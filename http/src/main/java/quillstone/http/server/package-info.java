@@ -4,7 +4,7 @@
  * throws {@link ApiException}.
  *
  * <p>A request passes the {@link HeadCheck} before its body is read. In overload a handler then
- * asks the {@link Door} before it parses that body.
+ * asks the {@link quillstone.model.search.Gate} before it parses that body.
  *
  * <p>Small requests are parsed and answered on the connection's event loop. Large ones move to
  * worker threads, reads apart from writes, so that a bulk load delays no search.

@@ -11,4 +11,9 @@ public interface Searches {
    * @param deadlineNanos on this node's {@link quillstone.model.runtime.Loop#nanos} clock
    */
   CompletableFuture<Answer> search(Search search, boolean freshStatistics, long deadlineNanos);
+
+  /** What to ask first, since a refusal there costs least. */
+  default Gate gate() {
+    return Gate.OPEN;
+  }
 }

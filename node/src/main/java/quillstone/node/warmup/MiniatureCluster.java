@@ -15,6 +15,7 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.Evidence;
 import quillstone.model.runtime.Loop;
 import quillstone.model.search.Answer;
+import quillstone.model.search.Gate;
 import quillstone.model.search.Search;
 import quillstone.model.search.Searches;
 import quillstone.scatter.ScatterSettings;
@@ -69,6 +70,11 @@ final class MiniatureCluster implements Searches {
     return ++searches % SEARCHES_PER_REFUSAL == 0
         ? completedFuture(new Answer.Overloaded("a rehearsal"))
         : coordinator.search(search, fresh, deadlineNanos);
+  }
+
+  @Override
+  public Gate gate() {
+    return coordinator.gate();
   }
 
   private static List<ShardMap.Copyset> copysets() {

@@ -3,67 +3,51 @@ package quillstone.scatter.inquiry;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.ArrayDeque;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import quillstone.model.search.Gate;
 
 /**
- * Refuses whole queries that the cluster could not finish in time.
+ * Lets a <i>window</i> of queries be in flight, and refuses the rest. Thread-safe.
  *
- * <p>By Little's law a new query will take as long as those in flight need to drain at the recent
- * rate. That alone would also refuse a harmless burst, so there must be a standing queue as well: a
- * query has waited for a while, and no later one has overtaken it. A costly query or a slow shard
- * is overtaken at once, and so sheds nothing.
- *
- * <p>A query may normally expect to need all of its time. That share falls only while queries are
- * slow <i>and</i> some copyset has a queue at every replica. Stragglers, hedges, relays and second
+ * <p>The window normally holds all that arrive within one deadline, so a stall that queries can
+ * outlive refuses none. As in TCP, each answer moves it. It narrows only if the query was slow
+ * <i>and</i> some copyset has a queue at every replica: stragglers, hedges, relays and second
  * rounds make queries slow too, but refusing others would not speed those up.
  */
-final class Admission {
-  /** The least share of its time that a query may expect to need, in lasting overload. */
-  private static final double MIN_SHARE = 0.2;
+final class Admission implements Gate {
+  /** A query with more time than this takes that much less of a place. */
+  private static final double USUAL_NANOS = MILLISECONDS.toNanos(250);
 
-  // The share settles where the average query uses this much of its time, and work waits this long
-  // at the busiest copyset. Either one lower makes it rise.
-  private static final double USED_TARGET = 0.42;
-  private static final double QUEUE_TARGET_NANOS = MILLISECONDS.toNanos(25);
+  /** So many may arrive at once at an idle coordinator. */
+  private static final double BURST = 256;
 
-  /**
-   * While it refuses queries anyway, the share also falls until no more than this part of the
-   * others run out of time. The mean does not show that where some queries cost far more than
-   * others.
-   */
-  private static final double LATE_TARGET = 0.002;
+  private static final double LEAST_WINDOW = 4;
+  private static final int MAX_IN_FLIGHT = 20_000;
 
-  /** Refusals for each finished query that no passing stall explains. */
-  private static final double REFUSING_SHARE = 0.5;
+  /** The most that one answer moves the window. A whole window of late ones halves it. */
+  private static final double STEP = 0.5;
 
-  /** How fast the share falls at twice the targets. A passing stall hardly moves it. */
-  private static final double SHARE_PER_NANO = 1.5 / SECONDS.toNanos(1);
+  /** A queue of this length keeps the leaves busy. A longer one only makes queries slower. */
+  private static final double QUEUE_NANOS = MILLISECONDS.toNanos(25);
 
-  private static final long MAX_STEP_NANOS = MILLISECONDS.toNanos(30);
-  private static final int QUERIES_IN_MEAN = 16;
-
-  /** A queue stands once its head has waited for this part of the share. */
-  private static final double STANDING_PART = 0.55;
-
-  /** Arrivals are random, so the number in flight strays by this many standard deviations. */
-  private static final double DEVIATIONS = 3;
+  // The share of its time that the average query may use. While few are refused, each refusal is a
+  // miss that might have been spared. Once many are, a short queue costs nothing and saves the
+  // dearest queries.
+  private static final double USED = 0.6;
+  private static final double USED_IN_OVERLOAD = 0.25;
 
   private static final double RATE_MEMORY_NANOS = SECONDS.toNanos(1);
 
-  /** So many may arrive at once at an idle coordinator, for each 250 ms that they can wait. */
-  private static final double BURST_PER_NANO = 256.0 / MILLISECONDS.toNanos(250);
+  /** In overload, puts take no more of the processors than these would at an ordinary rate. */
+  private static final double PUTS_PER_SEARCH = 0.1;
 
-  private static final int MAX_IN_FLIGHT = 20_000;
+  private static final double MOST_SAVED_PUTS = 16;
 
-  /** So many in flight are not refused at the full share. It covers rates too low to measure. */
-  private static final double ALLOWANCE = 32;
-
-  /** One admitted query. */
+  /** One admitted query. Only the coordinator's loop may release it. */
   final class Ticket {
     private final long arrivedNanos;
     private final long deadlineNanos;
-    private boolean overtaken;
     private boolean released;
 
     private Ticket(long arrivedNanos, long deadlineNanos) {
@@ -83,89 +67,112 @@ final class Admission {
     void release(long nowNanos) {
       if (!released) {
         released = true;
-        inFlight--;
-        learn(this, nowNanos);
+        ended(nowNanos - arrivedNanos, deadlineNanos - arrivedNanos, nowNanos);
       }
     }
   }
 
-  private final ArrayDeque<Ticket> standing = new ArrayDeque<>();
+  private final LongSupplier clock;
+  private final LongSupplier queueNanos;
+  private final Outcomes outcomes;
+  private final Strain strain;
+  private final ReadQueue unread = new ReadQueue();
+  private double window = BURST;
   private int inFlight;
+  private double places;
+  private double savedPuts;
 
-  private double share = 1;
-  private double meanUsed;
+  // Queries that ended, each fading with age, and when the last did.
+  private double recentlyEnded;
+  private long endedNanos;
 
-  // Recent queries that finished in time, that did not, and that were refused. Each fades with age.
-  private double finished;
-  private double late;
-  private double refused;
-
-  private long fadedNanos;
-  private long observedNanos;
-
-  Admission(long nowNanos) {
-    fadedNanos = nowNanos;
-    observedNanos = nowNanos;
+  /** {@code queueNanos} says how long work waits at the busiest copyset, when a query ends. */
+  Admission(LongSupplier clock, LongSupplier queueNanos, Outcomes outcomes) {
+    this.clock = clock;
+    this.queueNanos = queueNanos;
+    this.outcomes = outcomes;
+    endedNanos = clock.getAsLong();
+    strain = new Strain(endedNanos);
   }
 
-  @Nullable Ticket admit(long arrivedNanos, long deadlineNanos, long nowNanos) {
-    double timeoutNanos = (double) Math.max(1, deadlineNanos - arrivedNanos);
-    fade(nowNanos);
-    double drainable = finished / RATE_MEMORY_NANOS * timeoutNanos;
+  @Override
+  public synchronized boolean admitsSearch(long waitedNanos, long timeoutNanos) {
+    long nowNanos = clock.getAsLong();
+    boolean behind =
+        unread.isBehind(waitedNanos, timeoutNanos, strain.isOverload(nowNanos), nowNanos);
+    if (behind || isFull(timeoutNanos, nowNanos)) {
+      refuse(behind, nowNanos);
+      return false;
+    }
+    return true;
+  }
 
-    Ticket oldest = standing.peekFirst();
-    boolean queued =
-        oldest != null && nowNanos - oldest.arrivedNanos > STANDING_PART * share * timeoutNanos;
-    double limit =
-        queued
-            ? share
-                * Math.max(drainable + share * DEVIATIONS * Math.sqrt(drainable), share * ALLOWANCE)
-            : Math.max(drainable, Math.max(ALLOWANCE, BURST_PER_NANO * timeoutNanos));
-    if (inFlight >= Math.min(limit, MAX_IN_FLIGHT)) {
-      refused++;
+  @Override
+  public synchronized boolean admitsPut() {
+    if (!strain.isOverload(clock.getAsLong())) {
+      return true;
+    }
+    if (savedPuts < 1) {
+      return false;
+    }
+    savedPuts--;
+    return true;
+  }
+
+  @Override
+  public synchronized boolean isRefusing() {
+    return strain.level(clock.getAsLong()) > 0;
+  }
+
+  /** A place for a query that arrives now, or null if it is refused. */
+  synchronized @Nullable Ticket admit(long deadlineNanos) {
+    long nowNanos = clock.getAsLong();
+    if (isFull(deadlineNanos - nowNanos, nowNanos)) {
+      refuse(false, nowNanos);
       return null;
     }
-    var ticket = new Ticket(arrivedNanos, deadlineNanos);
-    standing.addLast(ticket);
+    strain.note(false, nowNanos);
     inFlight++;
-    return ticket;
+    places += placeOf(deadlineNanos - nowNanos);
+    savedPuts = Math.min(MOST_SAVED_PUTS, savedPuts + PUTS_PER_SEARCH);
+    return new Ticket(nowNanos, deadlineNanos);
   }
 
-  /** Hears how long work waits at the busiest copyset. */
-  void observe(long queueNanos, long nowNanos) {
-    double pressure = Math.min(queueNanos / QUEUE_TARGET_NANOS, meanUsed / USED_TARGET);
-    if (refused > REFUSING_SHARE * finished) {
-      pressure = Math.max(pressure, Math.min(2, late / (LATE_TARGET * finished + 1)));
+  private boolean isFull(long timeoutNanos, long nowNanos) {
+    if (inFlight == 0 && strain.level(nowNanos) == 0) {
+      window = Math.max(window, BURST);
     }
-    double step = SHARE_PER_NANO * Math.min(nowNanos - observedNanos, MAX_STEP_NANOS);
-    share = Math.clamp(share + step * (1 - pressure), MIN_SHARE, 1);
-    observedNanos = nowNanos;
+    return inFlight >= MAX_IN_FLIGHT
+        || Math.min(places, inFlight * placeOf(timeoutNanos)) >= window;
   }
 
-  private void learn(Ticket ticket, long nowNanos) {
-    if (ticket.deadlineNanos - ticket.arrivedNanos <= 0) {
-      standing.remove(ticket); // It had no time at all, and so says nothing of any queue.
-      return;
-    }
-    double usedShare =
-        (nowNanos - ticket.arrivedNanos) / (double) (ticket.deadlineNanos - ticket.arrivedNanos);
-    fade(nowNanos);
-    if (usedShare < 0.95) {
-      finished++;
-    } else {
-      late++;
-    }
-    meanUsed += (Math.min(1, usedShare) - meanUsed) / QUERIES_IN_MEAN;
-    while (!ticket.overtaken) {
-      standing.removeFirst().overtaken = true;
-    }
+  private void refuse(boolean behind, long nowNanos) {
+    strain.note(true, nowNanos);
+    outcomes.shed(behind);
   }
 
-  private void fade(long nowNanos) {
-    double kept = StrictMath.exp((fadedNanos - nowNanos) / RATE_MEMORY_NANOS);
-    finished *= kept;
-    late *= kept;
-    refused *= kept;
-    fadedNanos = nowNanos;
+  private synchronized void ended(long tookNanos, long timeoutNanos, long nowNanos) {
+    double place = placeOf(timeoutNanos);
+    places = --inFlight == 0 ? 0 : places - place;
+    // A stall says nothing of the rate.
+    double gapNanos = Math.min(nowNanos - endedNanos, QUEUE_NANOS);
+    recentlyEnded = recentlyEnded * (1 - gapNanos / RATE_MEMORY_NANOS) + 1;
+    endedNanos = nowNanos;
+
+    double used = tookNanos / (double) Math.max(1, timeoutNanos);
+    double slowness = used / (USED + (USED_IN_OVERLOAD - USED) * strain.level(nowNanos));
+    // A queue may hide from the askers, but not from the deadline.
+    boolean lost = used >= 1 && window > BURST;
+    double pressure = lost ? slowness : Math.min(slowness, queueNanos.getAsLong() / QUEUE_NANOS);
+    double arrivals = recentlyEnded * USUAL_NANOS / RATE_MEMORY_NANOS;
+    window =
+        Math.clamp(
+            window + STEP * place * Math.max(-1, 1 - pressure),
+            LEAST_WINDOW,
+            Math.max(BURST, Math.max(arrivals, 2 * places)));
+  }
+
+  private static double placeOf(long timeoutNanos) {
+    return USUAL_NANOS / Math.max(USUAL_NANOS, (double) timeoutNanos);
   }
 }

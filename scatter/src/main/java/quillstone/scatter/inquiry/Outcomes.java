@@ -32,6 +32,8 @@ final class Outcomes {
   private final Counter partial;
   private final Counter rejected;
   private final Counter shed;
+  private final Counter shedUnread;
+  private final Counter shedByWindow;
   private final Counter missingShards;
   private final Counter repeats;
   private final Timer latency;
@@ -44,6 +46,8 @@ final class Outcomes {
     partial = meters.counter("quillstone.search.queries", "outcome", "partial");
     rejected = meters.counter("quillstone.search.queries", "outcome", "rejected");
     shed = meters.counter("quillstone.search.queries", "outcome", "shed");
+    shedUnread = meters.counter("quillstone.search.refusals", "cause", "unread");
+    shedByWindow = meters.counter("quillstone.search.refusals", "cause", "window");
     missingShards = meters.counter("quillstone.search.shards.missing");
     repeats = meters.counter("quillstone.search.repeats");
     latency =
@@ -55,8 +59,10 @@ final class Outcomes {
             .register(meters);
   }
 
-  void shed() {
+  /** Notes a refusal, for the coordinator's own queue or the cluster's. Any thread may call it. */
+  void shed(boolean unread) {
     shed.increment();
+    (unread ? shedUnread : shedByWindow).increment();
   }
 
   /** A guess was wrong, and the query is ranked again. */

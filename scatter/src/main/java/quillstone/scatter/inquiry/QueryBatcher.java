@@ -10,6 +10,7 @@ import quillstone.model.freshness.EvidenceSource;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.Loop;
 import quillstone.model.search.Answer;
+import quillstone.model.search.Gate;
 import quillstone.model.search.Search;
 import quillstone.scatter.ScatterSettings;
 import quillstone.scatter.census.CommonWords;
@@ -44,7 +45,8 @@ public final class QueryBatcher {
     this.loop = loop;
     this.dispatcher = dispatcher;
     this.evidenceSource = evidenceSource;
-    this.admission = new Admission(loop.nanos());
+    var outcomes = new Outcomes(meters);
+    this.admission = new Admission(loop::nanos, dispatcher::queueNanos, outcomes);
     var memory = Allowance.shareOfHeap();
     this.surveyor = new Surveyor(loop, memory, dispatcher, commonWords, meters);
     this.context =
@@ -54,26 +56,28 @@ public final class QueryBatcher {
             dispatcher,
             new FloorGuesser(loop, memory, dispatcher, settings.pilotLeaves()),
             new TextPolicy(),
-            new Outcomes(meters));
+            outcomes);
     loop.execute(() -> dispatcher.beforeEachTick(this::closeBatch));
   }
 
-  public void receive(
-      Search search,
-      boolean freshStatistics,
-      long arrivedNanos,
-      long deadlineNanos,
-      CompletableFuture<Answer> answer) {
-    long nowNanos = loop.nanos();
-    admission.observe(dispatcher.queueNanos(), nowNanos);
-    Admission.Ticket ticket = admission.admit(arrivedNanos, deadlineNanos, nowNanos);
+  public Gate gate() {
+    return admission;
+  }
+
+  /** Any thread may call it. A refusal costs the loop nothing. */
+  public CompletableFuture<Answer> submit(
+      Search search, boolean freshStatistics, long deadlineNanos) {
+    Admission.Ticket ticket = admission.admit(deadlineNanos);
     if (ticket == null) {
-      context.outcomes().shed();
-      answer.complete(OVERLOADED);
-      return;
+      return CompletableFuture.completedFuture(OVERLOADED);
     }
-    batch.add(new QueryRun(context, search, freshStatistics, ticket, answer));
-    dispatcher.requestTick(deadlineNanos - nowNanos);
+    var answer = new CompletableFuture<Answer>();
+    loop.execute(
+        () -> {
+          batch.add(new QueryRun(context, search, freshStatistics, ticket, answer));
+          dispatcher.requestTick(deadlineNanos - loop.nanos());
+        });
+    return answer;
   }
 
   /** The tick waits a little for the evidence, so that the batch need not wait for the next. */

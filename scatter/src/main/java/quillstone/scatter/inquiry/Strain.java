@@ -1,0 +1,52 @@
+package quillstone.scatter.inquiry;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/** Tells lasting overload from a hiccup, by the share of searches refused. Not thread-safe. */
+final class Strain {
+  private static final long PERIOD_NANOS = MILLISECONDS.toNanos(100);
+
+  /** A period is bad if more than one search in so many was refused. */
+  private static final int SEARCHES_PER_REFUSAL = 10;
+
+  /** Each bad period is one step up, and each other one step down. */
+  private static final int STEPS = 4;
+
+  private long periodNanos;
+  private int searches;
+  private int refusals;
+  private int step;
+
+  Strain(long nowNanos) {
+    periodNanos = nowNanos;
+  }
+
+  void note(boolean refused, long nowNanos) {
+    advance(nowNanos);
+    searches++;
+    refusals += refused ? 1 : 0;
+  }
+
+  /** From 0, while few are refused, to 1. */
+  double level(long nowNanos) {
+    advance(nowNanos);
+    return step / (double) STEPS;
+  }
+
+  /** One burst can spoil two periods, and so is never overload. */
+  boolean isOverload(long nowNanos) {
+    advance(nowNanos);
+    return step > 2;
+  }
+
+  private void advance(long nowNanos) {
+    long periods = (nowNanos - periodNanos) / PERIOD_NANOS;
+    if (periods > 0) {
+      int bad = refusals * SEARCHES_PER_REFUSAL > searches ? 1 : 0;
+      step = Math.clamp(step + bad - (periods - bad), 0, STEPS);
+      periodNanos += periods * PERIOD_NANOS;
+      searches = 0;
+      refusals = 0;
+    }
+  }
+}
