@@ -1,58 +1,51 @@
 package quillstone.scatter.inquiry;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
+import quillstone.model.runtime.Loop;
 import quillstone.model.search.Gate;
 
 /**
- * Lets a <i>window</i> of queries be in flight, and refuses the rest. Thread-safe.
+ * Refuses whole queries for want of capacity. Those that the {@link QueryWindow} has no room for
+ * wait here, where one can still be refused with no work lost, so a burst or a stall refuses none
+ * that can be served. In lasting overload few may wait, and the rest are refused at once.
  *
- * <p>The window normally holds all that arrive within one deadline, so a stall that queries can
- * outlive refuses none. As in TCP, each answer moves it. It narrows only if the query was slow
- * <i>and</i> some copyset has a queue at every replica: stragglers, hedges, relays and second
- * rounds make queries slow too, but refusing others would not speed those up.
+ * <p>Any thread may ask it. Queries start and end on the coordinator's loop.
  */
 final class Admission implements Gate {
-  /** A query with more time than this takes that much less of a place. */
-  private static final double USUAL_NANOS = MILLISECONDS.toNanos(250);
-
-  /** So many may arrive at once at an idle coordinator. */
+  /** So many may wait, or as many as the window holds if that is more. */
   private static final double BURST = 256;
 
-  private static final double LEAST_WINDOW = 4;
-  private static final int MAX_IN_FLIGHT = 20_000;
+  /** In overload only this share of a window waits, which is enough to keep it full. */
+  private static final double WAITING_IN_OVERLOAD = 0.125;
 
-  /** The most that one answer moves the window. A whole window of late ones halves it. */
-  private static final double STEP = 0.5;
+  /** A query is refused once it has waited this share of its time. */
+  private static final double PATIENCE = 0.5;
 
-  /** A queue of this length keeps the leaves busy. A longer one only makes queries slower. */
-  private static final double QUEUE_NANOS = MILLISECONDS.toNanos(25);
+  private static final int MOST_QUERIES = 20_000;
 
-  // The share of its time that the average query may use. While few are refused, each refusal is a
-  // miss that might have been spared. Once many are, a short queue costs nothing and saves the
-  // dearest queries.
-  private static final double USED = 0.6;
-  private static final double USED_IN_OVERLOAD = 0.25;
-
-  private static final double RATE_MEMORY_NANOS = SECONDS.toNanos(1);
-
-  /** In overload, puts take no more of the processors than these would at an ordinary rate. */
+  /** In overload puts get half of their usual share, since removals are never shed. */
   private static final double PUTS_PER_SEARCH = 0.1;
 
   private static final double MOST_SAVED_PUTS = 16;
 
-  /** One admitted query. Only the coordinator's loop may release it. */
+  /** One admitted query. Owned by the loop. */
   final class Ticket {
     private final long arrivedNanos;
     private final long deadlineNanos;
+    private final Consumer<Ticket> onStart;
+    private final Runnable onRefusal;
+    private Loop.Timer patience = () -> {};
     private boolean released;
 
-    private Ticket(long arrivedNanos, long deadlineNanos) {
-      this.arrivedNanos = arrivedNanos;
+    private Ticket(long deadlineNanos, Consumer<Ticket> onStart, Runnable onRefusal) {
+      this.arrivedNanos = loop.nanos();
       this.deadlineNanos = deadlineNanos;
+      this.onStart = onStart;
+      this.onRefusal = onRefusal;
     }
 
     long arrivedNanos() {
@@ -67,41 +60,52 @@ final class Admission implements Gate {
     void release(long nowNanos) {
       if (!released) {
         released = true;
-        ended(nowNanos - arrivedNanos, deadlineNanos - arrivedNanos, nowNanos);
+        end(this, nowNanos);
+        startWaiting();
       }
+    }
+
+    private long timeoutNanos() {
+      return deadlineNanos - arrivedNanos;
     }
   }
 
-  private final LongSupplier clock;
+  private final Loop loop;
   private final LongSupplier queueNanos;
+  private final IntSupplier leaves;
   private final Outcomes outcomes;
+
+  /** Owned by the loop. The fields below it are guarded by this object's lock. */
+  private final SequencedSet<Ticket> waiting = new LinkedHashSet<>();
+
+  private final QueryWindow window;
   private final Strain strain;
+  private final Places admitted = new Places();
   private final ReadQueue unread = new ReadQueue();
-  private double window = BURST;
-  private int inFlight;
-  private double places;
   private double savedPuts;
 
-  // Queries that ended, each fading with age, and when the last did.
-  private double recentlyEnded;
-  private long endedNanos;
-
-  /** {@code queueNanos} says how long work waits at the busiest copyset, when a query ends. */
-  Admission(LongSupplier clock, LongSupplier queueNanos, Outcomes outcomes) {
-    this.clock = clock;
+  /**
+   * Calls both suppliers only on the loop.
+   *
+   * @param queueNanos how long work waits at the busiest copyset
+   * @param leaves how many data nodes a query reaches
+   */
+  Admission(Loop loop, LongSupplier queueNanos, IntSupplier leaves, Outcomes outcomes) {
+    this.loop = loop;
     this.queueNanos = queueNanos;
+    this.leaves = leaves;
     this.outcomes = outcomes;
-    endedNanos = clock.getAsLong();
-    strain = new Strain(endedNanos);
+    window = new QueryWindow(loop.nanos());
+    strain = new Strain(loop.nanos());
   }
 
   @Override
   public synchronized boolean admitsSearch(long waitedNanos, long timeoutNanos) {
-    long nowNanos = clock.getAsLong();
+    long nowNanos = loop.nanos();
     boolean behind =
         unread.isBehind(waitedNanos, timeoutNanos, strain.isOverload(nowNanos), nowNanos);
     if (behind || isFull(timeoutNanos, nowNanos)) {
-      refuse(behind, nowNanos);
+      noteRefusal(behind, nowNanos);
       return false;
     }
     return true;
@@ -109,7 +113,7 @@ final class Admission implements Gate {
 
   @Override
   public synchronized boolean admitsPut() {
-    if (!strain.isOverload(clock.getAsLong())) {
+    if (!strain.isOverload(loop.nanos())) {
       return true;
     }
     if (savedPuts < 1) {
@@ -121,58 +125,87 @@ final class Admission implements Gate {
 
   @Override
   public synchronized boolean isRefusing() {
-    return strain.level(clock.getAsLong()) > 0;
+    return strain.hasJustRefused(loop.nanos());
   }
 
-  /** A place for a query that arrives now, or null if it is refused. */
-  synchronized @Nullable Ticket admit(long deadlineNanos) {
-    long nowNanos = clock.getAsLong();
-    if (isFull(deadlineNanos - nowNanos, nowNanos)) {
-      refuse(false, nowNanos);
-      return null;
+  /** Calls one of the two. A query starts on the loop, and is refused there or within this call. */
+  void submit(long deadlineNanos, Consumer<Ticket> onStart, Runnable onRefusal) {
+    var ticket = new Ticket(deadlineNanos, onStart, onRefusal);
+    if (tryAdmit(ticket)) {
+      loop.execute(() -> startOrWait(ticket));
+    } else {
+      onRefusal.run();
     }
-    strain.note(false, nowNanos);
-    inFlight++;
-    places += placeOf(deadlineNanos - nowNanos);
+  }
+
+  private synchronized boolean tryAdmit(Ticket ticket) {
+    if (isFull(ticket.timeoutNanos(), ticket.arrivedNanos)) {
+      noteRefusal(false, ticket.arrivedNanos);
+      return false;
+    }
+    strain.note(false, ticket.arrivedNanos);
+    admitted.take(ticket.timeoutNanos());
     savedPuts = Math.min(MOST_SAVED_PUTS, savedPuts + PUTS_PER_SEARCH);
-    return new Ticket(nowNanos, deadlineNanos);
+    return true;
   }
 
   private boolean isFull(long timeoutNanos, long nowNanos) {
-    if (inFlight == 0 && strain.level(nowNanos) == 0) {
-      window = Math.max(window, BURST);
-    }
-    return inFlight >= MAX_IN_FLIGHT
-        || Math.min(places, inFlight * placeOf(timeoutNanos)) >= window;
+    double size = window.size();
+    double more = strain.isOverload(nowNanos) ? WAITING_IN_OVERLOAD * size : Math.max(BURST, size);
+    return admitted.queries() >= MOST_QUERIES || !admitted.hasRoom(size + more, timeoutNanos);
   }
 
-  private void refuse(boolean behind, long nowNanos) {
+  private void noteRefusal(boolean behind, long nowNanos) {
     strain.note(true, nowNanos);
     outcomes.shed(behind);
   }
 
-  private synchronized void ended(long tookNanos, long timeoutNanos, long nowNanos) {
-    double place = placeOf(timeoutNanos);
-    places = --inFlight == 0 ? 0 : places - place;
-    // A stall says nothing of the rate.
-    double gapNanos = Math.min(nowNanos - endedNanos, QUEUE_NANOS);
-    recentlyEnded = recentlyEnded * (1 - gapNanos / RATE_MEMORY_NANOS) + 1;
-    endedNanos = nowNanos;
-
-    double used = tookNanos / (double) Math.max(1, timeoutNanos);
-    double slowness = used / (USED + (USED_IN_OVERLOAD - USED) * strain.level(nowNanos));
-    // A queue may hide from the askers, but not from the deadline.
-    boolean lost = used >= 1 && window > BURST;
-    double pressure = lost ? slowness : Math.min(slowness, queueNanos.getAsLong() / QUEUE_NANOS);
-    double arrivals = recentlyEnded * USUAL_NANOS / RATE_MEMORY_NANOS;
-    window =
-        Math.clamp(
-            window + STEP * place * Math.max(-1, 1 - pressure),
-            LEAST_WINDOW,
-            Math.max(BURST, Math.max(arrivals, 2 * places)));
+  private void startOrWait(Ticket ticket) {
+    if (tryStart(ticket)) {
+      ticket.onStart.accept(ticket);
+    } else {
+      waiting.add(ticket);
+      long leftNanos = Math.max(0, ticket.deadlineNanos - loop.nanos());
+      ticket.patience = loop.schedule((long) (PATIENCE * leftNanos), () -> giveUp(ticket));
+    }
   }
 
-  private static double placeOf(long timeoutNanos) {
-    return USUAL_NANOS / Math.max(USUAL_NANOS, (double) timeoutNanos);
+  /** If some must be refused anyway, the newest goes first, with all its time ahead of it. */
+  private void startWaiting() {
+    while (!waiting.isEmpty()) {
+      Ticket next = isRefusing() ? waiting.getLast() : waiting.getFirst();
+      if (!tryStart(next)) {
+        return;
+      }
+      waiting.remove(next);
+      next.patience.cancel();
+      next.onStart.accept(next);
+    }
+  }
+
+  private synchronized boolean tryStart(Ticket ticket) {
+    if (!isRefusing()) {
+      window.reopenIfIdle(leaves.getAsInt());
+    }
+    return window.tryStart(ticket.timeoutNanos());
+  }
+
+  private void giveUp(Ticket ticket) {
+    waiting.remove(ticket);
+    synchronized (this) {
+      admitted.free(ticket.timeoutNanos());
+      noteRefusal(false, loop.nanos());
+    }
+    ticket.onRefusal.run();
+  }
+
+  private synchronized void end(Ticket ticket, long nowNanos) {
+    admitted.free(ticket.timeoutNanos());
+    window.ended(
+        nowNanos - ticket.arrivedNanos,
+        ticket.timeoutNanos(),
+        queueNanos.getAsLong(),
+        strain.level(nowNanos),
+        nowNanos);
   }
 }

@@ -46,7 +46,7 @@ public final class QueryBatcher {
     this.dispatcher = dispatcher;
     this.evidenceSource = evidenceSource;
     var outcomes = new Outcomes(meters);
-    this.admission = new Admission(loop::nanos, dispatcher::queueNanos, outcomes);
+    this.admission = new Admission(loop, dispatcher::queueNanos, dispatcher::leaves, outcomes);
     var memory = Allowance.shareOfHeap();
     this.surveyor = new Surveyor(loop, memory, dispatcher, commonWords, meters);
     this.context =
@@ -67,16 +67,14 @@ public final class QueryBatcher {
   /** Any thread may call it. A refusal costs the loop nothing. */
   public CompletableFuture<Answer> submit(
       Search search, boolean freshStatistics, long deadlineNanos) {
-    Admission.Ticket ticket = admission.admit(deadlineNanos);
-    if (ticket == null) {
-      return CompletableFuture.completedFuture(OVERLOADED);
-    }
     var answer = new CompletableFuture<Answer>();
-    loop.execute(
-        () -> {
+    admission.submit(
+        deadlineNanos,
+        ticket -> {
           batch.add(new QueryRun(context, search, freshStatistics, ticket, answer));
           dispatcher.requestTick(deadlineNanos - loop.nanos());
-        });
+        },
+        () -> answer.complete(OVERLOADED));
     return answer;
   }
 

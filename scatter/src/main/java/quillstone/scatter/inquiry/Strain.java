@@ -33,16 +33,25 @@ final class Strain {
     return step / (double) STEPS;
   }
 
+  boolean hasJustRefused(long nowNanos) {
+    advance(nowNanos);
+    return step > 0 || isBad();
+  }
+
   /** One burst can spoil two periods, and so is never overload. */
   boolean isOverload(long nowNanos) {
     advance(nowNanos);
     return step > 2;
   }
 
+  private boolean isBad() {
+    return refusals * SEARCHES_PER_REFUSAL > searches;
+  }
+
   private void advance(long nowNanos) {
     long periods = (nowNanos - periodNanos) / PERIOD_NANOS;
     if (periods > 0) {
-      int bad = refusals * SEARCHES_PER_REFUSAL > searches ? 1 : 0;
+      int bad = isBad() ? 1 : 0;
       step = Math.clamp(step + bad - (periods - bad), 0, STEPS);
       periodNanos += periods * PERIOD_NANOS;
       searches = 0;

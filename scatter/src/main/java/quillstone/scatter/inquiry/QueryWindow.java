@@ -1,0 +1,92 @@
+package quillstone.scatter.inquiry;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * How many queries may be at the shards at once. As in TCP, each answer moves it. It narrows only
+ * if the query was slow <i>and</i> some copyset has a queue at every replica: stragglers, hedges,
+ * relays and second rounds make queries slow too, but holding others back would not speed those up.
+ * Not thread-safe.
+ */
+final class QueryWindow {
+  /** What the window is on a small cluster at rest. */
+  private static final double AT_REST = 32;
+
+  /** A wider cluster takes longer over a query, and has room for more. */
+  private static final double AT_REST_PER_LEAF = 2;
+
+  private static final double LEAST = 4;
+
+  /** The most that one answer moves the window. A whole window of late ones halves it. */
+  private static final double STEP = 0.5;
+
+  /** A queue of this length keeps the leaves busy. A longer one only makes queries slower. */
+  private static final double QUEUE_NANOS = MILLISECONDS.toNanos(25);
+
+  // The share of its time that the average query may use. While few are refused, each refusal is a
+  // miss that might have been spared. Once many are, a short queue costs nothing and saves the
+  // dearest queries.
+  private static final double USED = 0.6;
+  private static final double USED_IN_OVERLOAD = 0.25;
+
+  /** It grows to hold the queries of this long, so that a short stall holds none back. */
+  private static final double SLACK_NANOS = MILLISECONDS.toNanos(125);
+
+  private static final double RATE_MEMORY_NANOS = SECONDS.toNanos(1);
+
+  private final Places running = new Places();
+  private double atRest = AT_REST;
+  private double size = AT_REST;
+
+  // Queries that ended, each fading with age, and when the last did.
+  private double recentlyEnded;
+  private long endedNanos;
+
+  QueryWindow(long nowNanos) {
+    endedNanos = nowNanos;
+  }
+
+  double size() {
+    return size;
+  }
+
+  /** Notes that nothing is being refused, and how many data nodes a query reaches. */
+  void reopenIfIdle(int leaves) {
+    if (running.queries() == 0) {
+      atRest = Math.max(AT_REST, AT_REST_PER_LEAF * leaves);
+      size = Math.max(size, atRest);
+    }
+  }
+
+  boolean tryStart(long timeoutNanos) {
+    boolean room = running.hasRoom(size, timeoutNanos);
+    if (room) {
+      running.take(timeoutNanos);
+    }
+    return room;
+  }
+
+  /**
+   * Learns from a query that has ended.
+   *
+   * @param queueNanos how long work waits at the busiest copyset
+   * @param strain from 0, while few are refused, to 1
+   */
+  void ended(long tookNanos, long timeoutNanos, long queueNanos, double strain, long nowNanos) {
+    running.free(timeoutNanos);
+    // A stall says nothing of the rate.
+    double gapNanos = Math.min(nowNanos - endedNanos, QUEUE_NANOS);
+    recentlyEnded = recentlyEnded * (1 - gapNanos / RATE_MEMORY_NANOS) + 1;
+    endedNanos = nowNanos;
+
+    double used = tookNanos / (double) Math.max(1, timeoutNanos);
+    double slowness = used / (USED + (USED_IN_OVERLOAD - USED) * strain);
+    // A queue may hide from the askers, but not from the deadline.
+    boolean lost = used >= 1 && size > atRest;
+    double pressure = lost ? slowness : Math.min(slowness, queueNanos / QUEUE_NANOS);
+    double useful = Math.max(recentlyEnded * SLACK_NANOS / RATE_MEMORY_NANOS, 2 * running.taken());
+    size += STEP * Places.sizeOf(timeoutNanos) * Math.max(-1, 1 - pressure);
+    size = Math.clamp(size, LEAST, Math.max(atRest, useful));
+  }
+}
