@@ -118,6 +118,23 @@ class ClientTest {
   }
 
   @Test
+  void searchesAndPutsAreHeldBackInOverloadButRemovalsNeverAre() throws IOException {
+    client = new Client(ClientOptions.of(List.of(server(status(429)))));
+
+    for (int i = 0; i < 200; i++) {
+      assertThat(client.search("{}").join().status()).isEqualTo(429);
+      assertThat(client.put("a", SOURCE).join().status()).isEqualTo(429);
+    }
+    assertThat(received).hasSizeLessThan(200);
+    received.clear();
+    for (int i = 0; i < 100; i++) {
+      client.delete("a").join();
+      client.takedown("a", "sealed").join();
+    }
+    assertThat(received).hasSize(200);
+  }
+
+  @Test
   void aWriteThatCannotConnectGoesElsewhere() throws IOException {
     client = new Client(ClientOptions.of(List.of(server(status(201)), stoppedServer())));
 

@@ -35,7 +35,7 @@ public final class Node {
     var protection = Protection.of(config);
     var machine = new Machine(config, protection.links());
     // Clients have threads of their own, so that a flood of them delays no message between nodes.
-    var clients = new SocketThreads("clients", Math.clamp(machine.cores() / 4, 1, 4));
+    var clients = new SocketThreads("clients", Math.clamp(machine.cores() / 2, 1, 8));
     var http = new HttpServer(protection.http(), clients, machine.metrics());
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(http, machine), "shutdown"));
     http.serve(StatusApi.metrics(machine.metrics()::scrape));

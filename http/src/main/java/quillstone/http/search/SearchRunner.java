@@ -26,7 +26,7 @@ record SearchRunner(Searches searches, int shardCount) {
   private static final int MARGIN_DIVISOR = 10;
 
   /** While searches are refused the processors are full, and those delays are longer. */
-  private static final int MARGINS_IN_OVERLOAD = 2;
+  private static final int MARGINS_IN_OVERLOAD = 3;
 
   /** A search with less time than this is answered as partial, however long it has waited. */
   private static final long HARMLESS_NANOS = TimeUnit.MILLISECONDS.toNanos(20);

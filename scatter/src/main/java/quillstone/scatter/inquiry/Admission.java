@@ -81,7 +81,7 @@ final class Admission implements Gate {
   private final QueryWindow window;
   private final Strain strain;
   private final Places admitted = new Places();
-  private final ReadQueue unread = new ReadQueue();
+  private final ReadQueue unread;
   private double savedPuts;
 
   /**
@@ -96,14 +96,14 @@ final class Admission implements Gate {
     this.leaves = leaves;
     this.outcomes = outcomes;
     window = new QueryWindow(loop.nanos());
+    unread = new ReadQueue(loop.nanos());
     strain = new Strain(loop.nanos());
   }
 
   @Override
   public synchronized boolean admitsSearch(long waitedNanos, long timeoutNanos) {
     long nowNanos = loop.nanos();
-    boolean behind =
-        unread.isBehind(waitedNanos, timeoutNanos, strain.isOverload(nowNanos), nowNanos);
+    boolean behind = unread.isBehind(waitedNanos, timeoutNanos, strain.level(nowNanos), nowNanos);
     if (behind || isFull(timeoutNanos, nowNanos)) {
       noteRefusal(behind, nowNanos);
       return false;

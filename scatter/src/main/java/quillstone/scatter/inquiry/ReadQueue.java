@@ -3,32 +3,42 @@ package quillstone.scatter.inquiry;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
- * Judges the searches that wait in the coordinator's sockets, which no window can count. The queue
- * that a stall leaves shrinks, and is served. One that grows is refused. Not thread-safe.
+ * Judges the searches that wait in the coordinator's sockets, which no window can count. One may
+ * have waited for nearly all of its time, but that allowance shrinks for as long as a queue stands.
+ * The queue that a stall leaves shrinks faster, and is served. Not thread-safe.
  */
 final class ReadQueue {
-  /** A shorter wait than this, or than a tenth of the timeout, is no queue. */
-  private static final long HARMLESS_NANOS = MILLISECONDS.toNanos(25);
+  // A wait of this length is a queue: while few are refused, and once many are.
+  private static final double QUEUE_NANOS = MILLISECONDS.toNanos(50);
+  private static final double QUEUE_IN_OVERLOAD_NANOS = MILLISECONDS.toNanos(10);
 
-  /** A queue gets this long to shrink. */
-  private static final long TRIAL_NANOS = MILLISECONDS.toNanos(60);
+  // How fast the allowance falls and rises, against the clock.
+  private static final double FALL = 0.75;
+  private static final double RISE = 0.25;
 
-  private boolean queued;
-  private long sinceNanos;
-  private long firstWaitNanos;
+  /** A longer gap between two searches was the stall itself, and not its queue. */
+  private static final long LONGEST_FALL_NANOS = MILLISECONDS.toNanos(5);
 
-  /** Whether to refuse a search that has waited so long to be read, for the sake of later ones. */
-  boolean isBehind(long waitedNanos, long timeoutNanos, boolean overload, long nowNanos) {
-    if (waitedNanos <= Math.max(HARMLESS_NANOS, timeoutNanos / 10)) {
-      queued &= waitedNanos > HARMLESS_NANOS;
-      return false;
-    }
-    if (!queued) {
-      queued = true;
-      sinceNanos = nowNanos;
-      firstWaitNanos = waitedNanos;
-    }
-    long allowedNanos = Math.clamp(firstWaitNanos, timeoutNanos / 3, 2 * timeoutNanos / 3);
-    return overload || (nowNanos - sinceNanos > TRIAL_NANOS && waitedNanos > allowedNanos);
+  private double allowedNanos = Places.USUAL_NANOS;
+  private long lastNanos;
+
+  ReadQueue(long nowNanos) {
+    lastNanos = nowNanos;
+  }
+
+  /**
+   * Whether to refuse a search that has waited so long to be read, for the sake of later ones.
+   *
+   * @param strain from 0, while few are refused, to 1
+   */
+  boolean isBehind(long waitedNanos, long timeoutNanos, double strain, long nowNanos) {
+    double queueNanos = QUEUE_NANOS + (QUEUE_IN_OVERLOAD_NANOS - QUEUE_NANOS) * strain;
+    long gapNanos = nowNanos - lastNanos;
+    lastNanos = nowNanos;
+    long queuedNanos = waitedNanos > queueNanos ? Math.min(gapNanos, waitedNanos) : 0;
+    allowedNanos +=
+        RISE * (gapNanos - queuedNanos) - FALL * Math.min(queuedNanos, LONGEST_FALL_NANOS);
+    allowedNanos = Math.clamp(allowedNanos, queueNanos, Places.USUAL_NANOS);
+    return waitedNanos * Places.sizeOf(timeoutNanos) > allowedNanos;
   }
 }

@@ -9,8 +9,8 @@ final class Strain {
   /** A period is bad if more than one search in so many was refused. */
   private static final int SEARCHES_PER_REFUSAL = 10;
 
-  /** Each bad period is one step up, and each other one step down. */
-  private static final int STEPS = 4;
+  /** Each bad period is two steps up, and each other one step down. */
+  private static final int STEPS = 7;
 
   private long periodNanos;
   private int searches;
@@ -41,7 +41,7 @@ final class Strain {
   /** One burst can spoil two periods, and so is never overload. */
   boolean isOverload(long nowNanos) {
     advance(nowNanos);
-    return step > 2;
+    return step > 4;
   }
 
   private boolean isBad() {
@@ -52,7 +52,7 @@ final class Strain {
     long periods = (nowNanos - periodNanos) / PERIOD_NANOS;
     if (periods > 0) {
       int bad = isBad() ? 1 : 0;
-      step = Math.clamp(step + bad - (periods - bad), 0, STEPS);
+      step = Math.clamp(step + 2L * bad - (periods - bad), 0, STEPS);
       periodNanos += periods * PERIOD_NANOS;
       searches = 0;
       refusals = 0;

@@ -4,126 +4,172 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.testkit.world.Delay.MILLIS;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import java.util.ArrayDeque;
-import java.util.Objects;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import quillstone.model.runtime.Loop;
+import quillstone.testkit.world.World;
 
 class AdmissionTest {
   private static final long TIMEOUT = 250 * MILLIS;
 
-  private long now = -7_000 * MILLIS;
+  private final World world = new World(1);
+  private final Loop loop = world.machine("coordinator").start().loop();
   private long queueNanos;
-  private final ArrayDeque<Admission.Ticket> inFlight = new ArrayDeque<>();
   private final Admission admission =
-      new Admission(() -> now, () -> queueNanos, new Outcomes(new SimpleMeterRegistry()));
+      new Admission(loop, () -> queueNanos, () -> 1, new Outcomes(new SimpleMeterRegistry()));
+
+  /** How long each query waited to start. */
+  private final List<Long> waits = new ArrayList<>();
+
+  private int refused;
+
+  /** From the world's time to how long a query that starts then takes. */
+  private LongUnaryOperator takes = _ -> 10 * MILLIS;
 
   @Test
-  void anIdleCoordinatorTakesABurstButNotAFlood() {
-    assertThat(admittedOf(1_000, TIMEOUT)).isEqualTo(256);
+  void anIdleCoordinatorServesABurstButNotAFlood() {
+    offer(256, TIMEOUT);
+    world.runFor(TIMEOUT);
+    assertThat(waits).hasSize(256).allMatch(wait -> wait < 50 * MILLIS);
+
+    offer(1_000, TIMEOUT);
+    assertThat(refused).isGreaterThan(500);
     assertThat(admission.admitsSearch(0, TIMEOUT)).as("before it is parsed").isFalse();
   }
 
   @Test
-  void aQueryWithMoreTimeMayJoinALongerQueue() {
-    assertThat(admittedOf(1_000, TIMEOUT)).isEqualTo(256);
+  void aQueryThatCannotStartInTimeIsRefusedRatherThanLeftPartial() {
+    takes = _ -> 200 * MILLIS;
+    offer(100, TIMEOUT);
+    world.runFor(TIMEOUT / 2 + MILLIS);
 
-    assertThat(admittedOf(1, 20 * TIMEOUT)).isOne();
+    assertThat(waits).hasSize(32);
+    assertThat(refused).isEqualTo(68);
+  }
+
+  @Test
+  void aQueryWithMoreTimeMayJoinALongerQueue() {
+    takes = _ -> 200 * MILLIS;
+    offer(1_000, TIMEOUT);
+    refused = 0;
+    offer(1, 20 * TIMEOUT);
+    world.runFor(MILLIS);
+
+    assertThat(refused).isZero();
+    assertThat(waits).hasSize(33);
   }
 
   @Test
   void queriesWithMuchTimeLeaveRoomForOthers() {
-    assertThat(admittedOf(1_000, 40 * TIMEOUT)).isEqualTo(1_000);
+    takes = _ -> 5_000 * MILLIS;
+    offer(256, 40 * TIMEOUT);
+    offer(20, TIMEOUT);
+    world.runFor(MILLIS);
 
-    assertThat(admittedOf(200, TIMEOUT)).isEqualTo(200);
+    assertThat(waits).hasSize(276);
   }
 
   @Test
   void queriesThatAreSlowWithoutQueueingAreNotRefused() {
-    queueNanos = 20 * MILLIS;
-    assertThat(refusedOfStream(1, 190, 5_000)).isZero();
+    queueNanos = 10 * MILLIS;
+    takes = _ -> 190 * MILLIS;
+    stream(1, 3_000);
+    refused = 0;
+    stream(1, 4_000);
+
+    assertThat(refused).isZero();
   }
 
   @Test
   void theSameQueriesAreRefusedWhenTheyQueue() {
     queueNanos = 120 * MILLIS;
-    assertThat(refusedOfStream(1, 190, 5_000)).isPositive();
+    takes = _ -> 190 * MILLIS;
+    stream(1, 3_000);
+    refused = 0;
+    stream(1, 4_000);
+
+    assertThat(refused).isPositive();
   }
 
   @Test
-  void aStallThatQueriesCanOutliveRefusesNoneAtAnyRate() {
-    var _ = refusedOfStream(10, 10, 4_000);
+  void aStallThatQueriesCanOutliveRefusesNoneAtAHighRate() {
+    stream(10, 4_000);
+    long endNanos = world.nanos() + 200 * MILLIS;
+    takes = now -> Math.max(0, endNanos - now) + 10 * MILLIS;
     queueNanos = 200 * MILLIS;
+    stream(10, 220);
+    queueNanos = 0;
+    stream(10, 1_000);
 
-    assertThat(refusedOfStream(10, 200, 200)).isZero();
-    assertThat(refusedOfStream(10, 10, 1_000)).isZero();
+    assertThat(refused).isZero();
   }
 
   @Test
   void theUnreadSearchesThatAStallLeavesAreServed() {
-    for (long waited = 200 * MILLIS; waited >= 0; waited -= MILLIS, now += MILLIS) {
+    for (long waited = 220 * MILLIS; waited >= 0; waited -= MILLIS) {
       assertThat(admission.admitsSearch(waited, TIMEOUT)).isTrue();
+      world.runFor(MILLIS);
     }
   }
 
   @Test
-  void unreadSearchesThatWaitLongerAndLongerAreRefused() {
-    for (long waited = 0; waited < 80 * MILLIS; waited += MILLIS, now += MILLIS) {
-      assertThat(admission.admitsSearch(waited, TIMEOUT)).isTrue();
+  void aQueueOfUnreadSearchesThatStandsIsShedUntilItIsGone() {
+    for (int i = 0; i < 200; i++) {
+      assertThat(admission.admitsSearch(90 * MILLIS, TIMEOUT)).isTrue();
+      world.runFor(MILLIS);
     }
-    now += 20 * MILLIS;
-    assertThat(admission.admitsSearch(100 * MILLIS, TIMEOUT)).isFalse();
-    assertThat(admission.admitsSearch(MILLIS, TIMEOUT)).isTrue();
-  }
+    for (int i = 0; i < 20; i++) {
+      var _ = admission.admitsSearch(90 * MILLIS, TIMEOUT);
+      world.runFor(MILLIS);
+    }
 
-  @Test
-  void inOverloadASearchThatHasWaitedGivesWayToFreshOnes() {
-    overload();
-
-    assertThat(admission.admitsSearch(40 * MILLIS, TIMEOUT)).isFalse();
+    assertThat(admission.admitsSearch(90 * MILLIS, TIMEOUT)).isFalse();
+    assertThat(admission.admitsSearch(90 * MILLIS, 10 * TIMEOUT)).as("with more time").isTrue();
     assertThat(admission.admitsSearch(MILLIS, TIMEOUT)).isTrue();
+    world.runFor(1_000 * MILLIS);
+    assertThat(admission.admitsSearch(MILLIS, TIMEOUT)).isTrue();
+    assertThat(admission.admitsSearch(200 * MILLIS, TIMEOUT)).isTrue();
   }
 
   @Test
   void putsAreRationedOnlyWhileOverloadLasts() {
-    assertThat(admittedOf(1_000, TIMEOUT)).isLessThan(1_000);
-    now += 100 * MILLIS;
+    offer(1_000, TIMEOUT);
+    world.runFor(200 * MILLIS);
     assertThat(admittedPuts()).as("after one burst").isEqualTo(1_000);
 
-    overload();
+    queueNanos = 120 * MILLIS;
+    takes = _ -> 100 * MILLIS;
+    stream(10, 1_000);
     assertThat(admittedPuts()).isBetween(1L, 16L);
-    assertThat(admittedOf(21, TIMEOUT)).isEqualTo(21);
-    assertThat(admittedPuts()).isEqualTo(2);
+    waits.clear();
+    takes = _ -> MILLIS;
+    stream(1, 200);
+    assertThat(admittedPuts()).isBetween(1L, waits.size() / 10L + 1);
 
-    now += 400 * MILLIS;
+    world.runFor(500 * MILLIS);
     assertThat(admittedPuts()).isEqualTo(1_000);
   }
 
-  /** Ends with nothing in flight. */
-  private void overload() {
-    assertThat(refusedOfStream(10, 100, 500)).isPositive();
-    inFlight.forEach(ticket -> ticket.release(now));
-  }
-
-  /** Offers so many queries each millisecond, for a while. Each takes the same time. */
-  private long refusedOfStream(int perMilli, long takesMillis, long forMillis) {
-    long refused = 0;
-    for (long left = forMillis; left > 0; left--, now += MILLIS) {
-      while (!inFlight.isEmpty()
-          && now - inFlight.getFirst().arrivedNanos() >= takesMillis * MILLIS) {
-        inFlight.removeFirst().release(now);
-      }
-      refused += perMilli - admittedOf(perMilli, TIMEOUT);
+  private void stream(int perMilli, int millis) {
+    for (int i = 0; i < millis; i++) {
+      offer(perMilli, TIMEOUT);
+      world.runFor(MILLIS);
     }
-    return refused;
   }
 
-  private long admittedOf(int queries, long timeoutNanos) {
-    return IntStream.range(0, queries)
-        .mapToObj(_ -> admission.admit(now + timeoutNanos))
-        .filter(Objects::nonNull)
-        .filter(inFlight::add)
-        .count();
+  private void offer(int queries, long timeoutNanos) {
+    for (int i = 0; i < queries; i++) {
+      admission.submit(loop.nanos() + timeoutNanos, this::start, () -> refused++);
+    }
+  }
+
+  private void start(Admission.Ticket ticket) {
+    waits.add(loop.nanos() - ticket.arrivedNanos());
+    long nanos = Math.min(takes.applyAsLong(world.nanos()), ticket.deadlineNanos() - loop.nanos());
+    loop.schedule(nanos, () -> ticket.release(loop.nanos()));
   }
 
   private long admittedPuts() {
