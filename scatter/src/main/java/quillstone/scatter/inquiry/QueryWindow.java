@@ -11,10 +11,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  */
 final class QueryWindow {
   /** What the window is on a small cluster at rest. */
-  private static final double AT_REST = 32;
+  private static final double AT_REST = 64;
 
   /** A wider cluster takes longer over a query, and has room for more. */
-  private static final double AT_REST_PER_LEAF = 2;
+  private static final double AT_REST_PER_LEAF = 4;
 
   private static final double LEAST = 4;
 
@@ -27,7 +27,7 @@ final class QueryWindow {
   // The share of its time that the average query may use. While few are refused, each refusal is a
   // miss that might have been spared. Once many are, a short queue costs nothing and saves the
   // dearest queries.
-  private static final double USED = 0.6;
+  private static final double USED = 0.5;
   private static final double USED_IN_OVERLOAD = 0.25;
 
   /** It grows to hold the queries of this long, so that a short stall holds none back. */
@@ -83,10 +83,10 @@ final class QueryWindow {
     double used = tookNanos / (double) Math.max(1, timeoutNanos);
     double slowness = used / (USED + (USED_IN_OVERLOAD - USED) * strain);
     // A queue may hide from the askers, but not from the deadline.
-    boolean lost = used >= 1 && size > atRest;
+    boolean lost = used >= 1 && size > atRest / 2;
     double pressure = lost ? slowness : Math.min(slowness, queueNanos / QUEUE_NANOS);
     double useful = Math.max(recentlyEnded * SLACK_NANOS / RATE_MEMORY_NANOS, 2 * running.taken());
     size += STEP * Places.sizeOf(timeoutNanos) * Math.max(-1, 1 - pressure);
-    size = Math.clamp(size, LEAST, Math.max(atRest, useful));
+    size = Math.clamp(size, LEAST, Math.max(atRest / 2, useful));
   }
 }

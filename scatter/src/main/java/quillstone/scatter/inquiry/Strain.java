@@ -30,7 +30,7 @@ final class Strain {
   /** From 0, while few are refused, to 1. */
   double level(long nowNanos) {
     advance(nowNanos);
-    return step / (double) STEPS;
+    return Math.min(1, (step + (isBad() ? 2 : 0)) / (double) STEPS);
   }
 
   boolean hasJustRefused(long nowNanos) {

@@ -46,8 +46,8 @@ class AdmissionTest {
     offer(100, TIMEOUT);
     world.runFor(TIMEOUT / 2 + MILLIS);
 
-    assertThat(waits).hasSize(32);
-    assertThat(refused).isEqualTo(68);
+    assertThat(waits).hasSize(64);
+    assertThat(refused).isEqualTo(36);
   }
 
   @Test
@@ -59,7 +59,7 @@ class AdmissionTest {
     world.runFor(MILLIS);
 
     assertThat(refused).isZero();
-    assertThat(waits).hasSize(33);
+    assertThat(waits).hasSize(65);
   }
 
   @Test
