@@ -3,6 +3,7 @@ package quillstone.scatter.inquiry;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -148,7 +149,7 @@ final class QueryRun {
   }
 
   private void rankAgain(ShardSet over) {
-    if (!over.equals(rankedAgain)) {
+    if (!Objects.equals(over, rankedAgain)) {
       rankedAgain = over;
       context.outcomes.repeated();
       rankWith(context.floors.none(search), over);
@@ -157,7 +158,7 @@ final class QueryRun {
 
   /** Ranks with no floor and with text, so that whatever has answered at any time is an answer. */
   private void rankPlainly(ShardSet over) {
-    if (!over.equals(rankedPlainly)) {
+    if (!Objects.equals(over, rankedPlainly)) {
       rankedPlainly = over;
       Round round = open(task(search, ScoreFloor.NONE), over, ended -> offer(ended.exact()));
       context.dispatcher.submit(round.gather());

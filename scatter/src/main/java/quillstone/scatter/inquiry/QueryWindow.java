@@ -76,7 +76,7 @@ final class QueryWindow {
   void ended(long tookNanos, long timeoutNanos, long queueNanos, double strain, long nowNanos) {
     running.free(timeoutNanos);
     // A stall says nothing of the rate.
-    double gapNanos = Math.min(nowNanos - endedNanos, QUEUE_NANOS);
+    double gapNanos = Math.min((double) (nowNanos - endedNanos), QUEUE_NANOS);
     recentlyEnded = recentlyEnded * (1 - gapNanos / RATE_MEMORY_NANOS) + 1;
     endedNanos = nowNanos;
 
