@@ -32,7 +32,7 @@ import quillstone.testkit.search.RandomQueries;
 /** Thousands of documents with one score or one date, across shards, segments and pages. */
 class ManyTiesTest {
   private static final int SHARDS = 40;
-  private static final int DOCUMENTS = 5000;
+  private static final int DOCUMENTS = 8000;
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
   private static final SortKey BY_SCORE = new SortKey(SortKey.SCORE, true);
   private static final SortKey BY_ID = new SortKey(SortKey.ID, false);
@@ -44,7 +44,14 @@ class ManyTiesTest {
           FORMS,
           new Query.Term("kind", "rare"),
           new Query.Term("body", "order"),
+          new Query.Phrase("body", List.of("order", "denied"), List.of(0, 1), 0),
           new Query.Wildcard("body", "or*"),
+          new Query.Bool(
+              List.of(),
+              List.of(new Query.Term("body", "order"), new Query.Term("body", "sealed")),
+              List.of(),
+              List.of(),
+              0),
           new Query.Range("published", DAY_MILLIS, 40 * DAY_MILLIS),
           new Query.Bool(List.of(), List.of(), List.of(FORMS), List.of(), 0),
           new Query.Bool(
@@ -136,8 +143,10 @@ class ManyTiesTest {
         id,
         "{\"body\":\"order %s %s\",\"kind\":\"%s\",\"published\":[%s]}"
             .formatted(
-                random.nextBoolean() ? "denied" : "",
-                random.nextInt(700) == 0 ? "sealed" : "",
+                random.nextInt(900) == 0
+                    ? "denied order denied"
+                    : random.nextInt(900) == 0 ? "order" : random.nextBoolean() ? "denied" : "it",
+                random.nextInt(700) == 0 ? "sealed" : random.nextInt(4) == 0 ? "in part" : "so",
                 random.nextInt(100) == 0 ? "rare" : "form",
                 dates));
   }

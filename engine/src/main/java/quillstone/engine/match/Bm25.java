@@ -13,7 +13,7 @@ final class Bm25 {
   /** More than rounding can move a density. */
   private static final float MARGIN = 1.000_01f;
 
-  private final FieldIndex field;
+  final FieldIndex field;
   private final float weight;
   private final float k1;
   private final float b;

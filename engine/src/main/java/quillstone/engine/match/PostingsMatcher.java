@@ -1,6 +1,7 @@
 package quillstone.engine.match;
 
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.ImpactScale;
@@ -92,6 +93,11 @@ abstract class PostingsMatcher extends Matcher {
   /** No document with a lower impact in any part meets the need. */
   final int minImpact(double need) {
     return addsParts ? ImpactScale.MIN : bm25.minImpact(need);
+  }
+
+  /** The documents to which it gives this very score, if they can be told. */
+  @Nullable TermTie tieAt(float score) {
+    return TermTie.of(bm25.field, List.of(parts), bm25, score);
   }
 
   /** Takes postings of the rarest part, and leaves those that may match, each with its bound. */

@@ -43,6 +43,12 @@ final class ProximityMatcher extends PostingsMatcher {
     }
   }
 
+  /** It may occur more often than its words, and its frequency need not be whole. */
+  @Override
+  @Nullable TermTie tieAt(float score) {
+    return null;
+  }
+
   private PhraseCounter counter() {
     if (counter == null) {
       counter = PhraseCounter.of(phrase, words);

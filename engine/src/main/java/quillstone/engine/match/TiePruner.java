@@ -1,6 +1,7 @@
 package quillstone.engine.match;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.Segment;
 
@@ -9,6 +10,12 @@ import quillstone.engine.segment.Segment;
  * A prefix, a keyword, a filter or "not this word" gives one score to a large part of a segment.
  */
 final class TiePruner {
+  /** Fewer candidates are scored sooner than a term's ties are told apart. */
+  private static final int MIN_TERM_TIES = 128;
+
+  /** With more, few hits owe their score to one alone. */
+  private static final int MAX_TERM_LEAVES = 4;
+
   private final Matcher root;
   private final Segment segment;
   private List<Matcher> leaves = List.of();
@@ -26,11 +33,8 @@ final class TiePruner {
     if (!top.hasTied()) {
       return false;
     }
-    if (leaves.isEmpty()) {
-      leaves = Matchers.flatten(List.of(root), _ -> false);
-    }
     boolean tying = top.barScore() == 0;
-    for (Matcher leaf : leaves) {
+    for (Matcher leaf : leaves()) {
       tying |= leaf.maxScore == top.barScore();
     }
     return tying;
@@ -38,21 +42,54 @@ final class TiePruner {
 
   /** To do better than tie, a document needs two leaves, or one that can pass the bar alone. */
   void prune(DocWindow window, TopScores top) {
+    prune(window, top, null, null);
+  }
+
+  /** The same if the bar is what some term of a short query gives to one frequency and length. */
+  void pruneTermTies(DocWindow window, TopScores top) {
+    if (!top.hasTied() || leaves().size() > MAX_TERM_LEAVES || window.count() < MIN_TERM_TIES) {
+      return;
+    }
+    for (Matcher leaf : leaves()) {
+      TermTie tie = leaf instanceof PostingsMatcher term ? term.tieAt(top.barScore()) : null;
+      if (tie != null) {
+        prune(window, top, leaf, tie);
+        return;
+      }
+    }
+  }
+
+  private void prune(
+      DocWindow window, TopScores top, @Nullable Matcher tying, @Nullable TermTie tie) {
     DocWindow kept = window.spareCopyOf(window);
     top.retainTieWinners(segment, kept);
-    if (root.maxScore > top.barScore()) {
+    if (tie != null && leaves().size() == 1) {
+      DocWindow others = kept.spareCopyOf(window);
+      tie.removeFrom(others);
+      kept.addAll(others);
+    } else if (root.maxScore > top.barScore()) {
       DocWindow withLeaf = kept.emptySpare();
-      for (Matcher leaf : leaves) {
+      for (Matcher leaf : leaves()) {
         DocWindow found = withLeaf.emptySpare();
         leaf.collect(window, 0, found);
+        keepRepeated(found, withLeaf, kept);
+        if (tie != null && leaf.equals(tying)) {
+          found.retainAll(window);
+          tie.removeFrom(found);
+        }
         if (leaf.maxScore > top.barScore()) {
           kept.addAll(found);
-        } else {
-          keepRepeated(found, withLeaf, kept);
         }
       }
     }
     window.retainAll(kept);
+  }
+
+  private List<Matcher> leaves() {
+    if (leaves.isEmpty()) {
+      leaves = Matchers.flatten(List.of(root), _ -> false);
+    }
+    return leaves;
   }
 
   private static void keepRepeated(DocWindow found, DocWindow seen, DocWindow kept) {

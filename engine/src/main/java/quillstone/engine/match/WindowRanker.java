@@ -60,6 +60,7 @@ final class WindowRanker {
   private void rankSlice(DocWindow slice, TopScores top) {
     if (!ties.expectsTies(top)) {
       narrow(slice, top.barScore());
+      ties.pruneTermTies(slice, top);
     } else {
       // Most of the tying clause's documents reach the bar, so it is no use to add up their bounds.
       root.narrow(slice, root.needOf(top.barScore()));

@@ -17,6 +17,11 @@ public interface FieldIndex {
   /** The length as BM25 sees it: see {@link ImpactScale#length}. */
   int norm(int doc);
 
+  /** Keeps the documents with this norm. */
+  default void retainNorm(DocWindow window, int norm) {
+    window.retainIf(doc -> norm(doc) == norm);
+  }
+
   ImpactScale impactScale();
 
   /** Null if no document has the term. */

@@ -18,11 +18,14 @@ public interface IdOrder {
    */
   default void retain(DocWindow window, int fromRank, int toRank) {
     if (toRank - fromRank >= window.count()) {
-      window.retainIf(
-          doc -> {
-            int rank = rank(doc);
-            return fromRank <= rank && rank < toRank;
-          });
+      // With no branch on a rank, the cache misses overlap.
+      long[] bits = window.bits();
+      for (int word = 0; word < window.words(); word++) {
+        for (long rest = bits[word]; rest != 0; rest &= rest - 1) {
+          int rank = rank(window.from() + word * Long.SIZE + Long.numberOfTrailingZeros(rest));
+          bits[word] ^= Long.lowestOneBit(rest) & (((rank - fromRank) | (toRank - 1 - rank)) >> 31);
+        }
+      }
       return;
     }
     DocWindow ranked = window.emptySpare();

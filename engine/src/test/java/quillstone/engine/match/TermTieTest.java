@@ -1,0 +1,66 @@
+package quillstone.engine.match;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.apache.lucene.util.BytesRef;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.engine.TestSegments;
+import quillstone.engine.analysis.DocumentAnalyzer;
+import quillstone.engine.buffer.WriteBuffer;
+import quillstone.engine.format.MappedSegment;
+import quillstone.engine.segment.Deletions;
+import quillstone.engine.segment.DocWindow;
+import quillstone.engine.segment.FieldIndex;
+import quillstone.engine.segment.Postings;
+import quillstone.engine.segment.SegmentView;
+import quillstone.model.document.Key;
+import quillstone.model.schema.Mapping;
+
+class TermTieTest {
+  private static final int FREQUENCIES = 24;
+  private static final int DOCUMENTS = FREQUENCIES * 60;
+
+  @ParameterizedTest(name = "average length {0}")
+  @ValueSource(floats = {9, 42, 300})
+  void itRemovesTiesAndNeverADocumentThatScoresMore(float averageLength) {
+    FieldIndex body = bodies();
+    List<Postings> parts = List.of(requireNonNull(body.postings(new BytesRef("v"))));
+    var bm25 = new Bm25(new Bm25.Weight(3, 1.2f, 0.75f, averageLength), body);
+    int removedItself = 0;
+    for (int bar = 0; bar < DOCUMENTS; bar++) {
+      float score = bm25.scoreDoc(bar, frequency(bar));
+      TermTie tie = TermTie.of(body, parts, bm25, score);
+      if (tie != null) {
+        DocWindow left = DocWindow.of(DOCUMENTS, _ -> true);
+        tie.removeFrom(left);
+        DocWindow lost = DocWindow.of(DOCUMENTS, doc -> bm25.scoreDoc(doc, frequency(doc)) > score);
+        lost.removeAll(left);
+        assertThat(lost.count()).as("better than document %d", bar).isZero();
+        removedItself += left.contains(bar) ? 0 : 1;
+      }
+    }
+    assertThat(removedItself).isGreaterThan(DOCUMENTS / 3);
+  }
+
+  private static int frequency(int doc) {
+    return 1 + doc % FREQUENCIES;
+  }
+
+  private static FieldIndex bodies() {
+    Mapping mapping = Mapping.DEFAULT;
+    var buffer = new WriteBuffer(mapping, null);
+    var analyzer = new DocumentAnalyzer(mapping);
+    for (int doc = 0; doc < DOCUMENTS; doc++) {
+      String text = "v ".repeat(frequency(doc)) + "x ".repeat(doc / FREQUENCIES);
+      byte[] source = ("{\"body\":\"" + text + "\"}").getBytes(UTF_8);
+      buffer.add(Key.of("d" + (10_000 + doc), 1), analyzer.analyze(source));
+    }
+    var view = new SegmentView(buffer.snapshot(), Deletions.NONE);
+    var segment = new MappedSegment(mapping, TestSegments.write(mapping, List.of(view)));
+    return requireNonNull(segment.field(mapping.numberOf("body")));
+  }
+}
