@@ -18,7 +18,7 @@ public record ControlSettings(
     long repairAfterNanos,
     int shardsPerMove) {
   /** Up to this many members, each sends its heartbeats at the full rate. */
-  private static final int MEMBERS_AT_FULL_RATE = 300;
+  private static final int MEMBERS_AT_FULL_RATE = 100;
 
   public static final ControlSettings DEFAULT =
       new ControlSettings(
@@ -39,8 +39,8 @@ public record ControlSettings(
   }
 
   /**
-   * A data node's period among so many members. By default a controller then takes about 1,300
-   * heartbeats a second from 1,000 nodes, and a node may still pause for a second unnoticed.
+   * A data node's period among so many members. By default a controller then takes 400 heartbeats
+   * a second from 300 nodes and about 1,300 from 1,000, and a node may still pause for a second unnoticed.
    */
   public long heartbeatNanosAmong(int members) {
     long longest = Math.max(heartbeatNanos, silenceNanos * 3 / 8);

@@ -13,7 +13,7 @@ final class Follower {
   private static final int IDLE_PERIODS = 30;
 
   /** And one that few writes reach, as on a wide cluster. */
-  private static final int QUIET_PERIODS = 10;
+  private static final int QUIET_PERIODS = 25;
 
   /** An urged pull passes over so many changes about as quickly as over none. */
   private static final int CHANGES_PER_PULL = 64;

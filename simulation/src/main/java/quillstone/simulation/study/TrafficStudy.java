@@ -98,15 +98,20 @@ public final class TrafficStudy {
     System.out.printf(
         "%d copysets, green after %.1f s%n",
         study.cluster.groups().size(), study.world.nanos() / 1e9);
-    study
-        .run(Long.parseLong(arguments[1]) * SECONDS)
-        .forEach(
-            (name, load) ->
-                System.out.printf(
-                    "%-26s %7.0f messages %9.1f KB%n", name, load.messages, load.bytes / 1e3));
+    long nanos = Long.parseLong(arguments[1]) * SECONDS;
+    print(study.run(nanos));
     System.out.printf(
         "writes: p50 %.1f, p99 %.1f ms; %d failed%n",
         study.writeMillis(0.5), study.writeMillis(0.99), study.failedWrites);
+    System.out.println("at rest:");
+    print(study.rest(nanos));
+  }
+
+  private static void print(Map<String, Load> loads) {
+    loads.forEach(
+        (name, load) ->
+            System.out.printf(
+                "%-26s %7.0f messages %9.1f KB%n", name, load.messages, load.bytes / 1e3));
   }
 
   /** Gives the loads by role and purpose, such as {@code DATA following}, after a warm-up. */
@@ -115,6 +120,14 @@ public final class TrafficStudy {
     countedSeconds = nanos / 1e9;
     world.fabric().watch(this::count);
     writeFor(nanos);
+    return new TreeMap<>(loads);
+  }
+
+  /** The loads with no writes. Call it after {@link #run}, with the same time. */
+  private Map<String, Load> rest(long nanos) {
+    world.runFor(6 * SECONDS);
+    loads.clear();
+    world.runFor(nanos);
     return new TreeMap<>(loads);
   }
 
