@@ -42,6 +42,13 @@ final class JobExecution implements ScheduledWork {
     kind = SearchKind.of(job.task(), shards.size(), job.remainingNanos());
   }
 
+  @SuppressWarnings("ReferenceEquality") // Two clients' equal searches share no floor.
+  boolean ranksTheSameAs(JobExecution other) {
+    return job.task() instanceof Task.Rank mine
+        && other.job.task() instanceof Task.Rank theirs
+        && mine.search() == theirs.search();
+  }
+
   @Override
   public SearchKind kind() {
     return kind;

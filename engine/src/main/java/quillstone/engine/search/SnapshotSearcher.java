@@ -49,7 +49,19 @@ public final class SnapshotSearcher implements ShardSearcher, AutoCloseable {
         }
       }
     }
-    scheduler.submit(batch);
+    scheduler.submit(inSequences(batch));
+  }
+
+  /** Joins the neighbours that are pieces of one search. */
+  private static List<ScheduledWork> inSequences(List<JobExecution> batch) {
+    var joined = new ArrayList<ScheduledWork>(batch.size());
+    for (int from = 0, to = 1; from < batch.size(); from = to++) {
+      while (to < batch.size() && batch.get(to).ranksTheSameAs(batch.get(from))) {
+        to++;
+      }
+      joined.add(to - from == 1 ? batch.get(from) : new JobSequence(batch.subList(from, to)));
+    }
+    return joined;
   }
 
   /** Waits for the turns that are running, and declines all other jobs. */
