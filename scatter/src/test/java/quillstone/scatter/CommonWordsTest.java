@@ -17,6 +17,7 @@ import quillstone.model.cluster.Member;
 import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardMap;
 import quillstone.model.freshness.Evidence;
+import quillstone.model.runtime.Loop;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Finding;
@@ -28,6 +29,7 @@ import quillstone.model.search.Task;
 import quillstone.model.search.Vocabulary;
 import quillstone.model.search.WordCounts;
 import quillstone.model.search.WordList;
+import quillstone.model.store.ShardSearcher;
 import quillstone.testkit.world.Boot;
 import quillstone.testkit.world.World;
 
@@ -46,6 +48,7 @@ class CommonWordsTest {
   private final Map<String, Searches> coordinators = new LinkedHashMap<>();
   private final TreeSet<String> words = new TreeSet<>();
   private long shardDocuments = 50_000;
+  private long listingNanos;
   private int nextWord;
   private long wordsCounted;
 
@@ -59,7 +62,7 @@ class CommonWordsTest {
             boot.loop(),
             boot.network(),
             (shards, _, _, verdict) -> verdict.fresh(shards),
-            jobs -> jobs.forEach(j -> j.answer(j.shards(), find(j.task(), j.shards().size()))),
+            jobs -> jobs.forEach(job -> run(job, boot.loop())),
             meters);
       } else {
         coordinators.put(
@@ -101,6 +104,14 @@ class CommonWordsTest {
     held.lift();
 
     assertThat(surveyedShare(20)).isZero();
+  }
+
+  @Test
+  void leavesThatTakeSecondsToListASliceStillFillTheTable() {
+    listingNanos = 4 * SECONDS;
+    var _ = surveyedShare(130);
+
+    assertThat(listed()).isGreaterThan(WORDS / 2);
   }
 
   @Test
@@ -176,6 +187,13 @@ class CommonWordsTest {
 
   private long holders(String word, int shards) {
     return words.contains(word) ? shards * holders() : 0;
+  }
+
+  private void run(ShardSearcher.Job job, Loop loop) {
+    Finding finding = find(job.task(), job.shards().size());
+    loop.schedule(
+        finding instanceof Finding.Listed ? listingNanos : 0,
+        () -> job.answer(job.shards(), finding));
   }
 
   private Finding find(Task task, int shards) {

@@ -3,6 +3,7 @@ package quillstone.engine.search;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.format.MappedSegment;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.FieldIndex;
 import quillstone.engine.segment.Postings;
@@ -44,6 +45,11 @@ final class HolderCounter {
       holders += postings == null ? 0 : segment.count(postings);
     }
     return holders;
+  }
+
+  /** A write buffer's are not, and it may read them all to find any range of them. */
+  boolean hasSortedTerms() {
+    return view.segment() instanceof MappedSegment;
   }
 
   @Nullable FieldIndex field(int number) {

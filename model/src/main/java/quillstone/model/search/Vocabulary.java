@@ -19,14 +19,23 @@ public record Vocabulary(WordList words, long[] holders) {
   public static final int MAX_WORDS = 65_536;
 
   public static int sliceOf(BytesRef word) {
-    return sliceOf(
-        word.length > 0 ? Byte.toUnsignedInt(word.bytes[word.offset]) : 0,
-        word.length > 1 ? Byte.toUnsignedInt(word.bytes[word.offset + 1]) : 0);
+    return sliceOf(prefixOf(word));
   }
 
-  /** The slice of the words that start with these bytes. A word of one byte has 0 for a second. */
-  public static int sliceOf(int first, int second) {
-    return (27 * first + second) % SLICES;
+  /** A word's first two bytes, as a number. A word of one byte has 0 for a second. */
+  public static int prefixOf(BytesRef word) {
+    int first = word.length > 0 ? Byte.toUnsignedInt(word.bytes[word.offset]) : 0;
+    int second = word.length > 1 ? Byte.toUnsignedInt(word.bytes[word.offset + 1]) : 0;
+    return first << Byte.SIZE | second;
+  }
+
+  public static IntStream prefixesOf(int slice) {
+    return IntStream.range(0, 1 << Short.SIZE).filter(prefix -> sliceOf(prefix) == slice);
+  }
+
+  /** Any two letters of one alphabet are about equally likely to fall into each slice. */
+  private static int sliceOf(int prefix) {
+    return (27 * (prefix >> Byte.SIZE) + (prefix & 0xFF)) % SLICES;
   }
 
   /** At most so many of the commonest words, each with at least so many holders. */

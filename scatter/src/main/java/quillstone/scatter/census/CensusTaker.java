@@ -36,12 +36,14 @@ final class CensusTaker {
   private static final int MAX_SLICE_WORDS = 32_768;
 
   /** They cost a leaf about a millisecond, so that no query waits long behind them. */
-  private static final int ROUND_WORDS = 1024;
+  private static final int ROUND_WORDS = 512;
 
   /** All coordinators together start a round at most this often. */
-  private static final long ROUND_GAP_NANOS = MILLISECONDS.toNanos(10);
+  private static final long ROUND_GAP_NANOS = MILLISECONDS.toNanos(6);
 
-  private static final long ROUND_NANOS = SECONDS.toNanos(3);
+  /** A busy leaf lists words with the time that searches leave, and a second try would too. */
+  private static final long ROUND_NANOS = SECONDS.toNanos(30);
+
   private static final long REST_AFTER_FAILURE_NANOS = SECONDS.toNanos(2);
 
   // A census is renewed at a random age between these, so that the slices' work spreads out.
