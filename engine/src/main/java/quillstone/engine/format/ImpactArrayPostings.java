@@ -16,6 +16,8 @@ abstract class ImpactArrayPostings implements Postings {
           ? ByteVector.SPECIES_512
           : ByteVector.SPECIES_PREFERRED;
 
+  private static final int DENSE_BYTES = 48;
+
   final Section section;
   private final FieldData field;
   private final TermEntry term;
@@ -79,6 +81,17 @@ abstract class ImpactArrayPostings implements Postings {
   @Override
   public final Positions positions() {
     return field.positions(term);
+  }
+
+  /** Prefetches a range from which so many loads will follow, if those would miss few lines. */
+  final void prefetchIfDense(long from, long to, int loads) {
+    if (to - from < (long) loads * DENSE_BYTES) {
+      section.prefetch(from, to);
+    }
+  }
+
+  final void prefetchImpacts(int from, int to) {
+    section.prefetch(impacts + from, impacts + to);
   }
 
   final int impact(int rank) {
