@@ -1,5 +1,6 @@
 package quillstone.engine.format;
 
+import quillstone.engine.io.Prefetcher;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.lucene.util.BytesRef;
@@ -77,6 +78,11 @@ final class MappedField implements FieldIndex {
   @Override
   public @Nullable Postings postings(BytesRef term) {
     return terms.find(term);
+  }
+
+  @Override
+  public void prefetch(BytesRef term, int step, Prefetcher prefetcher) {
+    terms.prefetch(term, step, prefetcher);
   }
 
   @Override

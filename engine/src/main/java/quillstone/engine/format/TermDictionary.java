@@ -1,5 +1,6 @@
 package quillstone.engine.format;
 
+import quillstone.engine.io.Prefetcher;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.IntFunction;
@@ -21,6 +22,10 @@ import quillstone.engine.segment.TermCursor;
  */
 final class TermDictionary {
   static final int GROUP_TERMS = 16;
+
+  // Most searches of the slots, and most entries, end within so many bytes.
+  private static final int PROBED_BYTES = 16;
+  private static final int ENTRY_BYTES = 48;
 
   private final Section section;
   private final FieldData field;
@@ -58,18 +63,27 @@ final class TermDictionary {
 
   @Nullable Postings find(BytesRef term) {
     int hash = hash(term, seed);
-    for (int at = home(hash, slotCount); ; at = at + 1 == slotCount ? 0 : at + 1) {
-      int slot = section.getInt(slots + (long) at * Integer.BYTES);
-      if (slot == 0) {
-        return null;
+    for (int at = nextSlot(hash, home(hash, slotCount)); at >= 0; at = nextSlot(hash, at + 1)) {
+      var in = new SectionInput(section, entryOf(at));
+      if (readAndCompare(in, term) == 0) {
+        return TermEntry.read(in).open(field);
       }
-      int offsetPlusOne = slot ^ hash << offsetBits;
-      if (offsetPlusOne >>> offsetBits == 0) {
-        var in = new SectionInput(section, entries + offsetPlusOne - 1);
-        if (readAndCompare(in, term) == 0) {
-          return TermEntry.read(in).open(field);
-        }
-      }
+    }
+    return null;
+  }
+
+  /** Asks for a term's slot, or in the second step for the start of its entry. */
+  void prefetch(BytesRef term, int step, Prefetcher prefetcher) {
+    int hash = hash(term, seed);
+    int home = home(hash, slotCount);
+    if (step == 0) {
+      long slot = slots + (long) home * Integer.BYTES;
+      prefetcher.add(section, slot, slot + PROBED_BYTES);
+      return;
+    }
+    int at = nextSlot(hash, home);
+    if (at >= 0) {
+      prefetcher.add(section, entryOf(at), entryOf(at) + ENTRY_BYTES);
     }
   }
 
@@ -82,6 +96,24 @@ final class TermDictionary {
     int groupCount = Math.ceilDiv(size, GROUP_TERMS);
     int later = Bisection.first(1, groupCount, group -> readAndCompare(atGroup(group), from) > 0);
     return new Cursor((later - 1) * GROUP_TERMS, from, to);
+  }
+
+  /** The first slot from this one on that has the hash's bits, or -1 if a free one comes first. */
+  private int nextSlot(int hash, int from) {
+    for (int at = from == slotCount ? 0 : from; ; at = at + 1 == slotCount ? 0 : at + 1) {
+      int slot = slot(at);
+      if (slot == 0 || (slot ^ hash << offsetBits) >>> offsetBits == 0) {
+        return slot == 0 ? -1 : at;
+      }
+    }
+  }
+
+  private int slot(int index) {
+    return section.getInt(slots + (long) index * Integer.BYTES);
+  }
+
+  private long entryOf(int slot) {
+    return entries + (slot(slot) & ~(-1 << offsetBits)) - 1;
   }
 
   private SectionInput atGroup(int group) {

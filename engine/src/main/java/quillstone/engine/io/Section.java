@@ -22,8 +22,6 @@ public final class Section {
       ValueLayout.JAVA_CHAR_UNALIGNED.withOrder(LITTLE_ENDIAN);
   private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
 
-  public static final int CACHE_LINE_BYTES = 64;
-
   static final int BLOCK_BYTES = 16 << 10;
 
   /** A word or a vector that starts in the data may be loaded whole. */
@@ -91,18 +89,6 @@ public final class Section {
       WORDS.getAndBitwiseAnd(verified, block >> 6, ~(1L << block));
       throw new CorruptSectionException("the block at byte " + from + " fails its checksum");
     }
-  }
-
-  /**
-   * Brings a range into the cache. Java has no instruction for that, but in so short a loop the
-   * processor overlaps the misses of all the loads.
-   */
-  public void prefetch(long from, long to) {
-    int sum = 0;
-    for (long at = from & -CACHE_LINE_BYTES; at < to; at += CACHE_LINE_BYTES) {
-      sum += memory.get(ValueLayout.JAVA_BYTE, at);
-    }
-    Prefetching.keep(sum);
   }
 
   /** The byte, from 0 to 255. */

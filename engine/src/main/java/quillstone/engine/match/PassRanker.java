@@ -1,5 +1,6 @@
 package quillstone.engine.match;
 
+import quillstone.engine.io.Prefetcher;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,9 @@ final class PassRanker {
     }
     chooser = new PassChooser(docs / (double) segment.size(), ranges.length / 2);
     budget = WINDOWS_COST + docs / DOCS_PER_LOOKUP;
+    var prefetcher = new Prefetcher();
+    root.prefetch(prefetcher);
+    prefetcher.load();
   }
 
   /** Whether no document that is still to be found can be a hit. */

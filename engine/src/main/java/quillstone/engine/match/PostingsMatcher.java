@@ -1,5 +1,6 @@
 package quillstone.engine.match;
 
+import quillstone.engine.io.Prefetcher;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,13 @@ abstract class PostingsMatcher extends Matcher {
   }
 
   @Override
+  final void prefetch(Prefetcher prefetcher) {
+    for (Postings part : parts) {
+      part.prefetch(prefetcher);
+    }
+  }
+
+  @Override
   final void propose(PassChooser chooser, double need, int repeats) {
     if (tiers == null) {
       tiers = Tier.of(parts[0]);
@@ -111,9 +119,7 @@ abstract class PostingsMatcher extends Matcher {
         batch.docs[i] = batch.docs[batch.indexes[i]];
       }
     }
-    for (int i = 0; i < batch.size; i++) {
-      batch.scores[i] = bm25.boundOfImpact(batch.impacts[i]);
-    }
+    bm25.boundAll(batch);
   }
 
   /** Notes that a pass has read a tier, or the whole list, for the documents with this need. */

@@ -1,5 +1,6 @@
 package quillstone.engine.match;
 
+import quillstone.engine.segment.SegmentView;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ public final class QueryPlan {
   private final Archive archive;
   private final Statistics statistics;
   private final BooleanSupplier abandoned;
+  private final QueryTerms lookups = new QueryTerms();
   private final Clause root;
 
   /**
@@ -39,6 +41,11 @@ public final class QueryPlan {
     this.statistics = statistics;
     this.abandoned = abandoned;
     root = compile(query, 1);
+  }
+
+  /** Makes the searches of these segments, which are about to begin, a little quicker. */
+  public void prefetch(List<SegmentView> views) {
+    lookups.prefetch(views);
   }
 
   @Nullable Matcher bind(Clause.Scope scope, float bar) {
@@ -78,6 +85,7 @@ public final class QueryPlan {
 
   private Clause term(Query.Term term, float boost) {
     var text = new BytesRef(term.text());
+    lookups.add(archive.mapping().numberOf(term.field()), text);
     Bm25.Weight weight = weight(term.field(), boost == 0 ? 0 : boost * statistics.idf(term));
     boolean keyword = isOfType(term.field(), Mapping.Type.KEYWORD);
     return onField(
@@ -101,6 +109,8 @@ public final class QueryPlan {
     }
     Bm25.Weight weight = weight(query.field(), boost * (float) idf);
     var phrase = PhraseTerms.of(query);
+    int number = archive.mapping().numberOf(query.field());
+    phrase.terms().forEach(text -> lookups.add(number, text));
     return onField(
         query.field(),
         weight.weight(),

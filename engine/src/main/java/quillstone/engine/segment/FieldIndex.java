@@ -1,5 +1,6 @@
 package quillstone.engine.segment;
 
+import quillstone.engine.io.Prefetcher;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -7,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 public interface FieldIndex {
   /** The {@link #length} of a field in which the document has no value. */
   int ABSENT = -1;
+
+  int PREFETCH_STEPS = 2;
 
   /** How many terms a text has, or how many different values any other field has. */
   int length(int doc);
@@ -26,6 +29,9 @@ public interface FieldIndex {
 
   /** Null if no document has the term. */
   @Nullable Postings postings(BytesRef term);
+
+  /** Asks for what {@link #postings} will read. Each step needs the one before to be loaded. */
+  default void prefetch(BytesRef term, int step, Prefetcher prefetcher) {}
 
   /** The terms from one, included, up to another or to the end, in any order. */
   TermCursor terms(BytesRef from, @Nullable BytesRef to);

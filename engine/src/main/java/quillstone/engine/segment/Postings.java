@@ -1,5 +1,6 @@
 package quillstone.engine.segment;
 
+import quillstone.engine.io.Prefetcher;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,9 @@ public interface Postings {
   default @Nullable Postings best() {
     return null;
   }
+
+  /** Asks for itself to be loaded, if it is short. */
+  default void prefetch(Prefetcher prefetcher) {}
 
   /** The rank of the document's posting, or a negative number if it has none. */
   int rank(int doc);
