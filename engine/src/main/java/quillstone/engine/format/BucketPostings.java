@@ -1,11 +1,12 @@
 package quillstone.engine.format;
 
-import static quillstone.engine.segment.Vectors.SHORTS;
 import static quillstone.engine.segment.Vectors.INTS;
+import static quillstone.engine.segment.Vectors.SHORTS;
+
+import java.nio.ByteOrder;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
-import java.nio.ByteOrder;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.PostingBatch;
 
@@ -133,7 +134,8 @@ final class BucketPostings extends ImpactArrayPostings {
   private void appendAll(int chunk, int rank, int count, PostingBatch batch) {
     for (int i = 0; i < count; i += INTS.length()) {
       long offset = lows + (long) (rank + i) * Character.BYTES;
-      var some = ShortVector.fromMemorySegment(SHORTS, section.memory(), offset, ByteOrder.LITTLE_ENDIAN);
+      var some =
+          ShortVector.fromMemorySegment(SHORTS, section.memory(), offset, ByteOrder.LITTLE_ENDIAN);
       ((IntVector) some.convertShape(VectorOperators.S2I, INTS, 0))
           .and(Character.MAX_VALUE)
           .or(chunk)

@@ -2,16 +2,17 @@ package quillstone.engine.format;
 
 import static quillstone.engine.segment.Vectors.BYTES;
 import static quillstone.engine.segment.Vectors.INTS;
-import jdk.incubator.vector.IntVector;
-import quillstone.engine.segment.ImpactScale;
-import quillstone.engine.segment.PostingBatch;
-import quillstone.engine.io.Prefetcher;
+
 import java.nio.ByteOrder;
 import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorOperators;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.io.Prefetcher;
 import quillstone.engine.io.Section;
+import quillstone.engine.segment.ImpactScale;
 import quillstone.engine.segment.Positions;
+import quillstone.engine.segment.PostingBatch;
 import quillstone.engine.segment.Postings;
 
 /** Postings that end with their impacts, a byte for each, of which 64 are compared at once. */
@@ -70,7 +71,9 @@ abstract class ImpactArrayPostings implements Postings {
   /** Appends the impacts of so many postings from this rank on. Their documents are to follow. */
   final void copyImpacts(int rank, int count, PostingBatch batch) {
     for (int i = 0; i < count; i += INTS.length()) {
-      var some = ByteVector.fromMemorySegment(BYTES, section.memory(), impacts + rank + i, ByteOrder.nativeOrder());
+      var some =
+          ByteVector.fromMemorySegment(
+              BYTES, section.memory(), impacts + rank + i, ByteOrder.nativeOrder());
       ((IntVector) some.convertShape(VectorOperators.B2I, INTS, 0))
           .and(ImpactScale.MAX)
           .intoArray(batch.impacts, batch.size + i);

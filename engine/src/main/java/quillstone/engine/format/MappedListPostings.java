@@ -1,11 +1,12 @@
 package quillstone.engine.format;
 
 import static quillstone.engine.segment.Vectors.INTS;
-import quillstone.engine.io.Prefetcher;
+
 import java.nio.ByteOrder;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorOperators;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.io.Prefetcher;
 import quillstone.engine.io.Section;
 import quillstone.engine.segment.ImpactScale;
 import quillstone.engine.segment.ListPostings;

@@ -1,17 +1,17 @@
 package quillstone.engine.format;
 
-import quillstone.engine.io.Prefetcher;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.IntFunction;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.io.PackedArray;
+import quillstone.engine.io.Prefetcher;
 import quillstone.engine.io.Section;
 import quillstone.engine.io.SectionInput;
 import quillstone.engine.segment.Bisection;
+import quillstone.engine.segment.HashedTerm;
 import quillstone.engine.segment.Postings;
 import quillstone.engine.segment.TermCursor;
 
@@ -49,10 +49,6 @@ final class TermDictionary {
     groups = PackedArray.read(section, directory);
   }
 
-  static int hash(BytesRef term, int seed) {
-    return StringHelper.murmurhash3_x86_32(term, seed);
-  }
-
   static int home(int hash, int slotCount) {
     return (int) ((Integer.toUnsignedLong(hash) * slotCount) >>> Integer.SIZE);
   }
@@ -61,11 +57,11 @@ final class TermDictionary {
     return size;
   }
 
-  @Nullable Postings find(BytesRef term) {
-    int hash = hash(term, seed);
+  @Nullable Postings find(HashedTerm term) {
+    int hash = term.hash(seed);
     for (int at = nextSlot(hash, home(hash, slotCount)); at >= 0; at = nextSlot(hash, at + 1)) {
       var in = new SectionInput(section, entryOf(at));
-      if (readAndCompare(in, term) == 0) {
+      if (readAndMatch(in, term)) {
         return TermEntry.read(in).open(field);
       }
     }
@@ -73,8 +69,8 @@ final class TermDictionary {
   }
 
   /** Asks for a term's slot, or in the second step for the start of its entry. */
-  void prefetch(BytesRef term, int step, Prefetcher prefetcher) {
-    int hash = hash(term, seed);
+  void prefetch(HashedTerm term, int step, Prefetcher prefetcher) {
+    int hash = term.hash(seed);
     int home = home(hash, slotCount);
     if (step == 0) {
       long slot = slots + (long) home * Integer.BYTES;
@@ -118,6 +114,18 @@ final class TermDictionary {
 
   private SectionInput atGroup(int group) {
     return new SectionInput(section, entries + groups.get(group));
+  }
+
+  /** Most terms are told by one load, with no loop over their bytes. */
+  private boolean readAndMatch(SectionInput in, HashedTerm term) {
+    int length = term.text().length;
+    if (length > Long.BYTES) {
+      return readAndCompare(in, term.text()) == 0;
+    }
+    long head = section.getLong(in.position() + 1) & ~(-1L << (4 * length) << (4 * length));
+    boolean same = in.readByte() == length && head == term.head();
+    in.skip(length);
+    return same;
   }
 
   private int readAndCompare(SectionInput in, BytesRef other) {

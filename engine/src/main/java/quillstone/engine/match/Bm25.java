@@ -1,12 +1,13 @@
 package quillstone.engine.match;
 
-import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.FloatVector;
-import jdk.incubator.vector.DoubleVector;
 import static jdk.incubator.vector.VectorOperators.F2D;
 import static quillstone.engine.segment.Vectors.DOUBLES;
 import static quillstone.engine.segment.Vectors.INTS;
+
 import java.util.function.IntUnaryOperator;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.FieldIndex;
 import quillstone.engine.segment.ImpactScale;
@@ -59,7 +60,8 @@ final class Bm25 {
       FloatVector weights = densities.broadcast(weight);
       FloatVector bounds = weights.sub(weights.div(densities.mul(densityFactor).add(1)));
       ((DoubleVector) bounds.convertShape(F2D, DOUBLES, 0)).intoArray(batch.scores, i);
-      ((DoubleVector) bounds.convertShape(F2D, DOUBLES, 1)).intoArray(batch.scores, i + DOUBLES.length());
+      ((DoubleVector) bounds.convertShape(F2D, DOUBLES, 1))
+          .intoArray(batch.scores, i + DOUBLES.length());
     }
   }
 

@@ -1,8 +1,8 @@
 package quillstone.engine.match;
 
-import org.apache.lucene.util.VectorUtil;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
+import org.apache.lucene.util.VectorUtil;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.PostingBatch;

@@ -1,8 +1,8 @@
 package quillstone.engine.match;
 
-import quillstone.engine.io.Prefetcher;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.io.Prefetcher;
 import quillstone.engine.segment.DocWindow;
 
 /**

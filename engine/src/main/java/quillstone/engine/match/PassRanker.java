@@ -1,9 +1,9 @@
 package quillstone.engine.match;
 
-import quillstone.engine.io.Prefetcher;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.io.Prefetcher;
 import quillstone.engine.segment.Deletions;
 import quillstone.engine.segment.Postings;
 import quillstone.engine.segment.Segment;

@@ -1,9 +1,9 @@
 package quillstone.engine.match;
 
-import quillstone.engine.io.Prefetcher;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.io.Prefetcher;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.ImpactScale;
 import quillstone.engine.segment.Postings;
@@ -51,6 +51,11 @@ abstract class PostingsMatcher extends Matcher {
     parts = rarestFirst;
     this.addsParts = addsParts;
     this.bm25 = bm25;
+  }
+
+  /** Sorts them in place. */
+  static Postings[] rarestFirst(Postings[] parts) {
+    return FewItems.sort(parts, parts.length, Postings::size);
   }
 
   /** The highest impact that a document can have in all of these. */

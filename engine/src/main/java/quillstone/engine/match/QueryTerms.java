@@ -2,9 +2,9 @@ package quillstone.engine.match;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.apache.lucene.util.BytesRef;
 import quillstone.engine.io.Prefetcher;
 import quillstone.engine.segment.FieldIndex;
+import quillstone.engine.segment.HashedTerm;
 import quillstone.engine.segment.SegmentView;
 
 /**
@@ -15,11 +15,11 @@ final class QueryTerms {
   /** What was loaded for more would be gone from the cache before it was used. */
   private static final int MAX_TERMS = 256;
 
-  private record Term(int field, BytesRef text) {}
+  private record Term(int field, HashedTerm text) {}
 
   private final List<Term> terms = new ArrayList<>();
 
-  void add(int field, BytesRef text) {
+  void add(int field, HashedTerm text) {
     if (field >= 0 && terms.size() < MAX_TERMS) {
       terms.add(new Term(field, text));
     }
@@ -29,11 +29,12 @@ final class QueryTerms {
     var prefetcher = new Prefetcher();
     for (int step = 0; step < FieldIndex.PREFETCH_STEPS; step++) {
       for (SegmentView view : views) {
-        for (Term term : terms) {
+        for (int i = 0; i < terms.size(); i++) {
+          Term term = terms.get(i);
           FieldIndex field = view.segment().field(term.field);
           if (field != null) {
- field.prefetch(term.text, step, prefetcher);
-}
+            field.prefetch(term.text, step, prefetcher);
+          }
         }
       }
       prefetcher.load();

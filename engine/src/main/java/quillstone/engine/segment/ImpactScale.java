@@ -1,7 +1,7 @@
 package quillstone.engine.segment;
 
-import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorOperators;
 import org.apache.lucene.util.SmallFloat;
 import quillstone.model.schema.Mapping;

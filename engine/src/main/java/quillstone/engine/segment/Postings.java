@@ -1,7 +1,7 @@
 package quillstone.engine.segment;
 
-import quillstone.engine.io.Prefetcher;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.io.Prefetcher;
 
 /**
  * The documents of a segment that hold one term, dead ones included. Owned by one thread. Calls may
