@@ -15,6 +15,7 @@ public final class WireReader {
   private final ByteBuffer buffer;
   private int depth;
   private @Nullable List<String> strings;
+  private @Nullable List<Object> values;
 
   public WireReader(ByteBuffer buffer) {
     this.buffer = buffer;
@@ -81,6 +82,23 @@ public final class WireReader {
   /** The counterpart of {@link WireWriter#shareStrings}. */
   public void shareStrings() {
     strings = new ArrayList<>();
+  }
+
+  /** The counterpart of {@link WireWriter#shared}. The codec must share no value itself. */
+  public <T> @Nullable T shared(Codec<T> codec, Class<T> type) {
+    int earlier = intNumber();
+    if (earlier == -1) {
+      return null;
+    }
+    values = values == null ? new ArrayList<>() : values;
+    if (earlier == 0) {
+      values.add(codec.read(this));
+      earlier = values.size();
+    }
+    if (earlier < 0 || earlier > values.size() || !type.isInstance(values.get(earlier - 1))) {
+      throw new MalformedException("there is no earlier value " + earlier);
+    }
+    return type.cast(values.get(earlier - 1));
   }
 
   /** Fails unless every byte has been read. */

@@ -22,6 +22,7 @@ public final class WireWriter {
   private int size;
   private int depth;
   private @Nullable Map<String, Integer> strings;
+  private @Nullable Map<Object, Integer> values;
 
   /** Writes a number in 1 to 10 bytes, fewer the nearer it is to zero. */
   public void number(long value) {
@@ -56,6 +57,20 @@ public final class WireWriter {
    */
   public void shareStrings() {
     strings = new HashMap<>();
+  }
+
+  /** Writes a value, or null. One that is equal to an earlier one takes a byte. */
+  public <T> void shared(Codec<T> codec, @Nullable T value) {
+    if (value == null) {
+      number(-1);
+      return;
+    }
+    values = values == null ? new HashMap<>() : values;
+    Integer earlier = values.putIfAbsent(value, values.size() + 1);
+    number(earlier == null ? 0 : earlier);
+    if (earlier == null) {
+      codec.write(this, value);
+    }
   }
 
   public byte[] toByteArray() {

@@ -1,41 +1,32 @@
 package quillstone.scatter.message;
 
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
+import quillstone.model.search.ScoreFloor;
 import quillstone.model.search.Task;
 import quillstone.model.wire.Codec;
+import quillstone.model.wire.WireReader;
+import quillstone.model.wire.WireWriter;
 
 /**
  * A task that is encoded once, however many nodes it goes to. A relay passes on the bytes that it
- * got. Thread-safe.
+ * got. A ranking is sent as its {@link RankFrame}, which others in the message share, and the rest.
+ * Thread-safe.
  */
 public final class EncodedTask {
-  private static final Codec<Task> PLAIN = Codec.of(Task.class);
+  public static final Codec<EncodedTask> CODEC = Codec.of(EncodedTask::write, EncodedTask::read);
 
-  /** A task names each field for every word, and each word for every field and statistic. */
-  private static final Codec<Task> TASK =
-      Codec.of(
-          (out, task) -> {
-            out.shareStrings();
-            PLAIN.write(out, task);
-          },
-          in -> {
-            in.shareStrings();
-            return PLAIN.read(in);
-          });
+  private static final Codec<Task> TASK = Codec.of(Task.class);
+  private static final Codec<ScoreFloor> FLOOR = Codec.of(ScoreFloor.class);
 
-  public static final Codec<EncodedTask> CODEC =
-      Codec.of((out, task) -> out.bytes(task.bytes()), in -> new EncodedTask(in.bytes()));
+  /** Only a ranking has a frame. */
+  private record Encoding(@Nullable RankFrame frame, byte[] rest) {}
 
   private final Task task;
-  private volatile byte @Nullable [] encoded;
+  private volatile @Nullable Encoding encoding;
 
   public EncodedTask(Task task) {
     this.task = task;
-  }
-
-  private EncodedTask(byte[] encoded) {
-    this.task = TASK.decode(encoded);
-    this.encoded = encoded;
   }
 
   public Task task() {
@@ -47,12 +38,48 @@ public final class EncodedTask {
     return task.toString();
   }
 
-  private byte[] bytes() {
-    byte[] bytes = encoded;
-    if (bytes == null) {
-      bytes = TASK.encode(task);
-      encoded = bytes;
+  private static void write(WireWriter out, EncodedTask encoded) {
+    Encoding encoding = encoded.encoding;
+    if (encoding == null) {
+      encoding = encode(encoded.task);
+      encoded.encoding = encoding;
     }
-    return bytes;
+    out.shared(RankFrame.CODEC, encoding.frame);
+    out.bytes(encoding.rest);
+  }
+
+  private static EncodedTask read(WireReader in) {
+    var encoding = new Encoding(in.shared(RankFrame.CODEC, RankFrame.class), in.bytes());
+    var encoded = new EncodedTask(decode(encoding));
+    encoded.encoding = encoding;
+    return encoded;
+  }
+
+  private static Encoding encode(Task task) {
+    var out = new WireWriter();
+    out.shareStrings();
+    if (!(task instanceof Task.Rank rank)) {
+      TASK.write(out, task);
+      return new Encoding(null, out.toByteArray());
+    }
+    var frame = RankFrame.of(rank);
+    new ScoredQueryFormat.Writer(out, frame.fields(), rank.statistics())
+        .write(rank.search().query());
+    FLOOR.write(out, rank.floor());
+    return new Encoding(frame, out.toByteArray());
+  }
+
+  private static Task decode(Encoding encoding) {
+    var in = new WireReader(ByteBuffer.wrap(encoding.rest));
+    in.shareStrings();
+    Task task;
+    if (encoding.frame == null) {
+      task = TASK.read(in);
+    } else {
+      var reader = new ScoredQueryFormat.Reader(in, encoding.frame.fields());
+      task = encoding.frame.around(reader.read(0), reader.holders(), FLOOR.read(in));
+    }
+    in.expectEnd();
+    return task;
   }
 }

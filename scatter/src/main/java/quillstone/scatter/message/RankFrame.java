@@ -1,0 +1,82 @@
+package quillstone.scatter.message;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import quillstone.model.search.Query;
+import quillstone.model.search.ScoreFloor;
+import quillstone.model.search.Search;
+import quillstone.model.search.Statistics;
+import quillstone.model.search.Task;
+import quillstone.model.wire.Codec;
+
+/**
+ * What many rankings of one tick have in common: all of a search but its query, and the totals of
+ * the fields that it scores. Immutable.
+ */
+final class RankFrame {
+  /** The search has {@link #NO_QUERY}, and the fields are in order of name. */
+  private record Content(Search search, Map<String, Statistics.Field> totals) {}
+
+  private static final Query NO_QUERY = new Query.MatchNone();
+  private static final Codec<Content> CONTENT = Codec.of(Content.class);
+
+  static final Codec<RankFrame> CODEC =
+      Codec.of(
+          (out, frame) -> out.bytes(frame.bytes),
+          in -> {
+            byte[] bytes = in.bytes();
+            return new RankFrame(CONTENT.decode(bytes), bytes);
+          });
+
+  private final Content content;
+  private final List<String> fields;
+  private final byte[] bytes;
+  private final int hash;
+
+  private RankFrame(Content content, byte[] bytes) {
+    this.content = content;
+    this.bytes = bytes;
+    fields = List.copyOf(content.totals.keySet());
+    hash = Arrays.hashCode(bytes);
+  }
+
+  static RankFrame of(Task.Rank rank) {
+    var content =
+        new Content(with(NO_QUERY, rank.search()), new TreeMap<>(rank.statistics().fields()));
+    return new RankFrame(content, CONTENT.encode(content));
+  }
+
+  /** The fields that have totals. */
+  List<String> fields() {
+    return fields;
+  }
+
+  Task.Rank around(Query query, Map<Query.Term, Long> holders, ScoreFloor floor) {
+    return new Task.Rank(
+        with(query, content.search), new Statistics(content.totals, holders), floor);
+  }
+
+  /** A search's own statistics are left out, since its task has them. */
+  private static Search with(Query query, Search rest) {
+    return new Search(
+        query,
+        rest.limit(),
+        rest.sort(),
+        rest.after(),
+        rest.countUpTo(),
+        rest.facets(),
+        rest.fetch());
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof RankFrame frame && Arrays.equals(bytes, frame.bytes);
+  }
+
+  @Override
+  public int hashCode() {
+    return hash;
+  }
+}
