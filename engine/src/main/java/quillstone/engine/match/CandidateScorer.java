@@ -21,6 +21,7 @@ final class CandidateScorer {
   void offer(DocBatch batch, TopScores top) {
     score(batch, top);
     if (offered != null) {
+      top.retainWanted(segment, batch);
       batch.removeIf(offered::contains);
     }
     top.offer(segment, batch);

@@ -23,7 +23,8 @@ final class DisjunctionMatcher extends Matcher {
         Matchers.sumOfEstimates(clauses),
         Matchers.allNarrowExactly(clauses));
     this.minimum = minimum;
-    this.clauses = FewItems.sort(Matchers.toArray(clauses), clauses.size(), each -> -each.maxScore);
+    this.clauses = clauses.toArray(new Matcher[0]);
+    Arrays.sort(this.clauses, (a, b) -> Float.compare(b.maxScore, a.maxScore));
     remaining = Matchers.remainingScores(this.clauses);
     Matchers.adopt(this, this.clauses);
   }

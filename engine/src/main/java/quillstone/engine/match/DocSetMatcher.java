@@ -1,6 +1,5 @@
 package quillstone.engine.match;
 
-import java.util.Arrays;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.NumberRange;
 
@@ -10,15 +9,12 @@ abstract class DocSetMatcher extends Matcher {
     super(score, estimate, narrowsExactly);
   }
 
-  /** Sets for each of so many documents a mark, which is negative unless it is among them. */
-  abstract void mark(int[] docs, int count, int[] marks);
+  abstract boolean matches(int doc);
 
   @Override
   void score(DocBatch batch, Precision precision) {
-    mark(batch.docs, batch.size, batch.counts);
-    double[] byMark = {maxScore, NO_MATCH};
     for (int i = 0; i < batch.size; i++) {
-      batch.scores[i] = byMark[batch.counts[i] >>> 31];
+      batch.scores[i] = matches(batch.docs[i]) ? maxScore : NO_MATCH;
     }
   }
 
@@ -32,8 +28,8 @@ abstract class DocSetMatcher extends Matcher {
     void narrow(DocWindow window, double need) {}
 
     @Override
-    void mark(int[] docs, int count, int[] marks) {
-      Arrays.fill(marks, 0, count, 0);
+    boolean matches(int doc) {
+      return true;
     }
   }
 
@@ -52,11 +48,8 @@ abstract class DocSetMatcher extends Matcher {
     }
 
     @Override
-    void mark(int[] docs, int count, int[] marks) {
-      long[] bits = set.bits();
-      for (int i = 0; i < count; i++) {
-        marks[i] = (int) (bits[(docs[i] >> 6) - set.firstWord()] >>> docs[i] & 1) - 1;
-      }
+    boolean matches(int doc) {
+      return set.contains(doc);
     }
   }
 
@@ -91,8 +84,8 @@ abstract class DocSetMatcher extends Matcher {
     }
 
     @Override
-    void mark(int[] docs, int count, int[] marks) {
-      range.mark(docs, count, marks);
+    boolean matches(int doc) {
+      return range.contains(doc);
     }
   }
 }

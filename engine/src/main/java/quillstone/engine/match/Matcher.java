@@ -2,7 +2,6 @@ package quillstone.engine.match;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import quillstone.engine.io.Prefetcher;
 import quillstone.engine.segment.DocWindow;
 
 /**
@@ -106,13 +105,6 @@ abstract class Matcher {
     }
   }
 
-  /** Asks for the short lists that it may score from. */
-  void prefetch(Prefetcher prefetcher) {
-    for (Matcher clause : addends()) {
-      clause.prefetch(prefetcher);
-    }
-  }
-
   /** Works its bound out again from those of its clauses, and returns it. */
   float refreshBound() {
     return bound;
@@ -141,9 +133,9 @@ abstract class Matcher {
     batch.retainFrom(least);
   }
 
-  /** Like {@link #score}. Only documents that have been found can lose by a spent clause. */
+  /** Like {@link #score}, but bounds by impacts leave out a clause that is spent. */
   final void scoreUnlessSpent(DocBatch batch, Precision precision) {
-    if (isSpent()) {
+    if (precision == Precision.IMPACTS && isSpent()) {
       batch.setScores(NO_MATCH);
     } else {
       score(batch, precision);

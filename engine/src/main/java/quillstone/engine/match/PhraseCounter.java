@@ -15,7 +15,7 @@ abstract class PhraseCounter {
     if (phrase.slop() == 0) {
       return new ExactPhraseCounter(words);
     }
-    return phrase.repeatsWord()
+    return phrase.terms().stream().distinct().count() < words.length
         ? new RepeatingPhraseCounter(phrase, words)
         : new SloppyPhraseCounter(phrase, words);
   }

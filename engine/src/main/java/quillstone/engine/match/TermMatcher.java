@@ -37,8 +37,9 @@ final class TermMatcher extends PostingsMatcher {
     for (int from = among.from(); from < among.to(); ) {
       batch.size = 0;
       from = postings.read(from, among.to(), ImpactScale.MIN, batch);
-      bm25.boundAll(batch);
-      sums.add(batch);
+      for (int i = 0; i < batch.size; i++) {
+        sums.add(batch.docs[i], bm25.boundOfImpact(batch.impacts[i]));
+      }
     }
   }
 

@@ -35,7 +35,7 @@ record TermSetClause(Expansion expansion, float score, BooleanSupplier abandoned
   private static final byte AFTER_ALL = (byte) 0xFF;
 
   static Expansion expand(Query.Terms query) {
-    List<BytesRef> terms = query.texts().stream().map(BytesRef::new).toList();
+    List<BytesRef> terms = query.texts().stream().distinct().map(BytesRef::new).toList();
     return (field, poll, action) -> {
       for (BytesRef term : terms) {
         poll.run();

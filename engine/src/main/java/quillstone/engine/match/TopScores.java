@@ -6,8 +6,8 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.apache.lucene.util.LongHeap;
 import org.apache.lucene.util.NumericUtils;
+import org.apache.lucene.util.TernaryLongHeap;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.Bisection;
 import quillstone.engine.segment.DocWindow;
@@ -29,7 +29,7 @@ public final class TopScores {
   private final int limit;
   private final ScoreFloor floor;
   private final @Nullable ScoreFloor earlierPages;
-  private final LongHeap keys = new LongHeap(FIRST_HEAP_SIZE);
+  private final TernaryLongHeap keys = new TernaryLongHeap(FIRST_HEAP_SIZE);
   private List<ScoredDoc> settled = new ArrayList<>();
   private @Nullable Segment open;
   private float barScore;

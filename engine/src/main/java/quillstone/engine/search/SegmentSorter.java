@@ -138,7 +138,12 @@ final class SegmentSorter {
   private void removeLosingTies(DocWindow window) {
     int fromRank = columns[1].fromIndex(-SortColumn.LAST, bar[1]);
     int toRank = columns[1].toIndex(-SortColumn.LAST, bar[1]);
-    if (toRank - fromRank < window.count()) {
+    NumberRange tied = columns[0].between(bar[0], bar[0]);
+    long tiesHere =
+        tied == null
+            ? 0
+            : (long) tied.estimate() * (window.to() - window.from()) / columns[0].documents();
+    if (toRank - fromRank < Math.min(window.count(), tiesHere)) {
       DocWindow better = window.spareCopyOf(window);
       narrowByPlaces(better, bar[0] - 1);
       DocWindow earlier = better.spareCopyOf(window);

@@ -103,6 +103,10 @@ final class SortColumn {
     return placeOfIndex(index) - (present ? 0 : sign());
   }
 
+  int documents() {
+    return segment.size();
+  }
+
   float scoreAt(long place) {
     return NumericUtils.sortableIntToFloat((int) (sign() * place / 2));
   }

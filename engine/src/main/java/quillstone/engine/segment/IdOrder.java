@@ -5,6 +5,9 @@ package quillstone.engine.segment;
  * its place in that order, so a tie between two of them is broken without reading an id.
  */
 public interface IdOrder {
+  /** So many documents are read in order of rank in the time that one rank is looked up. */
+  int RANKS_PER_DOC = 2;
+
   int rank(int doc);
 
   int doc(int rank);
@@ -14,10 +17,10 @@ public interface IdOrder {
 
   /**
    * Keeps the documents whose rank is from one up to another. It goes through those ranks or
-   * through the window, whichever are fewer.
+   * through the window, whichever is quicker.
    */
   default void retain(DocWindow window, int fromRank, int toRank) {
-    if (toRank - fromRank >= window.count()) {
+    if (toRank - fromRank >= RANKS_PER_DOC * window.count()) {
       // With no branch on a rank, the cache misses overlap.
       long[] bits = window.bits();
       for (int word = 0; word < window.words(); word++) {
@@ -29,13 +32,13 @@ public interface IdOrder {
       return;
     }
     DocWindow ranked = window.emptySpare();
+    long[] bits = ranked.bits();
     int from = window.from();
     int length = window.to() - from;
     for (int rank = fromRank; rank < toRank; rank++) {
-      int doc = doc(rank);
-      if (Integer.compareUnsigned(doc - from, length) < 0) {
-        ranked.add(doc);
-      }
+      int bit = doc(rank) - from;
+      int inside = ~(bit | (length - 1 - bit)) >> 31;
+      bits[(bit & inside) >> 6] |= (1L << bit) & inside;
     }
     window.retainAll(ranked);
   }
