@@ -75,10 +75,10 @@ class HeavyRequestsTest {
     Http.Reply reply = http.post("/archive/_msearch", search.repeat(256));
     Duration took = Duration.ofNanos(System.nanoTime() - startNanos);
 
-    // Whether the response passes its limit of size or of time depends on the machine's speed.
+    // Only 160 buckets of each search are written, but a slow machine may have no time left.
     if (reply.status() == 200) {
       assertThat(reply.json().required("responses")).hasSize(256);
-    } else if (!reply.text().contains("the response would pass this node's limit")) {
+    } else {
       assertThat(reply.status()).isEqualTo(429);
       assertThat(reply.text()).contains("the response is too large to write in the time left");
       assertThat(took).as("its time had really run out").isGreaterThan(Duration.ofSeconds(4));
