@@ -95,8 +95,8 @@ final class Backfill {
 
   private void log(List<Change> changes, long bytes) {
     ticket = Math.max(ticket, local.intake.ticketOfAllShown());
-    // What a pause made it miss is wanted at once: until then it is marked, and cannot be searched.
-    boolean inBulk = talk.purpose() != Purpose.CATCH_UP;
+    // Clients' writes wait behind these, and a marked replica cannot be searched until they are in.
+    boolean inBulk = talk.purpose() == Purpose.RECOVER || talk.purpose() == Purpose.MOVE;
     ticket = Math.max(ticket, local.intake.take(shards, changes, inBulk));
     talk.pace(bytes, () -> talk.awaitTicket(local.intake.hasBacklog() ? ticket : 0, this::fetch));
   }

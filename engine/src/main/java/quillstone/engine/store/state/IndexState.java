@@ -31,6 +31,9 @@ public final class IndexState {
   /** A snapshot whose only versions outside files are in these buffers. It must be closed. */
   public record CommitPoint(IndexSnapshot snapshot, List<FrozenBuffer> frozen) {}
 
+  /** What all the buffers hold. */
+  private record Buffered(long bytes, int documents) {}
+
   private final Archive archive;
   private final BufferLimits limits;
   private final List<FrozenBuffer> frozen = new ArrayList<>();
@@ -48,6 +51,7 @@ public final class IndexState {
   private boolean closed;
   private volatile @Nullable AssertionError broken;
   private volatile IndexSnapshot published;
+  private volatile Buffered buffered = new Buffered(0, 0);
 
   /** It takes over the first references of the catalog's files. */
   public IndexState(Archive archive, Catalog committed, BufferLimits limits) {
@@ -121,6 +125,7 @@ public final class IndexState {
   public synchronized void install(Rewrite rewrite) {
     publish(wholeOrFatal(() -> rewrite.applyTo(catalog)), rewrite.files());
     frozen.removeIf(buffer -> catalog.maskOf(buffer.source()) == null);
+    countBuffered();
     freezeIfDue();
     notifyAll();
   }
@@ -144,14 +149,17 @@ public final class IndexState {
     publish(next, List.of());
   }
 
-  /** How near puts are to waiting for a flush: from 0 to 1 or more. */
-  public synchronized double fill() {
-    int documents = frozen.stream().mapToInt(FrozenBuffer::documentCount).sum();
-    return limits.fill(bufferedBytes(), documents + open.documentCount());
+  /**
+   * How near puts are to waiting for a flush: from 0 to 1 or more. It takes no lock. A flush asks
+   * all the time, and at its low priority would keep puts waiting whenever it lost the processor.
+   */
+  public double fill() {
+    Buffered now = buffered;
+    return limits.fill(now.bytes, now.documents);
   }
 
-  public synchronized long bufferedBytes() {
-    return open.heapBytes() + frozen.stream().mapToLong(FrozenBuffer::heapBytes).sum();
+  public long bufferedBytes() {
+    return buffered.bytes;
   }
 
   /** How many changes have been kept since the node started. */
@@ -203,6 +211,7 @@ public final class IndexState {
               return last;
             });
     published = new IndexSnapshot(catalog, totals, epoch);
+    countBuffered();
     freezeIfDue();
     if (failure != null) {
       throw failure;
@@ -244,6 +253,16 @@ public final class IndexState {
     if (version.isDocument()) {
       catalog = catalog.edited(source, masked -> masked.without(version.doc(), nowMillis));
     }
+  }
+
+  private void countBuffered() {
+    long bytes = open.heapBytes();
+    int documents = open.documentCount();
+    for (FrozenBuffer buffer : frozen) {
+      bytes += buffer.heapBytes();
+      documents += buffer.documentCount();
+    }
+    buffered = new Buffered(bytes, documents);
   }
 
   private void refreshOpenSource() {
