@@ -30,6 +30,7 @@ record EngineIndex(Archive archive, List<SegmentView> views) implements Contende
   Answer search(Task.Rank task, ShardSet shards) {
     Search search = task.search();
     var plan = new QueryPlan(archive, search.query(), task.statistics(), () -> false);
+    plan.prefetch(views);
     var top = new TopScores(search.limit(), task.floor());
     long total = 0;
     for (SegmentView view : views) {

@@ -26,13 +26,17 @@ final class BitmapPostings extends ImpactArrayPostings {
 
   @Override
   public int find(int[] docs, int count, int[] indexes, int[] found) {
-    for (int i = 0; i < count; i++) {
-      long upToDoc = word(docs[i] >> 6) << ~docs[i];
-      found[i] = (Long.bitCount(upToDoc) - 1) | ~(int) (upToDoc >> 63);
+    int present = 0;
+    for (int from = 0; from < count; from += Long.SIZE) {
+      long holders = 0;
+      for (int i = Math.min(count, from + Long.SIZE) - 1; i >= from; i--) {
+        holders = 2 * holders + (word(docs[i] >> 6) >>> docs[i] & 1);
+      }
+      present = DocWindow.appendDocs(holders, from / Long.SIZE, indexes, present);
     }
-    int present = listFound(indexes, found, count);
     for (int i = 0; i < present; i++) {
-      found[i] += rankOfWord(docs[indexes[i]] >> 6);
+      int doc = docs[indexes[i]];
+      found[i] = rankOfWord(doc >> 6) + Long.bitCount(word(doc >> 6) << ~doc) - 1;
     }
     return present;
   }

@@ -1,5 +1,12 @@
 package quillstone.engine.format;
 
+import static quillstone.engine.segment.Vectors.INTS;
+import static quillstone.engine.segment.Vectors.SHORTS;
+
+import java.nio.ByteOrder;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.ShortVector;
+import jdk.incubator.vector.VectorOperators;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.PostingBatch;
 
@@ -50,27 +57,30 @@ final class BucketPostings extends ImpactArrayPostings {
     return rank < endOfBucket(doc) && low(rank) == (char) doc ? rank : -1;
   }
 
-  /** Each step is a short loop of its own, so that the processor overlaps its cache misses. */
+  /** No branch waits for a load, so the processor overlaps the cache misses. */
   @Override
   public int find(int[] docs, int count, int[] indexes, int[] ranks) {
-    for (int i = 0; i < count; i++) {
-      long bucket = bucketOf(docs[i]);
-      int upToCell = (int) bucket << ~(docs[i] >> cellShift);
-      ranks[i] = (startOf(bucket) + Integer.bitCount(upToCell) - 1) | ~(upToCell >> 31);
+    int possible = 0;
+    for (int from = 0; from < count; from += Long.SIZE) {
+      long occupied = 0;
+      for (int i = Math.min(count, from + Long.SIZE) - 1; i >= from; i--) {
+        int cell = docs[i] >> cellShift;
+        int cells = section.getInt(buckets + (long) (cell >> BUCKET_BITS) * Long.BYTES);
+        occupied = 2 * occupied + (cells >>> cell & 1);
+      }
+      possible = DocWindow.appendDocs(occupied, from / Long.SIZE, indexes, possible);
     }
-    int possible = listFound(indexes, ranks, count);
     for (int i = 0; i < possible; i++) {
-      int doc = docs[indexes[i]];
-      long four = section.getLong(lows + (long) ranks[i] * Character.BYTES);
-      long differences = four ^ ((char) doc * EACH_CHAR);
-      long equal = (differences - EACH_CHAR) & ~differences & (EACH_CHAR << 15);
-      int lane = Long.numberOfTrailingZeros(equal) >> 4;
-      int rank = ranks[i] + lane;
-      int pastEnd = endOfBucket(doc) - 1 - rank;
-      boolean mayComeLater = (lane - 4 | pastEnd | (char) doc - (int) (four >>> 48)) >= 0;
-      ranks[i] = mayComeLater ? rank(doc) : rank | (pastEnd | 3 - lane) >> 31;
+      ranks[i] = rankInOccupiedCell(docs[indexes[i]]);
     }
-    return retainFound(indexes, ranks, possible);
+    int found = 0;
+    for (int i = 0; i < possible; i++) {
+      int rank = ranks[i];
+      indexes[found] = indexes[i];
+      ranks[found] = rank;
+      found += ~rank >>> 31;
+    }
+    return found;
   }
 
   @Override
@@ -93,26 +103,23 @@ final class BucketPostings extends ImpactArrayPostings {
   public int read(int from, int to, int minImpact, PostingBatch batch) {
     int rank = seek(from);
     int end = seek(to);
-    int chunk = chunkOf(from);
-    int endOfChunk = Math.min(end, startOfChunk(nextChunk(chunk)));
-    for (; rank < end && batch.hasRoom(); rank += Long.SIZE) {
-      int filled = batch.size;
-      for (long rest = atLeast(minImpact, rank, end); rest != 0; rest &= rest - 1) {
-        int passing = rank + Long.numberOfTrailingZeros(rest);
-        while (passing >= endOfChunk) {
-          chunk = nextChunk(chunk);
-          endOfChunk = startOfChunk(nextChunk(chunk));
+    for (int chunk = chunkOf(from); rank < end; chunk = nextChunk(chunk)) {
+      int endOfChunk = Math.min(end, startOfChunk(nextChunk(chunk)));
+      while (rank < endOfChunk) {
+        if (!batch.hasRoom()) {
+          return chunk | low(rank);
         }
-        batch.docs[filled] = chunk | low(passing);
-        batch.impacts[filled++] = impact(passing);
+        int count = Math.min(Long.SIZE, endOfChunk - rank);
+        long passing = atLeast(minImpact, rank, endOfChunk);
+        if (Long.bitCount(passing) == count) {
+          appendAll(chunk, rank, count, batch);
+        } else {
+          append(chunk, rank, passing, batch);
+        }
+        rank += count;
       }
-      batch.size = filled;
     }
-    while (rank < end && rank >= endOfChunk) {
-      chunk = nextChunk(chunk);
-      endOfChunk = startOfChunk(nextChunk(chunk));
-    }
-    return rank < end ? chunk | low(rank) : to;
+    return to;
   }
 
   @Override
@@ -124,13 +131,55 @@ final class BucketPostings extends ImpactArrayPostings {
     }
   }
 
+  private void appendAll(int chunk, int rank, int count, PostingBatch batch) {
+    for (int i = 0; i < count; i += INTS.length()) {
+      long offset = lows + (long) (rank + i) * Character.BYTES;
+      var some =
+          ShortVector.fromMemorySegment(SHORTS, section.memory(), offset, ByteOrder.LITTLE_ENDIAN);
+      ((IntVector) some.convertShape(VectorOperators.S2I, INTS, 0))
+          .and(Character.MAX_VALUE)
+          .or(chunk)
+          .intoArray(batch.docs, batch.size + i);
+    }
+    copyImpacts(rank, count, batch);
+    batch.size += count;
+  }
+
+  /** Appends those of the 64 postings from this rank on that have a bit. */
+  private void append(int chunk, int rank, long passing, PostingBatch batch) {
+    int filled = batch.size;
+    for (long rest = passing; rest != 0; rest &= rest - 1) {
+      int own = rank + Long.numberOfTrailingZeros(rest);
+      batch.docs[filled] = chunk | low(own);
+      batch.impacts[filled++] = impact(own);
+    }
+    batch.size = filled;
+  }
+
+  /** Like {@link #rank}. It compares the four likeliest postings at once. */
+  private int rankInOccupiedCell(int doc) {
+    int first = firstOfCell(doc);
+    long four = section.getLong(lows + (long) first * Character.BYTES);
+    long differences = four ^ ((char) doc * EACH_CHAR);
+    long equal = (differences - EACH_CHAR) & ~differences & (EACH_CHAR << 15);
+    int lane = Long.numberOfTrailingZeros(equal) >> 4;
+    int later = endOfBucket(doc) - 1 - (first + lane);
+    boolean mayComeLater = ((lane - 4) | later | ((char) doc - (int) (four >>> 48))) >= 0;
+    return mayComeLater ? rank(doc) : (first + lane) | ((later | (3 - lane)) >> 31);
+  }
+
+  /** No posting in the document's cell or after it has a lower rank. */
+  private int firstOfCell(int doc) {
+    long bucket = bucketOf(doc);
+    return startOf(bucket) + Integer.bitCount((int) bucket & ~(-1 << (doc >> cellShift)));
+  }
+
   /** The rank of the first posting at or after the document. */
   private int seek(int doc) {
     if (doc == 0 || doc >= documents) {
       return doc == 0 ? 0 : size();
     }
-    long bucket = bucketOf(doc);
-    int rank = startOf(bucket) + Integer.bitCount((int) bucket & ~(-1 << (doc >> cellShift)));
+    int rank = firstOfCell(doc);
     int end = endOfBucket(doc);
     for (int probe = rank; rank < end; probe = (rank + end) >>> 1) {
       if (low(probe) < (char) doc) {

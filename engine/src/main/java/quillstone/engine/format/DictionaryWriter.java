@@ -9,14 +9,18 @@ import org.apache.lucene.util.BytesRef;
 import quillstone.engine.io.BitPacker;
 import quillstone.engine.io.PackedArray;
 import quillstone.engine.io.SectionOutput;
+import quillstone.engine.segment.HashedTerm;
 
 /** Gathers a {@link TermDictionary} on the heap, and then writes it. */
 final class DictionaryWriter {
   /** With one more entry, every offset still fits an int. */
   private static final int MAX_BYTES = Integer.MAX_VALUE - (1 << 20);
 
-  /** It differs in each dictionary, so that terms that collide in one do not in the next. */
-  private final int seed = ThreadLocalRandom.current().nextInt();
+  /**
+   * It differs in each process, so that no client can prepare terms that collide. A node's segments
+   * mostly share it, so a search hashes each term once.
+   */
+  private static final int SEED = ThreadLocalRandom.current().nextInt();
 
   private final ByteBuffersDataOutput entries = new ByteBuffersDataOutput();
   private final IntArrayList offsets = new IntArrayList();
@@ -32,7 +36,7 @@ final class DictionaryWriter {
       throw new IllegalArgumentException("a field has too many different terms for one segment");
     }
     offsets.add((int) entries.size());
-    hashes.add(TermDictionary.hash(term, seed));
+    hashes.add(HashedTerm.hash(term, SEED));
     entries.writeVInt(term.length);
     entries.writeBytes(term.bytes, term.offset, term.length);
     return entries;
@@ -49,7 +53,7 @@ final class DictionaryWriter {
       slots[slot] = hashes.get(term) << offsetBits | (offsets.get(term) + 1);
     }
     directory.writeVInt(size());
-    directory.writeVInt(seed);
+    directory.writeVInt(SEED);
     directory.writeVInt(offsetBits);
     directory.writeVInt(slots.length);
     directory.writeVLong(out.position());

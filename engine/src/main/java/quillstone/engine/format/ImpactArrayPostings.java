@@ -1,20 +1,24 @@
 package quillstone.engine.format;
 
+import static quillstone.engine.segment.Vectors.BYTES;
+import static quillstone.engine.segment.Vectors.INTS;
+
 import java.nio.ByteOrder;
 import jdk.incubator.vector.ByteVector;
+import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorSpecies;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.io.Prefetcher;
 import quillstone.engine.io.Section;
+import quillstone.engine.segment.ImpactScale;
 import quillstone.engine.segment.Positions;
+import quillstone.engine.segment.PostingBatch;
 import quillstone.engine.segment.Postings;
 
 /** Postings that end with their impacts, a byte for each, of which 64 are compared at once. */
 abstract class ImpactArrayPostings implements Postings {
-  static final VectorSpecies<Byte> BYTES =
-      ByteVector.SPECIES_PREFERRED.length() > Long.SIZE
-          ? ByteVector.SPECIES_512
-          : ByteVector.SPECIES_PREFERRED;
+  /** A longer list takes longer to load whole than the few places that a search may need. */
+  private static final int MAX_PREFETCHED_BYTES = 4096;
 
   final Section section;
   private final FieldData field;
@@ -28,30 +32,6 @@ abstract class ImpactArrayPostings implements Postings {
     section = field.section();
     impacts = term.postingsOffset() + docBytes;
     section.check(term.postingsOffset(), impacts + term.size());
-  }
-
-  /** Keeps the first so many ranks that are not negative, and the indexes that go with them. */
-  static int retainFound(int[] indexes, int[] ranks, int count) {
-    int kept = 0;
-    for (int i = 0; i < count; i++) {
-      int rank = ranks[i];
-      indexes[kept] = indexes[i];
-      ranks[kept] = rank;
-      kept += ~rank >>> 31;
-    }
-    return kept;
-  }
-
-  /** The same where each rank's index is its own place. */
-  static int listFound(int[] indexes, int[] ranks, int count) {
-    int kept = 0;
-    for (int i = 0; i < count; i++) {
-      int rank = ranks[i];
-      indexes[kept] = i;
-      ranks[kept] = rank;
-      kept += ~rank >>> 31;
-    }
-    return kept;
   }
 
   @Override
@@ -70,6 +50,13 @@ abstract class ImpactArrayPostings implements Postings {
   }
 
   @Override
+  public final void prefetch(Prefetcher prefetcher) {
+    if (impacts + size() - term.postingsOffset() <= MAX_PREFETCHED_BYTES) {
+      prefetcher.add(section, term.postingsOffset(), impacts + size());
+    }
+  }
+
+  @Override
   public final void toImpacts(int[] ranks, int count) {
     for (int i = 0; i < count; i++) {
       ranks[i] = impact(ranks[i]);
@@ -79,6 +66,18 @@ abstract class ImpactArrayPostings implements Postings {
   @Override
   public final Positions positions() {
     return field.positions(term);
+  }
+
+  /** Appends the impacts of so many postings from this rank on. Their documents are to follow. */
+  final void copyImpacts(int rank, int count, PostingBatch batch) {
+    for (int i = 0; i < count; i += INTS.length()) {
+      var some =
+          ByteVector.fromMemorySegment(
+              BYTES, section.memory(), impacts + rank + i, ByteOrder.nativeOrder());
+      ((IntVector) some.convertShape(VectorOperators.B2I, INTS, 0))
+          .and(ImpactScale.MAX)
+          .intoArray(batch.impacts, batch.size + i);
+    }
   }
 
   final int impact(int rank) {

@@ -5,11 +5,13 @@ import java.util.Map;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.io.PackedArray;
+import quillstone.engine.io.Prefetcher;
 import quillstone.engine.io.Section;
 import quillstone.engine.io.SectionInput;
 import quillstone.engine.segment.Column;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.FieldIndex;
+import quillstone.engine.segment.HashedTerm;
 import quillstone.engine.segment.ImpactScale;
 import quillstone.engine.segment.Postings;
 import quillstone.engine.segment.TermCursor;
@@ -76,7 +78,17 @@ final class MappedField implements FieldIndex {
 
   @Override
   public @Nullable Postings postings(BytesRef term) {
+    return terms.find(new HashedTerm(term));
+  }
+
+  @Override
+  public @Nullable Postings postings(HashedTerm term) {
     return terms.find(term);
+  }
+
+  @Override
+  public void prefetch(HashedTerm term, int step, Prefetcher prefetcher) {
+    terms.prefetch(term, step, prefetcher);
   }
 
   @Override
@@ -97,7 +109,9 @@ final class MappedField implements FieldIndex {
   @Override
   public @Nullable Postings pair(BytesRef first, BytesRef second) {
     return pairs.find(
-        PairWriter.key(commonTerms.getOrDefault(first, -1), commonTerms.getOrDefault(second, -1)));
+        new HashedTerm(
+            PairWriter.key(
+                commonTerms.getOrDefault(first, -1), commonTerms.getOrDefault(second, -1))));
   }
 
   @Override

@@ -1,10 +1,12 @@
 package quillstone.engine.format;
 
+import static quillstone.engine.segment.Vectors.INTS;
+
 import java.nio.ByteOrder;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorOperators;
-import jdk.incubator.vector.VectorSpecies;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.io.Prefetcher;
 import quillstone.engine.io.Section;
 import quillstone.engine.segment.ImpactScale;
 import quillstone.engine.segment.ListPostings;
@@ -13,9 +15,6 @@ import quillstone.engine.segment.Postings;
 
 /** A short list or a tier: an int for each posting. */
 final class MappedListPostings extends ListPostings {
-  private static final VectorSpecies<Integer> INTS =
-      VectorSpecies.of(int.class, ImpactArrayPostings.BYTES.vectorShape());
-
   private final FieldData field;
   private final Section section;
   private final TermEntry term;
@@ -38,6 +37,11 @@ final class MappedListPostings extends ListPostings {
   @Override
   public @Nullable Postings best() {
     return term.openTier(field, end());
+  }
+
+  @Override
+  public void prefetch(Prefetcher prefetcher) {
+    prefetcher.add(section, offset, end());
   }
 
   @Override

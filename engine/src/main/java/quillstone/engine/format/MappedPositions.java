@@ -1,5 +1,6 @@
 package quillstone.engine.format;
 
+import quillstone.engine.io.Prefetcher;
 import quillstone.engine.io.Section;
 import quillstone.engine.segment.Positions;
 
@@ -31,12 +32,29 @@ final class MappedPositions implements Positions {
     section.check(table, table + (long) Math.ceilDiv(size, BLOCK_POSTINGS) * Integer.BYTES);
   }
 
+  /** It takes a posting's positions to lie as far into their block as its rank does. */
+  @Override
+  public void prefetch(int[] ranks, int count) {
+    int blocks = Math.ceilDiv(size, BLOCK_POSTINGS);
+    int loaded = 0;
+    for (int i = 0; i < count && blocks > 1; i++) {
+      loaded += (int) startOfBlock(ranks[i] / BLOCK_POSTINGS);
+    }
+    for (int i = 0; i < count && blocks > 1; i++) {
+      int block = ranks[i] / BLOCK_POSTINGS;
+      long start = startOfBlock(block);
+      long length = startOfBlock(Math.min(blocks - 1, block + 1)) - start;
+      long guess = start + length * (ranks[i] % BLOCK_POSTINGS + 4) / (BLOCK_POSTINGS + 4);
+      loaded += section.getByte(start) + section.getByte(guess);
+    }
+    Prefetcher.keep(loaded);
+  }
+
   @Override
   public int seek(int rank) {
     int index = rank % BLOCK_POSTINGS;
     int postings = Math.min(BLOCK_POSTINGS, size - (rank - index));
-    long slot = table + (long) (rank / BLOCK_POSTINGS) * Integer.BYTES;
-    long block = size <= BLOCK_POSTINGS ? table : table - section.getInt(slot);
+    long block = size <= BLOCK_POSTINGS ? table : startOfBlock(rank / BLOCK_POSTINGS);
     section.check(block, block + MAX_HEAD_BYTES);
     int repeatWidth = section.getByte(block);
     width = section.getByte(block + 1);
@@ -63,5 +81,9 @@ final class MappedPositions implements Positions {
   @Override
   public int at(int index) {
     return (int) section.getBits(firstBit + (long) index * width, width);
+  }
+
+  private long startOfBlock(int block) {
+    return table - section.getInt(table + (long) block * Integer.BYTES);
   }
 }

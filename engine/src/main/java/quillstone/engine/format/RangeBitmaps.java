@@ -7,7 +7,6 @@ import org.apache.lucene.store.DataOutput;
 import quillstone.engine.io.Section;
 import quillstone.engine.io.SectionInput;
 import quillstone.engine.io.SectionOutput;
-import quillstone.engine.segment.Column;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.NumberRange;
 
@@ -93,7 +92,7 @@ final class RangeBitmaps {
   }
 
   /** The documents with an ordinal from one up to another. */
-  NumberRange between(int from, int to, Column column) {
+  NumberRange between(int from, int to, MappedColumn column) {
     return new Range(from, to, column);
   }
 
@@ -152,10 +151,10 @@ final class RangeBitmaps {
   private final class Range implements NumberRange {
     private final int from;
     private final int to;
-    private final Column column;
+    private final MappedColumn column;
     private final int estimate;
 
-    Range(int from, int to, Column column) {
+    Range(int from, int to, MappedColumn column) {
       this.from = from;
       this.to = to;
       this.column = column;
@@ -182,6 +181,19 @@ final class RangeBitmaps {
         }
       }
       return false;
+    }
+
+    /** With no branch on the values, the processor overlaps their cache misses. */
+    @Override
+    public void mark(int[] docs, int count, int[] marks) {
+      if (!column.hasOneValueEach()) {
+        NumberRange.super.mark(docs, count, marks);
+        return;
+      }
+      for (int i = 0; i < count; i++) {
+        int ordinal = column.ordinal(docs[i]);
+        marks[i] = (ordinal - from) | (to - 1 - ordinal);
+      }
     }
 
     @Override

@@ -5,12 +5,13 @@ import static java.util.Objects.requireNonNull;
 import java.util.function.IntFunction;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.io.PackedArray;
+import quillstone.engine.io.Prefetcher;
 import quillstone.engine.io.Section;
 import quillstone.engine.io.SectionInput;
 import quillstone.engine.segment.Bisection;
+import quillstone.engine.segment.HashedTerm;
 import quillstone.engine.segment.Postings;
 import quillstone.engine.segment.TermCursor;
 
@@ -21,6 +22,10 @@ import quillstone.engine.segment.TermCursor;
  */
 final class TermDictionary {
   static final int GROUP_TERMS = 16;
+
+  // Most searches of the slots, and most entries, end within so many bytes.
+  private static final int PROBED_BYTES = 16;
+  private static final int ENTRY_BYTES = 48;
 
   private final Section section;
   private final FieldData field;
@@ -44,10 +49,6 @@ final class TermDictionary {
     groups = PackedArray.read(section, directory);
   }
 
-  static int hash(BytesRef term, int seed) {
-    return StringHelper.murmurhash3_x86_32(term, seed);
-  }
-
   static int home(int hash, int slotCount) {
     return (int) ((Integer.toUnsignedLong(hash) * slotCount) >>> Integer.SIZE);
   }
@@ -56,20 +57,29 @@ final class TermDictionary {
     return size;
   }
 
-  @Nullable Postings find(BytesRef term) {
-    int hash = hash(term, seed);
-    for (int at = home(hash, slotCount); ; at = at + 1 == slotCount ? 0 : at + 1) {
-      int slot = section.getInt(slots + (long) at * Integer.BYTES);
-      if (slot == 0) {
-        return null;
+  @Nullable Postings find(HashedTerm term) {
+    int hash = term.hash(seed);
+    for (int at = nextSlot(hash, home(hash, slotCount)); at >= 0; at = nextSlot(hash, at + 1)) {
+      var in = new SectionInput(section, entryOf(at));
+      if (readAndMatch(in, term)) {
+        return TermEntry.read(in).open(field);
       }
-      int offsetPlusOne = slot ^ hash << offsetBits;
-      if (offsetPlusOne >>> offsetBits == 0) {
-        var in = new SectionInput(section, entries + offsetPlusOne - 1);
-        if (readAndCompare(in, term) == 0) {
-          return TermEntry.read(in).open(field);
-        }
-      }
+    }
+    return null;
+  }
+
+  /** Asks for a term's slot, or in the second step for the start of its entry. */
+  void prefetch(HashedTerm term, int step, Prefetcher prefetcher) {
+    int hash = term.hash(seed);
+    int home = home(hash, slotCount);
+    if (step == 0) {
+      long slot = slots + (long) home * Integer.BYTES;
+      prefetcher.add(section, slot, slot + PROBED_BYTES);
+      return;
+    }
+    int at = nextSlot(hash, home);
+    if (at >= 0) {
+      prefetcher.add(section, entryOf(at), entryOf(at) + ENTRY_BYTES);
     }
   }
 
@@ -84,8 +94,38 @@ final class TermDictionary {
     return new Cursor((later - 1) * GROUP_TERMS, from, to);
   }
 
+  /** The first slot from this one on that has the hash's bits, or -1 if a free one comes first. */
+  private int nextSlot(int hash, int from) {
+    for (int at = from == slotCount ? 0 : from; ; at = at + 1 == slotCount ? 0 : at + 1) {
+      int slot = slot(at);
+      if (slot == 0 || (slot ^ hash << offsetBits) >>> offsetBits == 0) {
+        return slot == 0 ? -1 : at;
+      }
+    }
+  }
+
+  private int slot(int index) {
+    return section.getInt(slots + (long) index * Integer.BYTES);
+  }
+
+  private long entryOf(int slot) {
+    return entries + (slot(slot) & ~(-1 << offsetBits)) - 1;
+  }
+
   private SectionInput atGroup(int group) {
     return new SectionInput(section, entries + groups.get(group));
+  }
+
+  /** Most terms are told by one load, with no loop over their bytes. */
+  private boolean readAndMatch(SectionInput in, HashedTerm term) {
+    int length = term.text().length;
+    if (length > Long.BYTES) {
+      return readAndCompare(in, term.text()) == 0;
+    }
+    long head = section.getLong(in.position() + 1) & ~(-1L << (4 * length) << (4 * length));
+    boolean same = in.readByte() == length && head == term.head();
+    in.skip(length);
+    return same;
   }
 
   private int readAndCompare(SectionInput in, BytesRef other) {

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** Reads a checked range of a section in order. Owned by one thread. */
 public final class SectionInput {
+  private static final long CONTINUES = 0x8080_8080_8080_8080L;
+
   private final Section section;
   private long position;
 
@@ -26,6 +28,17 @@ public final class SectionInput {
 
   /** A number of seven bits to the byte, the lowest first. */
   public long readVLong() {
+    long word = section.getLong(position);
+    long ends = ~word & CONTINUES;
+    if (ends == 0) {
+      return readLongVLong();
+    }
+    // Lengths vary, so a loop over the bytes would end where the processor does not expect it.
+    position += (Long.numberOfTrailingZeros(ends) + 1) >> 3;
+    return Long.compress(word & (ends ^ (ends - 1)), ~CONTINUES);
+  }
+
+  private long readLongVLong() {
     long value = 0;
     for (int shift = 0; ; shift += 7) {
       int next = readByte();

@@ -1,6 +1,13 @@
 package quillstone.engine.match;
 
+import static jdk.incubator.vector.VectorOperators.F2D;
+import static quillstone.engine.segment.Vectors.DOUBLES;
+import static quillstone.engine.segment.Vectors.INTS;
+
 import java.util.function.IntUnaryOperator;
+import jdk.incubator.vector.DoubleVector;
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.FieldIndex;
 import quillstone.engine.segment.ImpactScale;
@@ -44,6 +51,18 @@ final class Bm25 {
   /** No posting with this impact scores more. */
   float boundOfImpact(int impact) {
     return weight - weight / (1 + ImpactScale.maxDensity(impact) * densityFactor);
+  }
+
+  /** Sets each of the batch's scores to {@link #boundOfImpact} of its impact. */
+  void boundAll(DocBatch batch) {
+    for (int i = 0; i < batch.size; i += INTS.length()) {
+      FloatVector densities = ImpactScale.maxDensities(IntVector.fromArray(INTS, batch.impacts, i));
+      FloatVector weights = densities.broadcast(weight);
+      FloatVector bounds = weights.sub(weights.div(densities.mul(densityFactor).add(1)));
+      ((DoubleVector) bounds.convertShape(F2D, DOUBLES, 0)).intoArray(batch.scores, i);
+      ((DoubleVector) bounds.convertShape(F2D, DOUBLES, 1))
+          .intoArray(batch.scores, i + DOUBLES.length());
+    }
   }
 
   /** Bounds so many documents, whose indexes and impacts the batch lists. */

@@ -22,11 +22,12 @@ final class BooleanClause implements Clause.Binder {
     this.minimum = minimum;
     this.excluded = excluded;
     ceiling = Clause.sumOfCeilings(required) + Clause.sumOfCeilings(should);
-    var all = new ArrayList<Part>(required.size() + should.size());
-    required.forEach(clause -> all.add(new Part(clause, true)));
-    should.forEach(clause -> all.add(new Part(clause, false)));
-    all.sort((a, b) -> Double.compare(b.clause.ceiling(), a.clause.ceiling()));
-    parts = all.toArray(new Part[0]);
+    parts = new Part[required.size() + should.size()];
+    for (int i = 0; i < parts.length; i++) {
+      boolean must = i < required.size();
+      parts[i] = new Part(must ? required.get(i) : should.get(i - required.size()), must);
+    }
+    var _ = FewItems.sort(parts, parts.length, part -> -part.clause.ceiling());
   }
 
   /** So many should clauses have to match: at least one if nothing else is required. */
@@ -61,10 +62,10 @@ final class BooleanClause implements Clause.Binder {
           case 1 -> shoulds.getFirst();
           default -> new DisjunctionMatcher(shoulds, Math.max(1, minimum));
         };
-    List<Matcher> nots = excluded.isEmpty() ? List.of() : scope.bindAll(excluded, 0);
+    List<Matcher> nots = scope.bindAll(excluded, 0);
     if (nots.isEmpty() && musts.size() + (any == null ? 0 : 1) == 1) {
       return any == null ? musts.getFirst() : any;
     }
-    return ConjunctionMatcher.of(musts, any, minimum > 0, nots);
+    return new ConjunctionMatcher(musts, any, minimum > 0, nots);
   }
 }

@@ -1,7 +1,6 @@
 package quillstone.engine.match;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 
 /**
  * The clauses whose scores add to that of a pass's driver, or that can rule its candidates out. A
@@ -33,27 +32,30 @@ final class CandidateChecks {
     }
   }
 
-  private final List<Check> checks = new ArrayList<>();
+  private Check[] checks = new Check[4];
+  private int size;
   private double sumOfBounds;
 
   /** Gathers the checks of a pass that looks for documents with this need. */
   void prepare(Matcher driver, double need) {
-    checks.clear();
+    size = 0;
     sumOfBounds = 0;
     for (Matcher child = driver; child.parent != null; child = child.parent) {
       child.parent.addSiblings(child, this);
     }
-    for (Check check : checks) {
+    for (int c = 0; c < size; c++) {
+      Check check = checks[c];
       if (check.role == Role.SHOULD && driver.bound + sumOfBounds - check.clause.bound < need) {
         check.role = Role.MUST;
       }
     }
-    checks.sort((a, b) -> Long.compare(a.order(), b.order()));
+    var _ = FewItems.sort(checks, size, Check::order);
   }
 
   void add(Matcher clause, Role role) {
     if (role != Role.SHOULD || clause.bound > 0) {
-      checks.add(new Check(clause, role));
+      checks = size == checks.length ? Arrays.copyOf(checks, 4 * size) : checks;
+      checks[size++] = new Check(clause, role);
       sumOfBounds += role == Role.MUST_NOT ? 0 : clause.bound;
     }
   }
@@ -66,8 +68,8 @@ final class CandidateChecks {
   /** Adds their bounds to the candidates', and drops each once the rest cannot save it. */
   void apply(DocBatch batch, double need) {
     double rest = sumOfBounds;
-    for (int c = 0; c < checks.size() && batch.size > 0; c++) {
-      Check check = checks.get(c);
+    for (int c = 0; c < size && batch.size > 0; c++) {
+      Check check = checks[c];
       if (check.role == Role.MUST_NOT) {
         DocBatch unwanted = batch.spare();
         check.clause.score(unwanted, Precision.MATCHES);

@@ -19,34 +19,29 @@ final class ConjunctionMatcher extends Matcher {
   private final List<Matcher> excluded;
   private @Nullable SumPruner pruner;
 
-  private ConjunctionMatcher(
-      Matcher[] required, @Nullable Matcher should, List<Matcher> excluded, float maxScore) {
-    super(
-        maxScore,
-        required[0].estimate,
-        Matchers.allNarrowExactly(List.of(required)) && Matchers.allNarrowExactly(excluded));
-    this.required = required;
-    this.should = should;
-    this.excluded = excluded;
-    shouldIsOptional = should != null && !List.of(required).contains(should);
-    Matchers.adopt(this, required);
-    if (should != null) {
-      should.parent = this;
-    }
-  }
-
-  static Matcher of(
+  ConjunctionMatcher(
       List<Matcher> must,
       @Nullable Matcher should,
       boolean shouldIsRequired,
       List<Matcher> excluded) {
     float maxScore = Matchers.sumOfMaxScores(must) + (should == null ? 0 : should.maxScore);
-    var required = new ArrayList<>(must);
+    var all = new ArrayList<>(must);
     if (should != null && shouldIsRequired) {
-      required.add(should);
+      all.add(should);
     }
-    required.sort((a, b) -> Long.compare(a.estimate, b.estimate));
-    return new ConjunctionMatcher(required.toArray(new Matcher[0]), should, excluded, maxScore);
+    Matcher[] rarestFirst = FewItems.sort(Matchers.toArray(all), all.size(), each -> each.estimate);
+    super(
+        maxScore,
+        rarestFirst[0].estimate,
+        Matchers.allNarrowExactly(all) && Matchers.allNarrowExactly(excluded));
+    required = rarestFirst;
+    this.should = should;
+    this.excluded = excluded;
+    shouldIsOptional = should != null && !shouldIsRequired;
+    Matchers.adopt(this, required);
+    if (should != null) {
+      should.parent = this;
+    }
   }
 
   @Override

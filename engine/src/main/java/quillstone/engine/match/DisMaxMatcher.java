@@ -20,7 +20,7 @@ final class DisMaxMatcher extends Matcher {
         maxScore(clauses, tieBreaker),
         Matchers.sumOfEstimates(clauses),
         Matchers.allNarrowExactly(clauses));
-    this.clauses = clauses.toArray(new Matcher[0]);
+    this.clauses = Matchers.toArray(clauses);
     this.tieBreaker = tieBreaker;
     sumOfMaxScores = Matchers.sumOfMaxScores(clauses);
     Matchers.adopt(this, this.clauses);

@@ -23,8 +23,7 @@ final class DisjunctionMatcher extends Matcher {
         Matchers.sumOfEstimates(clauses),
         Matchers.allNarrowExactly(clauses));
     this.minimum = minimum;
-    this.clauses = clauses.toArray(new Matcher[0]);
-    Arrays.sort(this.clauses, (a, b) -> Float.compare(b.maxScore, a.maxScore));
+    this.clauses = FewItems.sort(Matchers.toArray(clauses), clauses.size(), each -> -each.maxScore);
     remaining = Matchers.remainingScores(this.clauses);
     Matchers.adopt(this, this.clauses);
   }

@@ -2,6 +2,7 @@ package quillstone.engine.match;
 
 import java.util.Arrays;
 import java.util.function.IntPredicate;
+import org.apache.lucene.util.VectorUtil;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.PostingBatch;
@@ -100,14 +101,7 @@ final class DocBatch extends PostingBatch {
 
   /** Keeps the documents whose score is at least this. */
   void retainFrom(double least) {
-    int kept = 0;
-    for (int i = 0; i < size; i++) {
-      double score = scores[i];
-      docs[kept] = docs[i];
-      scores[kept] = score;
-      kept += oneIfAtLeast(score, least);
-    }
-    size = kept;
+    size = VectorUtil.filterByScore(docs, scores, least, size);
   }
 
   /** Impacts and scores move with their documents. */

@@ -1,5 +1,6 @@
 package quillstone.engine.match;
 
+import java.util.Arrays;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.NumberRange;
 
@@ -9,12 +10,15 @@ abstract class DocSetMatcher extends Matcher {
     super(score, estimate, narrowsExactly);
   }
 
-  abstract boolean matches(int doc);
+  /** Sets for each of so many documents a mark, which is negative unless it is among them. */
+  abstract void mark(int[] docs, int count, int[] marks);
 
   @Override
   void score(DocBatch batch, Precision precision) {
+    mark(batch.docs, batch.size, batch.counts);
+    double[] byMark = {maxScore, NO_MATCH};
     for (int i = 0; i < batch.size; i++) {
-      batch.scores[i] = matches(batch.docs[i]) ? maxScore : NO_MATCH;
+      batch.scores[i] = byMark[batch.counts[i] >>> 31];
     }
   }
 
@@ -28,8 +32,8 @@ abstract class DocSetMatcher extends Matcher {
     void narrow(DocWindow window, double need) {}
 
     @Override
-    boolean matches(int doc) {
-      return true;
+    void mark(int[] docs, int count, int[] marks) {
+      Arrays.fill(marks, 0, count, 0);
     }
   }
 
@@ -48,8 +52,11 @@ abstract class DocSetMatcher extends Matcher {
     }
 
     @Override
-    boolean matches(int doc) {
-      return set.contains(doc);
+    void mark(int[] docs, int count, int[] marks) {
+      long[] bits = set.bits();
+      for (int i = 0; i < count; i++) {
+        marks[i] = (int) (bits[(docs[i] >> 6) - set.firstWord()] >>> docs[i] & 1) - 1;
+      }
     }
   }
 
@@ -84,8 +91,8 @@ abstract class DocSetMatcher extends Matcher {
     }
 
     @Override
-    boolean matches(int doc) {
-      return range.contains(doc);
+    void mark(int[] docs, int count, int[] marks) {
+      range.mark(docs, count, marks);
     }
   }
 }

@@ -2,6 +2,7 @@ package quillstone.engine.match;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.io.Prefetcher;
 import quillstone.engine.segment.DocWindow;
 
 /**
@@ -105,6 +106,13 @@ abstract class Matcher {
     }
   }
 
+  /** Asks for the short lists that it may score from. */
+  void prefetch(Prefetcher prefetcher) {
+    for (Matcher clause : addends()) {
+      clause.prefetch(prefetcher);
+    }
+  }
+
   /** Works its bound out again from those of its clauses, and returns it. */
   float refreshBound() {
     return bound;
@@ -133,9 +141,9 @@ abstract class Matcher {
     batch.retainFrom(least);
   }
 
-  /** Like {@link #score}, but bounds by impacts leave out a clause that is spent. */
+  /** Like {@link #score}. Only documents that have been found can lose by a spent clause. */
   final void scoreUnlessSpent(DocBatch batch, Precision precision) {
-    if (precision == Precision.IMPACTS && isSpent()) {
+    if (isSpent()) {
       batch.setScores(NO_MATCH);
     } else {
       score(batch, precision);

@@ -42,6 +42,15 @@ final class Matchers {
     return flat;
   }
 
+  /** The library's own way takes the slow path that checks each element's type. */
+  static Matcher[] toArray(List<Matcher> clauses) {
+    var array = new Matcher[clauses.size()];
+    for (int i = 0; i < array.length; i++) {
+      array[i] = clauses.get(i);
+    }
+    return array;
+  }
+
   static void adopt(Matcher parent, Matcher[] clauses) {
     for (Matcher clause : clauses) {
       clause.parent = parent;

@@ -3,6 +3,7 @@ package quillstone.engine.match;
 import static java.util.Objects.requireNonNull;
 
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.io.Prefetcher;
 import quillstone.engine.segment.Deletions;
 import quillstone.engine.segment.Postings;
 import quillstone.engine.segment.Segment;
@@ -53,6 +54,9 @@ final class PassRanker {
     }
     chooser = new PassChooser(docs / (double) segment.size(), ranges.length / 2);
     budget = WINDOWS_COST + docs / DOCS_PER_LOOKUP;
+    var prefetcher = new Prefetcher();
+    root.prefetch(prefetcher);
+    prefetcher.load();
   }
 
   /** Whether no document that is still to be found can be a hit. */

@@ -15,7 +15,7 @@ abstract class PhraseCounter {
     if (phrase.slop() == 0) {
       return new ExactPhraseCounter(words);
     }
-    return phrase.terms().stream().distinct().count() < words.length
+    return phrase.repeatsWord()
         ? new RepeatingPhraseCounter(phrase, words)
         : new SloppyPhraseCounter(phrase, words);
   }

@@ -1,7 +1,6 @@
 package quillstone.engine.match;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.FieldIndex;
@@ -27,13 +26,13 @@ final class PhraseMatcher extends PostingsMatcher {
     var parts = new ArrayList<Postings>();
     boolean inPair = false;
     for (int i = 0; i < words.length; i++) {
-      BytesRef word = phrase.terms().get(i);
+      BytesRef word = phrase.word(i);
       boolean startsPair =
           i + 1 < words.length
               && phrase.offsets()[i + 1] == phrase.offsets()[i] + 1
-              && field.hasPairs(word, phrase.terms().get(i + 1));
+              && field.hasPairs(word, phrase.word(i + 1));
       if (startsPair) {
-        Postings pair = field.pair(word, phrase.terms().get(i + 1));
+        Postings pair = field.pair(word, phrase.word(i + 1));
         if (pair == null) {
           return null;
         }
@@ -43,8 +42,7 @@ final class PhraseMatcher extends PostingsMatcher {
       }
       inPair = startsPair;
     }
-    parts.sort(Comparator.comparingInt(Postings::size));
-    return new PhraseMatcher(phrase, words, parts.toArray(new Postings[0]), bm25);
+    return new PhraseMatcher(phrase, words, rarestFirst(parts.toArray(new Postings[0])), bm25);
   }
 
   @Override

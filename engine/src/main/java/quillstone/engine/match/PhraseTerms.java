@@ -1,19 +1,32 @@
 package quillstone.engine.match;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.FieldIndex;
+import quillstone.engine.segment.HashedTerm;
 import quillstone.engine.segment.Postings;
 import quillstone.model.search.Query;
 
 /** A phrase in the form that segments are asked about. */
-record PhraseTerms(List<BytesRef> terms, int[] offsets, int slop) {
+record PhraseTerms(List<HashedTerm> terms, int[] offsets, int slop) {
   static PhraseTerms of(Query.Phrase phrase) {
-    return new PhraseTerms(
-        phrase.terms().stream().map(BytesRef::new).toList(),
-        phrase.positions().stream().mapToInt(Integer::intValue).toArray(),
-        phrase.slop());
+    var terms = new ArrayList<HashedTerm>(phrase.terms().size());
+    int[] offsets = new int[phrase.terms().size()];
+    for (int i = 0; i < offsets.length; i++) {
+      terms.add(new HashedTerm(new BytesRef(phrase.terms().get(i))));
+      offsets[i] = phrase.positions().get(i);
+    }
+    return new PhraseTerms(terms, offsets, phrase.slop());
+  }
+
+  BytesRef word(int index) {
+    return terms.get(index).text();
+  }
+
+  boolean repeatsWord() {
+    return terms.stream().map(HashedTerm::text).distinct().count() < terms.size();
   }
 
   /** Each word's postings, or null if one has none. */

@@ -13,11 +13,9 @@ final class PhraseWord {
   private final Postings postings;
   private final Positions positions;
   private final int offset;
+  private final int[] ranks = new int[MAX_DOCS];
   private final int[] frequencies = new int[MAX_DOCS];
   private final long[] marks = new long[MAX_DOCS];
-
-  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
-  private int touched;
 
   PhraseWord(Postings postings, int offset) {
     this.postings = postings;
@@ -29,22 +27,14 @@ final class PhraseWord {
     return postings.size();
   }
 
-  /**
-   * Finds its positions in so many documents, which must all hold it. The loops are short, so that
-   * the processor overlaps their cache misses.
-   */
+  /** Finds its positions in so many ascending documents, which must all hold it. */
   void locate(int[] docs, int count) {
-    int[] ranks = frequencies;
-    for (int i = 0; i < count; i++) {
-      ranks[i] = postings.rank(docs[i]);
-    }
-    int loaded = 0;
+    var _ = postings.find(docs, count, frequencies, ranks);
+    positions.prefetch(ranks, count);
     for (int i = 0; i < count; i++) {
       frequencies[i] = positions.seek(ranks[i]);
       marks[i] = positions.mark();
-      loaded += positions.at(0);
     }
-    touched = loaded;
   }
 
   /** Turns to one of the located documents, and returns how many starts it has there. */

@@ -3,6 +3,7 @@ package quillstone.engine.match;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.io.Prefetcher;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.ImpactScale;
 import quillstone.engine.segment.Postings;
@@ -52,6 +53,11 @@ abstract class PostingsMatcher extends Matcher {
     this.bm25 = bm25;
   }
 
+  /** Sorts them in place. */
+  static Postings[] rarestFirst(Postings[] parts) {
+    return FewItems.sort(parts, parts.length, Postings::size);
+  }
+
   /** The highest impact that a document can have in all of these. */
   static int maxImpact(Postings[] parts) {
     int max = ImpactScale.MAX;
@@ -66,6 +72,13 @@ abstract class PostingsMatcher extends Matcher {
     int minImpact = minImpact(need);
     for (int i = 0; i < parts.length && (i == 0 || !window.isEmpty()); i++) {
       parts[i].retain(window, minImpact);
+    }
+  }
+
+  @Override
+  final void prefetch(Prefetcher prefetcher) {
+    for (Postings part : parts) {
+      part.prefetch(prefetcher);
     }
   }
 
@@ -111,9 +124,7 @@ abstract class PostingsMatcher extends Matcher {
         batch.docs[i] = batch.docs[batch.indexes[i]];
       }
     }
-    for (int i = 0; i < batch.size; i++) {
-      batch.scores[i] = bm25.boundOfImpact(batch.impacts[i]);
-    }
+    bm25.boundAll(batch);
   }
 
   /** Notes that a pass has read a tier, or the whole list, for the documents with this need. */

@@ -1,7 +1,5 @@
 package quillstone.engine.match;
 
-import java.util.Arrays;
-import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.FieldIndex;
 import quillstone.engine.segment.ImpactScale;
@@ -26,10 +24,8 @@ final class ProximityMatcher extends PostingsMatcher {
   }
 
   static Matcher of(FieldIndex field, PhraseTerms phrase, Postings[] words, Bm25.Weight weight) {
-    boolean alternates =
-        words.length == 2 && !phrase.terms().getFirst().equals(phrase.terms().getLast());
-    Postings[] parts = words.clone();
-    Arrays.sort(parts, Comparator.comparingInt(Postings::size));
+    boolean alternates = words.length == 2 && !phrase.word(0).equals(phrase.word(1));
+    Postings[] parts = rarestFirst(words.clone());
     var bm25 = new Bm25(weight, field, alternates ? 2 : 1);
     return new ProximityMatcher(phrase, words, parts, alternates, bm25);
   }

@@ -9,8 +9,10 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.FieldIndex;
+import quillstone.engine.segment.HashedTerm;
 import quillstone.engine.segment.NumberRange;
 import quillstone.engine.segment.Postings;
+import quillstone.engine.segment.SegmentView;
 import quillstone.model.document.Key;
 import quillstone.model.schema.Archive;
 import quillstone.model.schema.Mapping;
@@ -22,10 +24,17 @@ public final class QueryPlan {
   /** So many terms of a list are cheaper as a disjunction than joined in a bitmap beforehand. */
   private static final int MAX_LISTED_TERMS = 8;
 
+  /** A field that the mapping lacks has a negative number and no type. */
+  private record Field(String name, int number, Mapping.@Nullable Type type, float averageLength) {}
+
   private final Archive archive;
   private final Statistics statistics;
   private final BooleanSupplier abandoned;
+  private final QueryTerms lookups = new QueryTerms();
   private final Clause root;
+
+  /** A query mostly names one field many times in a row. */
+  private @Nullable Field lastField;
 
   /**
    * Compiles a query.
@@ -39,6 +48,11 @@ public final class QueryPlan {
     this.statistics = statistics;
     this.abandoned = abandoned;
     root = compile(query, 1);
+  }
+
+  /** Makes the searches of these segments, which are about to begin, a little quicker. */
+  public void prefetch(List<SegmentView> views) {
+    lookups.prefetch(views);
   }
 
   @Nullable Matcher bind(Clause.Scope scope, float bar) {
@@ -77,9 +91,11 @@ public final class QueryPlan {
   }
 
   private Clause term(Query.Term term, float boost) {
-    var text = new BytesRef(term.text());
-    Bm25.Weight weight = weight(term.field(), boost == 0 ? 0 : boost * statistics.idf(term));
-    boolean keyword = isOfType(term.field(), Mapping.Type.KEYWORD);
+    var text = new HashedTerm(new BytesRef(term.text()));
+    Field known = field(term.field());
+    lookups.add(known.number, text);
+    Bm25.Weight weight = weight(known, boost == 0 ? 0 : boost * statistics.idf(term));
+    boolean keyword = known.type == Mapping.Type.KEYWORD;
     return onField(
         term.field(),
         weight.weight(),
@@ -92,15 +108,17 @@ public final class QueryPlan {
   }
 
   private Clause phrase(Query.Phrase query, float boost) {
-    if (!isOfType(query.field(), Mapping.Type.TEXT)) {
+    Field known = field(query.field());
+    if (known.type != Mapping.Type.TEXT) {
       return Clause.NONE;
     }
     double idf = 0;
     for (String text : query.terms()) {
       idf += statistics.idf(new Query.Term(query.field(), text));
     }
-    Bm25.Weight weight = weight(query.field(), boost * (float) idf);
+    Bm25.Weight weight = weight(known, boost * (float) idf);
     var phrase = PhraseTerms.of(query);
+    phrase.terms().forEach(text -> lookups.add(known.number, text));
     return onField(
         query.field(),
         weight.weight(),
@@ -192,13 +210,13 @@ public final class QueryPlan {
         });
   }
 
-  private Bm25.Weight weight(String field, float weight) {
+  private Bm25.Weight weight(Field field, float weight) {
     Mapping mapping = archive.mapping();
-    return new Bm25.Weight(weight, mapping.k1(), mapping.b(), statistics.averageLength(field));
+    return new Bm25.Weight(weight, mapping.k1(), mapping.b(), field.averageLength);
   }
 
   private Clause onField(String name, float ceiling, Clause.OnField clause) {
-    int number = archive.mapping().numberOf(name);
+    int number = field(name).number;
     if (number < 0) {
       return Clause.NONE;
     }
@@ -210,8 +228,12 @@ public final class QueryPlan {
         });
   }
 
-  private boolean isOfType(String name, Mapping.Type type) {
-    Mapping.Field field = archive.mapping().field(name);
-    return field != null && field.type() == type;
+  private Field field(String name) {
+    if (lastField == null || !lastField.name.equals(name)) {
+      int number = archive.mapping().numberOf(name);
+      Mapping.Type type = number < 0 ? null : archive.mapping().fields().get(number).type();
+      lastField = new Field(name, number, type, statistics.averageLength(name));
+    }
+    return lastField;
   }
 }

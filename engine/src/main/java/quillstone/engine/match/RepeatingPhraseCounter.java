@@ -39,7 +39,7 @@ final class RepeatingPhraseCounter extends PhraseCounter {
         postings,
         i ->
             new PostingsAndFreq(
-                starts[i], null, phrase.offsets()[i], new Term("", phrase.terms().get(i))));
+                starts[i], null, phrase.offsets()[i], new Term("", phrase.word(i))));
     matcher =
         new SloppyPhraseMatcher(
             postings, phrase.slop(), ScoreMode.COMPLETE, UNUSED_SCORER, 0, false);

@@ -37,9 +37,8 @@ final class TermMatcher extends PostingsMatcher {
     for (int from = among.from(); from < among.to(); ) {
       batch.size = 0;
       from = postings.read(from, among.to(), ImpactScale.MIN, batch);
-      for (int i = 0; i < batch.size; i++) {
-        sums.add(batch.docs[i], bm25.boundOfImpact(batch.impacts[i]));
-      }
+      bm25.boundAll(batch);
+      sums.add(batch);
     }
   }
 

@@ -107,6 +107,9 @@ final class HitSearch implements SteppedTask {
   /** Expanding a pattern cannot pause. If it outlasts the turn, it starts again in a longer one. */
   private void openNextView() {
     SegmentView view = snapshot.views().get(nextView);
+    if (nextView == 0) {
+      plan.prefetch(snapshot.views());
+    }
     opening = true;
     try {
       open = new SegmentSearch(plan, view, shards, isCounting() ? 0 : collector.barScore());

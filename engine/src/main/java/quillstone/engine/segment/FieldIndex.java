@@ -2,11 +2,14 @@ package quillstone.engine.segment;
 
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.io.Prefetcher;
 
 /** One field of one segment. A date or number has no terms, and a text has no column. */
 public interface FieldIndex {
   /** The {@link #length} of a field in which the document has no value. */
   int ABSENT = -1;
+
+  int PREFETCH_STEPS = 2;
 
   /** How many terms a text has, or how many different values any other field has. */
   int length(int doc);
@@ -26,6 +29,13 @@ public interface FieldIndex {
 
   /** Null if no document has the term. */
   @Nullable Postings postings(BytesRef term);
+
+  default @Nullable Postings postings(HashedTerm term) {
+    return postings(term.text());
+  }
+
+  /** Asks for what {@link #postings} will read. Each step needs the one before to be loaded. */
+  default void prefetch(HashedTerm term, int step, Prefetcher prefetcher) {}
 
   /** The terms from one, included, up to another or to the end, in any order. */
   TermCursor terms(BytesRef from, @Nullable BytesRef to);

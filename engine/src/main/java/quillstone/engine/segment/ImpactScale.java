@@ -1,5 +1,8 @@
 package quillstone.engine.segment;
 
+import jdk.incubator.vector.FloatVector;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorOperators;
 import org.apache.lucene.util.SmallFloat;
 import quillstone.model.schema.Mapping;
 
@@ -56,6 +59,15 @@ public final class ImpactScale {
   /** More than the density of any posting with this impact. */
   public static float maxDensity(int impact) {
     return MAX_DENSITIES[impact];
+  }
+
+  /** {@link #maxDensity} of each lane. */
+  public static FloatVector maxDensities(IntVector impacts) {
+    return impacts
+        .add(1 + BIAS)
+        .lanewise(VectorOperators.LSHL, DROPPED_BITS)
+        .blend(Float.floatToRawIntBits(Float.POSITIVE_INFINITY), impacts.eq(MAX))
+        .reinterpretAsFloats();
   }
 
   /** An impact that bounds the sum of two densities. */

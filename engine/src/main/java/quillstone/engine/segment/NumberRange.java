@@ -12,6 +12,13 @@ public interface NumberRange {
     return false;
   }
 
+  /** Sets for each of so many documents a mark, which is negative unless it is among them. */
+  default void mark(int[] docs, int count, int[] marks) {
+    for (int i = 0; i < count; i++) {
+      marks[i] = contains(docs[i]) ? 0 : -1;
+    }
+  }
+
   /**
    * Removes most other documents from the window, at a cost that does not depend on their number.
    */

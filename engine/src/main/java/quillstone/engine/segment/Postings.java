@@ -1,6 +1,7 @@
 package quillstone.engine.segment;
 
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.io.Prefetcher;
 
 /**
  * The documents of a segment that hold one term, dead ones included. Owned by one thread. Calls may
@@ -21,6 +22,9 @@ public interface Postings {
   default @Nullable Postings best() {
     return null;
   }
+
+  /** Asks for itself to be loaded, if it is short. */
+  default void prefetch(Prefetcher prefetcher) {}
 
   /** The rank of the document's posting, or a negative number if it has none. */
   int rank(int doc);

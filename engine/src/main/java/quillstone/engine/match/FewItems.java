@@ -1,0 +1,33 @@
+package quillstone.engine.match;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.function.ToDoubleFunction;
+
+/** Sorts the clauses of a query. They are mostly two or three, and it is done for each segment. */
+final class FewItems {
+  private static final int MAX_INSERTED = 16;
+
+  private FewItems() {}
+
+  /**
+   * Sorts the first so many in place, the lowest key first. Unlike the library's sort it is small
+   * enough to be compiled into its caller, together with the key.
+   */
+  static <T> T[] sort(T[] items, int count, ToDoubleFunction<T> key) {
+    if (count > MAX_INSERTED) {
+      Arrays.sort(items, 0, count, Comparator.comparingDouble(key));
+      return items;
+    }
+    for (int i = 1; i < count; i++) {
+      T item = items[i];
+      double own = key.applyAsDouble(item);
+      int at = i;
+      for (; at > 0 && key.applyAsDouble(items[at - 1]) > own; at--) {
+        items[at] = items[at - 1];
+      }
+      items[at] = item;
+    }
+    return items;
+  }
+}
