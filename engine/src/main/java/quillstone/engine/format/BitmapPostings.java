@@ -6,6 +6,8 @@ import quillstone.engine.segment.PostingBatch;
 
 /** A bit for each document, the rank at each 64th document, and an impact for each posting. */
 final class BitmapPostings extends ImpactArrayPostings {
+  private static final int SKIPPED_WORDS = 8;
+
   private final int words;
   private final long bitmap;
   private final long ranks;
@@ -60,21 +62,9 @@ final class BitmapPostings extends ImpactArrayPostings {
 
   @Override
   public int read(int from, int to, int minImpact, PostingBatch batch) {
-    int last = Math.min(words - 1, (to - 1) >> 6);
-    int i = from >> 6;
-    for (long wanted = -1L << from; i <= last && batch.hasRoom(); i++, wanted = -1) {
-      long word = word(i);
-      int rank = rankOfWord(i);
-      long passing = Long.expand(atLeast(minImpact, rank), word) & wanted;
-      passing &= i == to >> 6 ? ~(-1L << to) : -1;
-      int filled = batch.size;
-      for (; passing != 0; passing &= passing - 1) {
-        batch.docs[filled] = i * Long.SIZE + Long.numberOfTrailingZeros(passing);
-        batch.impacts[filled++] = impact(rank + Long.bitCount(word & ~passing & (passing - 1)));
-      }
-      batch.size = filled;
-    }
-    return i > last ? to : Math.max(from, i * Long.SIZE);
+    return minImpact <= ImpactScale.MIN
+        ? readAll(from, to, batch)
+        : readBest(from, to, minImpact, batch);
   }
 
   @Override
@@ -82,6 +72,74 @@ final class BitmapPostings extends ImpactArrayPostings {
     for (int i = 0, rank = 0; i < words; i++) {
       rank = DocWindow.appendDocs(word(i), i, docs, rank);
     }
+  }
+
+  /**
+   * It writes eight documents at a time, since a loop over each word's few would often mispredict.
+   */
+  private int readAll(int from, int to, PostingBatch batch) {
+    int[] docs = batch.docs;
+    int filled = batch.size;
+    int i = from >> 6;
+    int last = Math.min(words - 1, (to - 1) >> 6);
+    for (; i <= last && filled <= PostingBatch.CAPACITY - Long.SIZE; i++) {
+      long rest =
+          word(i) & (i == from >> 6 ? -1L << from : -1) & (i == to >> 6 ? ~(-1L << to) : -1);
+      int end = filled + Long.bitCount(rest);
+      do {
+        for (int k = 0; k < Byte.SIZE; k++, rest &= rest - 1) {
+          docs[filled + k] = i * Long.SIZE + Long.numberOfTrailingZeros(rest);
+        }
+        filled += Byte.SIZE;
+      } while (filled < end);
+      filled = end;
+    }
+    copyImpacts(seek(from), filled - batch.size, batch);
+    batch.size = filled;
+    return i > last ? to : Math.max(from, i * Long.SIZE);
+  }
+
+  /** It scans the impacts, and finds the documents of only those that pass. */
+  private int readBest(int from, int to, int minImpact, PostingBatch batch) {
+    int word = from >> 6;
+    int rank = seek(from);
+    int end = seek(to);
+    for (; rank < end && batch.hasRoom(); rank += Long.SIZE) {
+      int filled = batch.size;
+      for (long rest = atLeast(minImpact, rank, end); rest != 0; rest &= rest - 1) {
+        int own = rank + Long.numberOfTrailingZeros(rest);
+        word = wordOfRank(own, word);
+        batch.docs[filled] = docOfRank(own, word);
+        batch.impacts[filled++] = impact(own);
+      }
+      batch.size = filled;
+    }
+    return rank < end ? docOfRank(rank, wordOfRank(rank, word)) : to;
+  }
+
+  /** The word that has this rank's bit, which is not before the given one. */
+  private int wordOfRank(int rank, int from) {
+    int word = from;
+    while (word + SKIPPED_WORDS < words && rankOfWord(word + SKIPPED_WORDS) <= rank) {
+      word += SKIPPED_WORDS;
+    }
+    for (int step = SKIPPED_WORDS / 2; step > 0; step /= 2) {
+      int later = Math.min(words - 1, word + step);
+      word += (later - word) & ~((rank - rankOfWord(later)) >> 31);
+    }
+    return word;
+  }
+
+  private int docOfRank(int rank, int word) {
+    long bit = Long.expand(1L << (rank - rankOfWord(word)), word(word));
+    return word * Long.SIZE + Long.numberOfTrailingZeros(bit);
+  }
+
+  /** The rank of the first posting at or after the document. */
+  private int seek(int doc) {
+    return doc >> 6 >= words
+        ? size()
+        : rankOfWord(doc >> 6) + Long.bitCount(word(doc >> 6) & ~(-1L << doc));
   }
 
   private long word(int index) {

@@ -191,10 +191,6 @@ final class BucketPostings extends ImpactArrayPostings {
     return rank;
   }
 
-  private long atLeast(int minImpact, int rank, int end) {
-    return atLeast(minImpact, rank) & (-1L >>> -Math.min(Long.SIZE, end - rank));
-  }
-
   private int startOfChunk(int chunk) {
     return chunk >= documents ? size() : startOf(bucketOf(chunk));
   }

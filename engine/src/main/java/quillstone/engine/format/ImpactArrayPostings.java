@@ -84,6 +84,11 @@ abstract class ImpactArrayPostings implements Postings {
     return section.getByte(impacts + rank);
   }
 
+  /** A bit for each of up to 64 impacts from one rank on, before a higher one. */
+  final long atLeast(int minImpact, int rank, int end) {
+    return atLeast(minImpact, rank) & (-1L >>> -Math.min(Long.SIZE, end - rank));
+  }
+
   /** A bit for each of the 64 impacts from this rank on. Those past the last are undefined. */
   final long atLeast(int minImpact, int rank) {
     long passing = 0;

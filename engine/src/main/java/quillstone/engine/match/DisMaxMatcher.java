@@ -59,7 +59,7 @@ final class DisMaxMatcher extends Matcher {
     }
     DocWindow found = window.emptySpare();
     for (Matcher clause : clauses) {
-      if (clause.maxScore >= need) {
+      if (clause.bound >= need) {
         DocWindow left = found.spareCopyOf(window);
         clause.prune(left, need, segmentSize);
         found.addAll(left);

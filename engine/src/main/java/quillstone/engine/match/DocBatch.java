@@ -14,14 +14,14 @@ import quillstone.engine.segment.PostingBatch;
 final class DocBatch extends PostingBatch {
   private static final int SCORE_BINS = 64;
   private static final ThreadLocal<DocBatch> BATCHES =
-      ThreadLocal.withInitial(() -> new DocBatch(new int[CAPACITY]));
+      ThreadLocal.withInitial(() -> new DocBatch(new int[LENGTH]));
 
   /** Doubles, since Lucene adds scores as doubles. A clause's exact score is a float. */
-  final double[] scores = new double[CAPACITY];
+  final double[] scores = new double[LENGTH];
 
   // Room for the clause that is scoring the batch.
-  final int[] indexes = new int[CAPACITY];
-  final int[] counts = new int[CAPACITY];
+  final int[] indexes = new int[LENGTH];
+  final int[] counts = new int[LENGTH];
 
   private int nextWord;
   private @Nullable DocBatch spare;
@@ -135,7 +135,7 @@ final class DocBatch extends PostingBatch {
   DocBatch takeBest(int count) {
     double least = scoreOfBest(count);
     if (best == null) {
-      best = new DocBatch(new int[CAPACITY]);
+      best = new DocBatch(new int[LENGTH]);
     }
     int kept = 0;
     int taken = 0;

@@ -57,6 +57,10 @@ abstract class Matcher {
     return bound == NO_MATCH;
   }
 
+  final boolean isSpentOrWithinSpent() {
+    return isSpent() || (parent != null && parent.isSpentOrWithinSpent());
+  }
+
   /** Removes documents that surely do not match with the need, 64 at a time. */
   abstract void narrow(DocWindow window, double need);
 

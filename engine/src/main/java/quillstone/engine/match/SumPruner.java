@@ -26,7 +26,7 @@ final class SumPruner {
   /**
    * A clause that is not essential is not added up if it is in more than one document of so many.
    */
-  private static final int MIN_SUMMED_SPACING = 16;
+  private static final int MIN_SUMMED_SPACING = 8;
 
   /** Probing one document costs about as much as reading so many postings. */
   private static final int PROBE_COST = 4;
@@ -40,6 +40,7 @@ final class SumPruner {
   SumPruner(List<Matcher> clauses) {
     // An inner conjunction stays whole, since it is in far fewer documents than its clauses.
     List<Matcher> list = Matchers.flatten(clauses, clause -> clause instanceof ConjunctionMatcher);
+    list.removeIf(Matcher::isSpentOrWithinSpent);
     addends = list.toArray(new Matcher[0]);
     Arrays.sort(addends, Comparator.comparingDouble(clause -> clause.estimate / clause.maxScore));
     remaining = Matchers.remainingScores(addends);

@@ -4,8 +4,11 @@ package quillstone.engine.segment;
 public class PostingBatch {
   public static final int CAPACITY = 512;
 
+  /** Its arrays have room for a whole vector that starts within the capacity. */
+  public static final int LENGTH = CAPACITY + 16;
+
   public final int[] docs;
-  public final int[] impacts = new int[CAPACITY];
+  public final int[] impacts = new int[LENGTH];
   public int size;
 
   protected PostingBatch(int[] docs) {
