@@ -9,10 +9,12 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,6 +33,8 @@ import quillstone.model.search.Search;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
 import quillstone.model.search.Value;
+import quillstone.testkit.search.BruteForce;
+import quillstone.testkit.search.Findings;
 
 class SearchLimitsTest {
   private static final Task ALL = top(new Query.MatchAll());
@@ -77,6 +81,31 @@ class SearchLimitsTest {
         .hasSize(70_000)
         .containsEntry(new Value.Text("0"), 1L)
         .containsEntry(new Value.Text("69999"), 2L);
+  }
+
+  @ParameterizedTest(name = "{0} dates")
+  @ValueSource(ints = {3, 20_000})
+  void fewOrManyMatchesAreCountedAmongTooManyBucketsForATable(int dates) {
+    var others = changes.putJson("d", "{\"published\":[" + spread(70_000, 2000) + "]}");
+    List<Change> matches =
+        Stream.of(700, 1500)
+            .map(gap -> "{\"kind\":\"k\",\"published\":[" + spread(dates, gap) + "]}")
+            .map(source -> changes.putJson("m" + source.hashCode(), source))
+            .toList();
+    index.apply(List.of(others));
+    index.apply(matches);
+    index.checkpoint();
+    TestIndex.await(index.node.tidy());
+    List<Facet> facets =
+        List.of(new Facet.ByValue("published"), new Facet.ByInterval("published", 2000));
+    var search =
+        new Search(new Query.Term("kind", "k"), 0, List.of(), null, 0, facets, Fetch.NOTHING);
+    var task = new Task.Rank(search, Statistics.NONE, 0);
+
+    Findings.assertAgree(
+        task,
+        new BruteForce(changes.archive.mapping()).run(task, matches),
+        index.run(task, index.all));
   }
 
   @ParameterizedTest(name = "written: {0}")
@@ -194,6 +223,12 @@ class SearchLimitsTest {
 
   private void putKinds(String id, String values) {
     index.apply(List.of(changes.putJson(id, "{\"kind\": [" + values + "]}")));
+  }
+
+  private static String spread(int count, int gapMillis) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> "\"" + Instant.ofEpochMilli((long) i * gapMillis) + "\"")
+        .collect(joining(","));
   }
 
   private static Task countKinds() {

@@ -43,6 +43,7 @@ final class ConstantScores {
   private static int cost(Query query) {
     return switch (query) {
       case Query.Phrase _ -> MAX_CLAUSES + 1;
+      case Query.Terms terms -> Math.min(terms.texts().size(), MAX_CLAUSES / 2);
       case Query.Boost(Query inner, _) -> cost(inner);
       case Query.ConstantScore(Query inner) -> cost(inner);
       case Query.DisMax disMax -> disMax.clauses().stream().mapToInt(ConstantScores::cost).sum();

@@ -32,7 +32,12 @@ public final class BucketTables {
           .build();
 
   SegmentCounter newCounter(
-      Facet facet, Column column, int documents, boolean numeric, LongConsumer reserve) {
+      Facet facet,
+      Column column,
+      int documents,
+      boolean numeric,
+      LongConsumer reserve,
+      LongConsumer grow) {
     if (!column.isOrdered()) {
       return new HashCounter(facet, column, numeric, reserve);
     }
@@ -42,6 +47,6 @@ public final class BucketTables {
             _ -> Optional.ofNullable(BucketTable.of(facet, column, documents)));
     return table.isPresent()
         ? table.get().newCounter(numeric, reserve)
-        : new OrdinalCounter(facet, column, numeric, reserve);
+        : new OrdinalCounter(facet, column, numeric, reserve, grow);
   }
 }

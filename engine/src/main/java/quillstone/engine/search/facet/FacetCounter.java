@@ -77,7 +77,12 @@ public final class FacetCounter {
         }
       }
     }
-    long held = bytesOf(totals) + bytesOf(small);
+    hold(0);
+  }
+
+  /** Accounts for what is held, and for so much more. */
+  private void hold(long more) {
+    long held = more + bytesOf(totals) + bytesOf(small);
     for (SegmentCounter counter : counters) {
       held += counter == null ? 0 : counter.heapBytes();
     }
@@ -133,7 +138,8 @@ public final class FacetCounter {
       if (field != null) {
         boolean numeric = !mapping.fields().get(number).type().isTextual();
         SegmentCounter counter =
-            tables.newCounter(facets.get(i), field.column(), next.size(), numeric, this::reserve);
+            tables.newCounter(
+                facets.get(i), field.column(), next.size(), numeric, this::reserve, this::hold);
         counters[i] = counter;
         knowBlocks &= counter.knowsBlocks();
       }
@@ -163,7 +169,7 @@ public final class FacetCounter {
 
   private void account() {
     memory.resultOf(bytesOf(totals));
-    memory.holding(bytesOf(totals) + bytesOf(small));
+    hold(0);
   }
 
   private void reserve(long bytes) {

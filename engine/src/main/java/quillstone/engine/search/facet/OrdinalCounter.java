@@ -22,30 +22,41 @@ final class OrdinalCounter implements SegmentCounter {
   private final Facet facet;
   private final Column column;
   private final boolean numeric;
+  private final boolean histogram;
   private final LongConsumer reserve;
+
+  /** Is told of a large array before it is made, and throws if there is no room. */
+  private final LongConsumer grow;
 
   /** The ordinals that were met, while they are few. */
   private final IntArrayList listed = new IntArrayList();
 
   private int @Nullable [] byOrdinal;
 
-  OrdinalCounter(Facet facet, Column column, boolean numeric, LongConsumer reserve) {
+  /** How many of those counts are not 0. */
+  private int filled;
+
+  OrdinalCounter(
+      Facet facet, Column column, boolean numeric, LongConsumer reserve, LongConsumer grow) {
+    this.grow = grow;
     this.facet = facet;
     this.column = column;
     this.numeric = numeric;
+    histogram = !(facet instanceof Facet.ByValue);
     this.reserve = reserve;
   }
 
   @Override
   public void count(int[] docs, int size) {
+    int filledBefore = filled;
     if (byOrdinal == null && listed.size() + size > column.valueCount() / COUNTS_PER_LISTED) {
+      grow.accept((long) column.valueCount() * Integer.BYTES);
       byOrdinal = new int[column.valueCount()];
       for (int i = 0; i < listed.size(); i++) {
-        byOrdinal[listed.get(i)]++;
+        filled += byOrdinal[listed.get(i)]++ == 0 ? 1 : 0;
       }
       listed.release();
     }
-    boolean histogram = !(facet instanceof Facet.ByValue);
     int[] counts = byOrdinal;
     for (int i = 0; i < size; i++) {
       for (int start = column.start(docs[i]), end = column.start(docs[i] + 1), at = start;
@@ -59,10 +70,11 @@ final class OrdinalCounter implements SegmentCounter {
         if (counts == null) {
           listed.add(ordinal);
         } else {
-          counts[ordinal]++;
+          filled += counts[ordinal]++ == 0 ? 1 : 0;
         }
       }
     }
+    reserveValues(filled - filledBefore);
   }
 
   @Override
@@ -84,12 +96,10 @@ final class OrdinalCounter implements SegmentCounter {
         ordinals[size - 1] = ordinals[i];
         counts[size - 1]++;
       }
+      reserveValues(size);
     } else {
       counts = byOrdinal;
-      int filled = 0;
-      for (int count : counts) {
-        filled += Integer.signum(count);
-      }
+      grow.accept((long) filled * Integer.BYTES);
       ordinals = new int[filled];
       for (int ordinal = 0; size < filled; ordinal++) {
         int count = counts[ordinal];
@@ -101,8 +111,12 @@ final class OrdinalCounter implements SegmentCounter {
     return numeric ? numbers(ordinals, counts, size) : keywords(ordinals, counts, size);
   }
 
+  /** So too many values are refused while they are counted. A histogram may yet join them. */
+  private void reserveValues(int values) {
+    reserve.accept(histogram ? 0 : (long) values * FacetCounts.BUCKET_BYTES);
+  }
+
   private FacetCounts keywords(int[] ordinals, int[] counts, int size) {
-    reserve.accept((long) size * FacetCounts.BUCKET_BYTES);
     var builder = new FacetCounts.Builder(false, size);
     IntFunction<BytesRef> reader = column.keywordReader();
     for (int i = 0; i < size; i++) {
@@ -122,7 +136,7 @@ final class OrdinalCounter implements SegmentCounter {
       if (i > 0 && bucket == last) {
         counts[buckets - 1] += counts[i];
       } else {
-        reserve.accept(FacetCounts.BUCKET_BYTES + Long.BYTES);
+        reserve.accept(Long.BYTES + (histogram ? FacetCounts.BUCKET_BYTES : 0));
         ordinals[buckets] = ordinals[i];
         counts[buckets++] = counts[i];
       }
