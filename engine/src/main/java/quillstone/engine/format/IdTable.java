@@ -8,7 +8,6 @@ import quillstone.engine.io.PackedArray;
 import quillstone.engine.io.Section;
 import quillstone.engine.io.SectionInput;
 import quillstone.engine.io.SectionOutput;
-import quillstone.engine.segment.Bisection;
 import quillstone.engine.segment.IdOrder;
 import quillstone.model.cluster.ShardSet;
 
@@ -95,11 +94,6 @@ final class IdTable implements IdOrder {
   @Override
   public int doc(int rank) {
     return docsByRank.getInt(rank);
-  }
-
-  @Override
-  public int countUpTo(byte[] id) {
-    return Bisection.first(0, start(Integer.MAX_VALUE), rank -> compare(doc(rank), id) > 0);
   }
 
   int shard(int doc) {

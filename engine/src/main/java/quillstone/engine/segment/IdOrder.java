@@ -12,9 +12,6 @@ public interface IdOrder {
 
   int doc(int rank);
 
-  /** How many documents have this id or a lower one. */
-  int countUpTo(byte[] id);
-
   /**
    * Keeps the documents whose rank is from one up to another. It goes through those ranks or
    * through the window, whichever is quicker.
