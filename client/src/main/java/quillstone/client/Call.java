@@ -79,8 +79,7 @@ final class Call {
   }
 
   private void attempt(int coordinator, long nowNanos) {
-    long elapsedNanos = request.timeout().toNanos() - (deadlineNanos - nowNanos);
-    var attempt = new Attempt(coordinator, nowNanos, tried.isEmpty() ? 0 : elapsedNanos);
+    var attempt = new Attempt(coordinator, nowNanos, tried.isEmpty() ? 0 : elapsedNanos(nowNanos));
     tried.set(coordinator);
     out.add(attempt);
     router.sent(coordinator, nowNanos);
@@ -89,8 +88,22 @@ final class Call {
 
   private void armTimer(long nowNanos) {
     long leftNanos = deadlineNanos - nowNanos;
-    long waitNanos = mayHedge() ? Math.min(leftNanos, router.hedgeDelayNanos()) : leftNanos;
-    timer = timers.schedule(this::onTimer, waitNanos, NANOSECONDS);
+    boolean watched = mayHedge() || (throttle != null && isRead() && !result.isDone());
+    long waitNanos =
+        watched ? Math.min(router.hedgeDelayNanos(), patienceLeft(nowNanos)) : leftNanos;
+    timer = timers.schedule(this::onTimer, Math.min(leftNanos, waitNanos), NANOSECONDS);
+  }
+
+  /** In overload, the time until a search is refused here rather than answered late. */
+  private long patienceLeft(long nowNanos) {
+    long patienceNanos = throttle == null ? Long.MAX_VALUE : throttle.patienceNanos(nowNanos);
+    return patienceNanos == Long.MAX_VALUE || !isRead() || request.mayNameTimeout()
+        ? Long.MAX_VALUE
+        : patienceNanos - elapsedNanos(nowNanos);
+  }
+
+  private long elapsedNanos(long nowNanos) {
+    return request.timeout().toNanos() - (deadlineNanos - nowNanos);
   }
 
   private void onTimer() {
@@ -101,6 +114,9 @@ final class Call {
         pools.get(attempt.coordinator).abandon(attempt, "no answer within " + timeoutText());
       }
       return;
+    }
+    if (throttle != null && patienceLeft(nowNanos) <= 0) {
+      result.complete(throttle.refusal());
     }
     armTimer(nowNanos);
     boolean overloaded = throttle != null && throttle.isOn(nowNanos);

@@ -47,6 +47,11 @@ public record Request(Kind kind, String method, String target, byte[] body, Dura
     return new Request(kind, method, target, body, limit);
   }
 
+  /** Whether it may ask the cluster for a time other than the default. */
+  boolean mayNameTimeout() {
+    return target.contains("timeout=") || new String(body, UTF_8).contains("\"timeout\"");
+  }
+
   /** Escapes any text for use as one path segment or one parameter value. */
   public static String escape(String text) {
     String escaped = URLEncoder.encode(wellFormed(text), UTF_8).replace("+", "%20");

@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Optional;
 
 /** A server's answer, whatever its status. */
 public record Response(int status, byte[] body) {
@@ -27,6 +29,16 @@ public record Response(int status, byte[] body) {
           || (fields.at("/error/type").isTextual() && fields.path("status").asInt() == status);
     } catch (IOException _) {
       return false;
+    }
+  }
+
+  /** The cluster's deadline for a search that names none, which a 429 may give. */
+  Optional<Duration> defaultTimeout() {
+    try {
+      long millis = JSON.readTree(body).path("default_timeout_millis").asLong();
+      return millis > 0 ? Optional.of(Duration.ofMillis(millis)) : Optional.empty();
+    } catch (IOException _) {
+      return Optional.empty();
     }
   }
 

@@ -1,5 +1,7 @@
 package quillstone.client;
 
+import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +25,12 @@ final class Throttle {
 
   private static final double MOST_SAVED = 64;
 
+  /** The rest of a deadline is for the caller's own delays. */
+  private static final double PATIENCE = 0.92;
+
   private double refusedShare;
+  private long patienceNanos = Long.MAX_VALUE;
+  private long learnedNanos;
   private double saved;
   private @Nullable Response refusal;
   private long refusedNanos;
@@ -40,6 +47,25 @@ final class Throttle {
     }
     saved = Math.max(0, saved - 1);
     return null;
+  }
+
+  /** How long a search that names no timeout is worth waiting for. Only overload limits that. */
+  long patienceNanos(long nowNanos) {
+    if (!isOn(nowNanos) || refusal == null) {
+      return Long.MAX_VALUE;
+    }
+    if (patienceNanos == Long.MAX_VALUE || nowNanos - learnedNanos > REFUSAL_NANOS) {
+      learnedNanos = nowNanos;
+      refusal
+          .defaultTimeout()
+          .ifPresent(time -> patienceNanos = (long) (PATIENCE * (double) time.toNanos()));
+    }
+    return patienceNanos;
+  }
+
+  /** The cluster's last 429. */
+  Response refusal() {
+    return requireNonNull(refusal);
   }
 
   /** Notes how a call that was sent ended. */

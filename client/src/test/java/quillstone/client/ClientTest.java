@@ -135,6 +135,23 @@ class ClientTest {
   }
 
   @Test
+  void inOverloadASearchIsRefusedAtTheClustersDeadlineUnlessItNamesItsOwn() throws IOException {
+    HttpHandler refusing = reply(429, "{\"default_timeout_millis\":20}");
+    HttpHandler handler =
+        exchange -> (received.getLast().contains("slow") ? SILENCE : refusing).handle(exchange);
+    client = new Client(ClientOptions.of(List.of(server(handler))));
+    var plain = client.search("{\"slow\":1}");
+    var patient = client.search("{\"slow\":1,\"timeout\":\"1m\"}");
+
+    while (!plain.isDone()) {
+      client.search("{}").join();
+    }
+
+    assertThat(plain.join().status()).isEqualTo(429);
+    assertThat(patient).isNotDone();
+  }
+
+  @Test
   void aWriteThatCannotConnectGoesElsewhere() throws IOException {
     client = new Client(ClientOptions.of(List.of(server(status(201)), stoppedServer())));
 

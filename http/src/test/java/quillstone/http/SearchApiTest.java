@@ -137,7 +137,9 @@ class SearchApiTest {
       client.send("POST /_search", "{}".getBytes(UTF_8));
       patient.send("POST /_search", "{\"timeout\":\"1m\"}".getBytes(UTF_8));
 
-      assertThat(client.read().status()).isEqualTo(429);
+      Reply refusal = client.read();
+      assertThat(refusal.status()).isEqualTo(429);
+      assertThat(refusal.at("/default_timeout_millis").asInt()).isEqualTo(250);
       assertThat(patient.read().at("/took").asLong()).isGreaterThan(200);
     }
   }

@@ -1,6 +1,7 @@
 package quillstone.node;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import org.slf4j.Logger;
@@ -45,7 +46,7 @@ public final class Node {
     http.serve(StatusApi.routes(config.self().id(), new StatusView(control, config.archive())));
     http.serve(MembershipApi.beforeJoining(control));
     log.info("{} is waiting to join through {}", config.self().id(), config.controllers());
-    var warmUp = warmUp(config.self());
+    var warmUp = warmUp(config.self(), machine.cores());
     Archive archive = Membership.awaitJoined(control, machine).archive();
 
     if (config.self().has(Role.DATA)) {
@@ -84,11 +85,13 @@ public final class Node {
   }
 
   /** Runs beside the rest of the start, which mostly waits for the disk and for peers. */
-  private static CompletableFuture<Void> warmUp(Member self) {
+  private static CompletableFuture<Void> warmUp(Member self, int cores) {
+    // With few cores the compiler shares one with the exercises, and later with the searches.
+    Duration time = Duration.ofSeconds(Math.max(2, 12 / (cores * cores)));
     boolean searches = self.has(Role.DATA) || self.has(Role.RELAY) || self.has(Role.COORDINATOR);
     return CompletableFuture.allOf(
-        inBackground(searches, () -> WarmUp.run(self.has(Role.RELAY))),
-        inBackground(self.has(Role.DATA), SearchWarmUp::run));
+        inBackground(searches, () -> WarmUp.run(self.has(Role.RELAY), time)),
+        inBackground(self.has(Role.DATA), () -> SearchWarmUp.run(time)));
   }
 
   private static CompletableFuture<Void> inBackground(boolean needed, Runnable exercise) {

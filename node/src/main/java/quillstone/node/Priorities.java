@@ -25,9 +25,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Has Linux run the loops, sockets and searches before the threads that compute for long stretches.
- * On a busy node of few cores a deadline would otherwise wait behind a load, merges and the
- * compiler. It goes by the threads' names, since some are the JVM's own, and Java's priorities do
- * nothing.
+ * On a busy node of few cores a deadline would otherwise wait behind a load and merges. The
+ * compiler is left alone: a cold node that is full would starve it, and so stay cold. It goes by
+ * the threads' names, since Java's priorities do nothing.
  */
 @SuppressWarnings("restricted") // Only to call getpriority, setpriority and sched_setattr.
 final class Priorities {
@@ -36,7 +36,7 @@ final class Priorities {
   private static final int BY_ID = 0;
 
   /** Work that a put waits for gets a third of a loop's share. */
-  private static final Pattern WORK = Pattern.compile("index-apply|http-bulk|C2 Compiler");
+  private static final Pattern WORK = Pattern.compile("index-apply|http-bulk");
 
   private static final int WORK_NICENESS = 5;
 

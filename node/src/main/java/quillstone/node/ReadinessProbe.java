@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -13,11 +12,7 @@ import java.util.stream.IntStream;
 import quillstone.control.Controllers;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
-import quillstone.model.schema.Mapping;
 import quillstone.model.search.Answer;
-import quillstone.model.search.Fetch;
-import quillstone.model.search.Query;
-import quillstone.model.search.Search;
 import quillstone.model.search.Searches;
 
 /**
@@ -28,7 +23,7 @@ final class ReadinessProbe {
   private static final long SEARCH_NANOS = MILLISECONDS.toNanos(225);
 
   /** So many searches in a row must be complete in this time, which leaves room for real work. */
-  private static final int QUICK_SEARCHES = 10;
+  private static final int QUICK_SEARCHES = 40;
 
   private static final long QUICK_NANOS = MILLISECONDS.toNanos(100);
 
@@ -60,13 +55,15 @@ final class ReadinessProbe {
    * loads the code of the whole path, here and on the data nodes, at no client's expense.
    */
   void rehearse() {
-    Mapping mapping = controllers.state().archive().mapping();
+    var made = new RehearsalSearches(controllers.state().archive().mapping());
     long began = System.nanoTime();
-    for (int quick = 0, turn = 0;
-        quick < QUICK_SEARCHES && System.nanoTime() - began < LONGEST_REHEARSAL_NANOS;
-        turn++) {
+    int quick = 0;
+    while (quick < QUICK_SEARCHES && System.nanoTime() - began < LONGEST_REHEARSAL_NANOS) {
       long sent = System.nanoTime();
-      Answer answer = searches.search(search(mapping, turn), false, sent + SEARCH_NANOS).join();
+      Answer answer = searches.search(made.next(), false, sent + SEARCH_NANOS).join();
+      if (answer instanceof Answer.Found found) {
+        made.learnFrom(found);
+      }
       boolean complete = answer instanceof Answer.Found found && !found.coverage().partial();
       quick = complete && System.nanoTime() - sent < QUICK_NANOS ? quick + 1 : 0;
       LockSupport.parkNanos(complete ? 0 : QUICK_NANOS);
@@ -103,19 +100,5 @@ final class ReadinessProbe {
     return documents
         .get(IDS, CONTACT_NANOS)
         .thenApply(outcomes -> outcomes.stream().anyMatch(Outcome.Found.class::isInstance));
-  }
-
-  /** Its words are new each time and in no document, so it is cheap in an archive of any size. */
-  private static Search search(Mapping mapping, int turn) {
-    var words = new ArrayList<Query>(List.of(new Query.Ids(IDS)));
-    for (Mapping.Field field : mapping.fields()) {
-      if (field.type() == Mapping.Type.TEXT && words.size() <= 2) {
-        words.add(new Query.Term(field.name(), "rehearsal " + turn));
-      }
-    }
-    List<Query> clauses =
-        turn % 2 == 0 || words.size() == 1 ? words : words.subList(1, words.size());
-    return Search.top(
-        new Query.Bool(List.of(), clauses, List.of(), List.of(), 0), 20, Fetch.SOURCE);
   }
 }

@@ -20,7 +20,6 @@ import quillstone.model.search.Task;
  * own. Until it has been compiled, vector code allocates an object for every operation.
  */
 public final class SearchWarmUp {
-  private static final Duration LONGEST = Duration.ofSeconds(2);
   private static final Archive ARCHIVE = new Archive("warm-up", 32, Mapping.DEFAULT);
 
   /** Enough to meet every kind, however slow the machine is. */
@@ -38,9 +37,9 @@ public final class SearchWarmUp {
     context = new SearchContext(ARCHIVE, snapshot, Allowance.shareOfHeap(), new BucketTables());
   }
 
-  /** Blocks for about two seconds, and returns how many hits it found. */
-  public static long run() {
-    long deadlineNanos = System.nanoTime() + LONGEST.toNanos();
+  /** Blocks for about this long at most, and returns how many hits it found. */
+  public static long run(Duration time) {
+    long deadlineNanos = System.nanoTime() + time.toNanos();
     try {
       var warmUp = new SearchWarmUp();
       long hits = 0;

@@ -29,10 +29,6 @@ import quillstone.model.search.Searches;
 public final class SearchApi {
   private static final int MAX_SEARCHES = 256;
 
-  private static final Response OVERLOADED =
-      ApiException.overloaded("more searches are waiting than this node can finish in time")
-          .toResponse();
-
   private final Archive archive;
   private final Supplier<SearchDefaults> defaults;
   private final SearchParser parser;
@@ -66,7 +62,7 @@ public final class SearchApi {
     SearchRequest.Policy policy =
         policy(request, defaults.get().after(request.elapsedMillis()).forSearch());
     if (runner.turnsAway(request, policy)) {
-      return CompletableFuture.completedFuture(OVERLOADED);
+      return CompletableFuture.completedFuture(turnedAway());
     }
     Options body = Options.parse("search", request.body());
     return run(request, parser.search(request.parameters(), body, policy), _ -> {})
@@ -76,10 +72,23 @@ public final class SearchApi {
   private CompletableFuture<Response> count(Request request) {
     SearchRequest.Policy policy = policy(request, defaults.get().forCount());
     if (runner.turnsAway(request, policy)) {
-      return CompletableFuture.completedFuture(OVERLOADED);
+      return CompletableFuture.completedFuture(turnedAway());
     }
     Search search = parser.count(request.parameters(), Options.parse("count", request.body()));
     return runner.run(request, search, policy, SearchApi::countOf).thenApply(Result::toResponse);
+  }
+
+  /** It names the cluster's deadline, which our client then keeps for its other searches. */
+  private Response turnedAway() {
+    var refusal =
+        ApiException.overloaded("more searches are waiting than this node can finish in time");
+    long timeoutMillis = defaults.get().timeout().toMillis();
+    return Response.json(
+        refusal.status(),
+        json -> {
+          refusal.writeFields(json);
+          json.writeNumberField("default_timeout_millis", timeoutMillis);
+        });
   }
 
   private static Result countOf(Answer.Found found) {

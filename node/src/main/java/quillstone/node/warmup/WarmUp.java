@@ -30,7 +30,6 @@ public final class WarmUp {
   /** However slow the machine, these take each kind of search out of the interpreter. */
   private static final int LEAST_ROUNDS = 30;
 
-  private static final Duration USUAL_TIME = Duration.ofMillis(1500);
   private static final Archive ARCHIVE =
       new Archive("warm", MiniatureCluster.SHARDS, Mapping.DEFAULT);
 
@@ -40,18 +39,18 @@ public final class WarmUp {
 
   private WarmUp() {}
 
-  /** Blocks for two seconds or so. */
-  public static void run(boolean relayed) {
+  /** Blocks for about this long. */
+  public static void run(boolean relayed, Duration time) {
     var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     try {
-      run(relayed, meters);
+      run(relayed, time, meters);
       var _ = meters.scrape();
     } catch (IOException e) {
       log.warn("The warm-up failed, so the first searches may be slow", e);
     }
   }
 
-  static void run(boolean relayed, MeterRegistry meters) throws IOException {
+  static void run(boolean relayed, Duration time, MeterRegistry meters) throws IOException {
     String host = InetAddress.getLoopbackAddress().getHostAddress();
     var settings = HttpServer.Settings.open(new Address(host, 0));
     var failure = new CompletableFuture<Throwable>();
@@ -64,7 +63,7 @@ public final class WarmUp {
       server.serve(CollectionApi.routes(ARCHIVE, new StandInDocuments(), cluster));
       server.ready();
       String requests = requests();
-      long endNanos = System.nanoTime() + USUAL_TIME.toNanos();
+      long endNanos = System.nanoTime() + time.toNanos();
       for (int round = 0; round < LEAST_ROUNDS || System.nanoTime() - endNanos < 0; round++) {
         // A new word needs a survey, and its repeats find its statistics and a floor.
         exchange(host, server.port(), requests.replace("WORD", "w" + (100 + round / 2 % 900)));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.time.Duration;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -14,7 +15,7 @@ class WarmUpTest {
   @ParameterizedTest(name = "through a relay: {0}")
   @ValueSource(booleans = {false, true})
   void everyRequestSucceedsAndEveryTurnOfThePathIsTaken(boolean relayed) throws IOException {
-    WarmUp.run(relayed, meters);
+    WarmUp.run(relayed, Duration.ofMillis(1500), meters);
 
     assertThat(count("queries", "outcome", "complete")).isPositive();
     assertThat(count("queries", "outcome", "partial")).isPositive();
