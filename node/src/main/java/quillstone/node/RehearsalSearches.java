@@ -60,7 +60,7 @@ final class RehearsalSearches {
   void learnFrom(Answer.Found found) {
     for (Hit hit : found.ranked().hits()) {
       byte[] source = hit.source();
-      if (words.isEmpty() && source != null) {
+      if (words.isEmpty()) {
         String text = new String(source, 0, Math.min(source.length, SAMPLED_BYTES), UTF_8);
         words =
             WORD.matcher(text.toLowerCase(Locale.ROOT)).results().map(MatchResult::group).toList();
