@@ -61,6 +61,12 @@ final class CostlyBacklog {
     boolean flooded;
     long refusedNanos;
     long troubledNanos;
+
+    void forgive() {
+      lateStreak = 0;
+      limit = Integer.MAX_VALUE;
+      flooded = false;
+    }
   }
 
   private final Map<SearchKind, Line> lines = new HashMap<>();
@@ -84,11 +90,12 @@ final class CostlyBacklog {
     return line == null ? !kind.isPlain() : line.costlyStreak >= COSTLY_STREAK;
   }
 
-  /** A search of this kind was answered in its first turn. */
+  /** A search of this kind was answered in its first turn, so the kind is no flood. */
   void noteCheap(SearchKind kind) {
     Line line = lines.get(kind);
     if (line != null) {
       line.costlyStreak = 0;
+      line.forgive();
     }
   }
 
@@ -103,8 +110,7 @@ final class CostlyBacklog {
         ranNanos == 0 ? COSTLY_STREAK : Math.min(COSTLY_STREAK, line.costlyStreak + 1);
     long timeNanos = work.remainingNanos();
     if (nowNanos - line.troubledNanos - MEMORY_NANOS > timeNanos) {
-      line.lateStreak = 0;
-      line.limit = Integer.MAX_VALUE;
+      line.forgive();
     }
     line.flooded &= nowNanos - line.refusedNanos < MEMORY_NANOS;
     if (line.hopeful >= line.limit && !work.isPart()) {

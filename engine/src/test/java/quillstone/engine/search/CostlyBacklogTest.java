@@ -83,6 +83,15 @@ class CostlyBacklogTest {
   }
 
   @Test
+  void aKindWhoseOtherSearchesAreCheapKeepsNoneOut() {
+    for (int round = 0; round < 10; round++) {
+      runLate(2);
+      backlog.noteCheap(work(80, 225).kind());
+    }
+    assertThat(admitted(80, 225)).isEqualTo(10);
+  }
+
+  @Test
   void eachAnswerInTimeLetsOneMoreIn() {
     flood();
     assertThat(admitted(80, 225)).isEqualTo(1);
