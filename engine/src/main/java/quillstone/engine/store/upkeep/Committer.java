@@ -38,6 +38,8 @@ public final class Committer implements AutoCloseable {
 
   private static final Duration SWEEP_PAUSE = Duration.ofSeconds(5);
 
+  private static final long WORTH_A_SEGMENT_BYTES = 16 << 20;
+
   private final Archive archive;
   private final IndexState state;
   private final SegmentFiles files;
@@ -50,6 +52,7 @@ public final class Committer implements AutoCloseable {
   private Catalog committed;
 
   private boolean written;
+  private long changesAtSweep;
   private volatile Consumer<ShardSet> onLoss = _ -> {};
 
   /** The state must hold what the manifest names, and nothing else. */
@@ -125,10 +128,22 @@ public final class Committer implements AutoCloseable {
 
   /**
    * The sources of a merge stay on the disk until a commit, and an idle node is asked for none. A
-   * flush that a commit has named need not be made again from the log after a crash.
+   * flush that a commit has named need not be made again from the log after a crash. But while
+   * writes come, a commit makes a small segment, whose merge would call for the next commit. So
+   * small gains then wait for the log's checkpoint.
    */
   private void sweep() throws IOException {
-    if (!durable.equals(Set.copyOf(state.peek().files()))) {
+    long changes = state.changeCount();
+    boolean idle = changes == changesAtSweep;
+    changesAtSweep = changes;
+    Catalog latest = state.peek();
+    long gainedBytes =
+        bytesFreedBy(latest)
+            + latest.files().stream()
+                .filter(file -> !durable.contains(file))
+                .mapToLong(SegmentFile::bytes)
+                .sum();
+    if (gainedBytes > (idle ? 0 : WORTH_A_SEGMENT_BYTES)) {
       commitLatest();
     }
   }
