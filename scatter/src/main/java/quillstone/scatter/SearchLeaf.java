@@ -142,7 +142,7 @@ public final class SearchLeaf implements RequestServer.Worker {
 
     @Override
     public boolean urgent() {
-      return job.isRepeated();
+      return job.isUrgent();
     }
 
     @Override

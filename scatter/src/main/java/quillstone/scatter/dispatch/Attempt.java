@@ -3,7 +3,6 @@ package quillstone.scatter.dispatch;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.search.ScoreFloor;
-import quillstone.model.search.Task;
 
 /** Some of a gather's shards, asked of one peer. */
 final class Attempt {
@@ -47,9 +46,11 @@ final class Attempt {
     unrepeated = asked;
   }
 
-  /** Surveys and repeated attempts have a queue of their own at a leaf, ahead of the other. */
+  /**
+   * Surveys, pilots and repeated attempts have a queue of their own at a leaf, ahead of the other.
+   */
   boolean isUrgent() {
-    return repeated || gather.task().task() instanceof Task.Measure;
+    return repeated || gather.isUrgent();
   }
 
   boolean isWanted() {

@@ -31,6 +31,7 @@ public final class Dispatcher {
   private final ShardRouter router;
   private final CallTracker tracker;
   private Consumer<Runnable> beforeTick = Runnable::run;
+  private ShardSet sample = ShardSet.EMPTY;
   private long nextId;
   private long ticks;
   private long queueNanos;
@@ -88,8 +89,9 @@ public final class Dispatcher {
     start(gather, true);
   }
 
-  /** The same for a gather over a few copysets, which it asks directly. */
-  public void submitDirectly(Gather gather) {
+  /** Sends a pilot straight to its few copysets, and ahead of what waits there. */
+  public void submitPilot(Gather gather) {
+    gather.makeUrgent();
     start(gather, false);
   }
 
@@ -107,17 +109,15 @@ public final class Dispatcher {
   }
 
   /**
-   * Some whole copysets with about a twentieth of the shards. Behind relays it is the same for a
-   * whole tick, since each further copyset would cost a message.
+   * About a twentieth of the shards. Behind relays they are the same for a whole tick, since each
+   * further copyset would cost a message.
    */
   public ShardSet sample() {
-    List<ShardSet> samples = router.samples();
-    return samples.isEmpty()
-        ? ShardSet.EMPTY
-        : samples.get(
-            router.topology().hasRelays()
-                ? (int) (ticks % samples.size())
-                : loop.random().nextInt(samples.size()));
+    Topology topology = router.topology();
+    if (sample.isEmpty() || !topology.hasRelays()) {
+      sample = topology.sampler().choose(loop.random(), ticker.awakeNanos());
+    }
+    return sample;
   }
 
   /**
@@ -149,6 +149,7 @@ public final class Dispatcher {
   private void tick() {
     long awakeNanos = ticker.awakeNanos();
     router.refresh();
+    sample = ShardSet.EMPTY;
     ticker.setInterval(router.topology().tickNanos());
     List<Peer> peers = router.peers();
     peers.forEach(peer -> peer.review(awakeNanos));

@@ -60,6 +60,7 @@ public final class Gather {
   private long strandedTick;
   private boolean worthWaiting;
   private boolean stalled;
+  private boolean urgent;
 
   /** Null once it is over. A call outlives most of its gathers, and must not keep their results. */
   private @Nullable Listener listener;
@@ -73,6 +74,7 @@ public final class Gather {
     this.evidence = evidence;
     this.cutoffNanos = cutoffNanos;
     this.listener = listener;
+    urgent = task.task() instanceof Task.Measure;
   }
 
   public ShardSet missing() {
@@ -114,6 +116,15 @@ public final class Gather {
     } else {
       cutoff = loop.schedule(remainingNanos, this::end);
     }
+  }
+
+  void makeUrgent() {
+    urgent = true;
+  }
+
+  /** Whether another round waits for this one. */
+  boolean isUrgent() {
+    return urgent;
   }
 
   EncodedTask task() {

@@ -84,6 +84,6 @@ final class Outbox {
         attempt.asked.equals(usual) ? null : attempt.asked,
         attempt.floor,
         NANOSECONDS.toMicros(attempt.gather.remainingNanos(nowNanos)),
-        attempt.repeated);
+        attempt.isUrgent());
   }
 }

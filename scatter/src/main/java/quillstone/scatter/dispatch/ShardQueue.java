@@ -104,6 +104,15 @@ final class ShardQueue {
     return least == Long.MAX_VALUE ? 0 : least;
   }
 
+  /** The share of the peers that would rather get no work. */
+  double strain(long nowNanos) {
+    int strained = 0;
+    for (Peer peer : peers) {
+      strained += peer.isLate() || peer.isSuspect() || peer.isAvoided(nowNanos) ? 1 : 0;
+    }
+    return (double) strained / peers.size();
+  }
+
   /** Whether some peer is worth waiting for, though none can be asked now. */
   boolean mayRecover(Entry entry, long remainingNanos, long nowNanos) {
     return peers.stream()

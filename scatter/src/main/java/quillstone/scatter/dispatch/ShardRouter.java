@@ -21,8 +21,6 @@ import quillstone.scatter.message.Level;
 
 /** Puts shards in their queues, and empties those into the peers' outboxes at each tick. */
 final class ShardRouter {
-  private static final int SAMPLES = 20;
-
   private record Address(NodeId node, Level level) {}
 
   private final NodeId self;
@@ -33,7 +31,6 @@ final class ShardRouter {
   private final Map<Address, Peer> byAddress = new LinkedHashMap<>();
   private final Map<Reason, Counter> asked = new EnumMap<>(Reason.class);
   private List<Peer> peers = List.of();
-  private List<ShardSet> samples = List.of();
   private @Nullable Topology topology;
   private long revision;
 
@@ -64,10 +61,6 @@ final class ShardRouter {
 
   List<Peer> peers() {
     return peers;
-  }
-
-  List<ShardSet> samples() {
-    return samples;
   }
 
   @Nullable Peer find(NodeId node, Level peerLevel) {
@@ -165,7 +158,6 @@ final class ShardRouter {
     topology = next;
     revision = map.revision();
     peers = List.copyOf(byAddress.values());
-    samples = next.samples(Math.ceilDiv(Math.max(1, map.shardCount()), SAMPLES));
     return next;
   }
 

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
@@ -51,6 +50,7 @@ final class Topology {
   private final Tier copysets;
   private final Tier cells;
   private final List<ShardQueue> queues = new ArrayList<>();
+  private final ShardSampler sampler;
   private final int leaves;
   private final long tickNanos;
 
@@ -88,6 +88,7 @@ final class Topology {
       List<Peer> replicas = copyset.nodes().stream().map(n -> peers.apply(n, Level.LEAF)).toList();
       copysets.add(new ShardQueue(copyset.shards(), replicas, random.nextInt(replicas.size())));
     }
+    sampler = new ShardSampler(copysets.queues, map.shardCount());
     long nodes = sorted.stream().flatMap(set -> set.nodes().stream()).distinct().count();
     leaves = (int) Math.ceilDiv(nodes, 3);
     List<NodeId> relays = level == Level.COORDINATOR ? withRole(map, Role.RELAY) : List.of();
@@ -151,13 +152,8 @@ final class Topology {
     Collections.shuffle(queues.subList(cells.queues.size(), queues.size()), random);
   }
 
-  /** Cuts the shards into runs of whole copysets, each with about this many or more. */
-  List<ShardSet> samples(int shardsEach) {
-    List<ShardQueue> all = copysets.queues;
-    int count = Math.min(all.size(), Math.max(1, map.shardCount() / shardsEach));
-    return IntStream.range(0, count)
-        .mapToObj(i -> ShardSet.unionOf(share(all, i, count), ShardQueue::shards))
-        .toList();
+  ShardSampler sampler() {
+    return sampler;
   }
 
   /** Hands each queue's part of the shards to the action, and returns those that have no queue. */
@@ -179,7 +175,7 @@ final class Topology {
     return left;
   }
 
-  private static <T> List<T> share(List<T> all, int index, int count) {
+  static <T> List<T> share(List<T> all, int index, int count) {
     return all.subList(all.size() * index / count, all.size() * (index + 1) / count);
   }
 

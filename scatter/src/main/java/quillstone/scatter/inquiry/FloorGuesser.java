@@ -132,7 +132,7 @@ final class FloorGuesser {
             round.gather().end();
           }
         });
-    dispatcher.submitDirectly(round.gather());
+    dispatcher.submitPilot(round.gather());
   }
 
   private Guess guessFrom(Part sampled, Search search) {

@@ -25,12 +25,12 @@ public record ShardRequest(
    *
    * @param floor one above the task's own, if the asker has hits enough to raise it
    * @param remainingMicros a duration, because clocks differ
-   * @param repeated whether the shards were asked for before, so that it should not queue again
+   * @param urgent whether its query would otherwise stand in a queue twice
    */
   public record Item(
       EncodedTask task,
       @Nullable ShardSet shards,
       @Nullable ScoreFloor floor,
       long remainingMicros,
-      boolean repeated) {}
+      boolean urgent) {}
 }

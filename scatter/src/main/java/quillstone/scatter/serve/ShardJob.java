@@ -25,7 +25,7 @@ public final class ShardJob {
   private final ShardSet shards;
   private final ScoreFloor floor;
   private final long cutoffNanos;
-  private final boolean repeated;
+  private final boolean urgent;
   private final ReplyBatcher batcher;
   private volatile EncodedTask task;
   private volatile boolean cancelled;
@@ -43,7 +43,7 @@ public final class ShardJob {
         requireNonNullElse(
             item.floor(), task.task() instanceof Task.Rank rank ? rank.floor() : ScoreFloor.NONE);
     this.cutoffNanos = nowNanos + MICROSECONDS.toNanos(item.remainingMicros());
-    this.repeated = item.repeated();
+    this.urgent = item.urgent();
     this.batcher = batcher;
   }
 
@@ -65,8 +65,8 @@ public final class ShardJob {
     return cutoffNanos;
   }
 
-  public boolean isRepeated() {
-    return repeated;
+  public boolean isUrgent() {
+    return urgent;
   }
 
   public boolean isCancelled() {
