@@ -115,7 +115,7 @@ public final class Dispatcher {
   public ShardSet sample() {
     Topology topology = router.topology();
     if (sample.isEmpty() || !topology.hasRelays()) {
-      sample = topology.sampler().choose(loop.random(), ticker.awakeNanos());
+      sample = topology.sampler().choose(ticker.awakeNanos());
     }
     return sample;
   }

@@ -29,7 +29,10 @@ final class ShardQueue {
   private static final int FAILED = 2;
   private static final int DOUBTFUL = 5;
 
-  /** A message is full with its peer's share of this much work, and the next peer gets one too. */
+  /**
+   * A message is full with its peer's share of this much work, and the next peer gets one too.
+   * Where ticks are long it takes two ticks' worth, since those clusters have no messages to spare.
+   */
   private static final long FULL_NANOS = MILLISECONDS.toNanos(4);
 
   /** Sharing a message, and so a task's fixed cost, is worth joining this much more backlog. */
@@ -38,10 +41,12 @@ final class ShardQueue {
   private final ShardSet shards;
   private final List<Peer> peers;
   private final HedgeBudget budget;
+  private final long fullNanos;
   private List<Entry> waiting = new ArrayList<>();
   private int turn;
 
-  ShardQueue(ShardSet shards, List<Peer> peers, int firstTurn) {
+  ShardQueue(ShardSet shards, List<Peer> peers, int firstTurn, long tickNanos) {
+    fullNanos = Math.max(FULL_NANOS, 2 * tickNanos);
     this.shards = shards;
     this.peers = peers;
     this.budget = new HedgeBudget(shards.size());
@@ -161,7 +166,7 @@ final class ShardQueue {
   }
 
   private boolean isFull(Peer peer) {
-    return peer.costNanos(peer.outbox().shardCount()) * peers.size() >= FULL_NANOS;
+    return peer.costNanos(peer.outbox().shardCount()) * peers.size() >= fullNanos;
   }
 
   /** Its queue, and the cost of a message if it would get none otherwise. */

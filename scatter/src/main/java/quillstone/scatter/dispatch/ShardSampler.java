@@ -22,8 +22,10 @@ final class ShardSampler {
   }
 
   private final List<Sample> samples = new ArrayList<>();
+  private int turn;
 
-  ShardSampler(List<ShardQueue> copysets, int shardCount) {
+  ShardSampler(List<ShardQueue> copysets, int shardCount, RandomGenerator random) {
+    turn = random.nextInt(SAMPLES);
     int shardsEach = Math.ceilDiv(Math.max(1, shardCount), SAMPLES);
     int count = Math.min(copysets.size(), Math.max(1, shardCount / shardsEach));
     for (int i = 0; i < count; i++) {
@@ -35,13 +37,14 @@ final class ShardSampler {
     }
   }
 
-  /** The choice never depends on the query, so any sample is a fair one. */
-  ShardSet choose(RandomGenerator random, long nowNanos) {
+  /** The next in turn, or its opposite. No choice depends on the query, so each is fair. */
+  ShardSet choose(long nowNanos) {
     if (samples.isEmpty()) {
       return ShardSet.EMPTY;
     }
-    Sample one = samples.get(random.nextInt(samples.size()));
-    Sample other = samples.get(random.nextInt(samples.size()));
+    turn = (turn + 1) % samples.size();
+    Sample one = samples.get(turn);
+    Sample other = samples.get((turn + samples.size() / 2) % samples.size());
     return (other.strain(nowNanos) < one.strain(nowNanos) ? other : one).shards;
   }
 }

@@ -84,11 +84,6 @@ final class Topology {
         map.copysets().stream()
             .sorted(Comparator.comparingInt(set -> set.shards().next(0)))
             .toList();
-    for (Copyset copyset : sorted) {
-      List<Peer> replicas = copyset.nodes().stream().map(n -> peers.apply(n, Level.LEAF)).toList();
-      copysets.add(new ShardQueue(copyset.shards(), replicas, random.nextInt(replicas.size())));
-    }
-    sampler = new ShardSampler(copysets.queues, map.shardCount());
     long nodes = sorted.stream().flatMap(set -> set.nodes().stream()).distinct().count();
     leaves = (int) Math.ceilDiv(nodes, 3);
     List<NodeId> relays = level == Level.COORDINATOR ? withRole(map, Role.RELAY) : List.of();
@@ -97,6 +92,20 @@ final class Topology {
         Math.min(
             Math.min(sorted.size(), settings.cells(leaves)),
             Math.max(Math.min(1, relays.size()), relays.size() / MIN_RELAYS_PER_CELL));
+    long sparingNanos =
+        Math.max(
+            TICK_NANOS_PER_PEER * (count > 0 ? count : leaves),
+            TICK_NANOS_PER_COORDINATOR * coordinators.size());
+    tickNanos =
+        settings.tickNanos() != ScatterSettings.AUTOMATIC
+            ? settings.tickNanos()
+            : Math.clamp(sparingNanos, MIN_TICK_NANOS, MAX_TICK_NANOS);
+    for (Copyset copyset : sorted) {
+      List<Peer> replicas = copyset.nodes().stream().map(n -> peers.apply(n, Level.LEAF)).toList();
+      copysets.add(
+          new ShardQueue(copyset.shards(), replicas, random.nextInt(replicas.size()), tickNanos));
+    }
+    sampler = new ShardSampler(copysets.queues, map.shardCount(), random);
     for (int cell = 0; cell < count; cell++) {
       var offered = new ArrayList<>(share(relays, cell, count));
       Collections.rotate(offered, -coordinators.indexOf(self) * RELAYS_PER_COORDINATOR);
@@ -106,18 +115,10 @@ final class Topology {
               .map(relay -> peers.apply(relay, Level.RELAY))
               .toList();
       ShardSet shards = ShardSet.unionOf(share(sorted, cell, count), Copyset::shards);
-      cells.add(new ShardQueue(shards, own, random.nextInt(own.size())));
+      cells.add(new ShardQueue(shards, own, random.nextInt(own.size()), tickNanos));
     }
     queues.addAll(cells.queues);
     queues.addAll(copysets.queues);
-    long sparingNanos =
-        Math.max(
-            TICK_NANOS_PER_PEER * (count > 0 ? count : leaves),
-            TICK_NANOS_PER_COORDINATOR * coordinators.size());
-    tickNanos =
-        settings.tickNanos() != ScatterSettings.AUTOMATIC
-            ? settings.tickNanos()
-            : Math.clamp(sparingNanos, MIN_TICK_NANOS, MAX_TICK_NANOS);
   }
 
   /** Whether the other map needs the same queues, as it does after a restart or a mark. */

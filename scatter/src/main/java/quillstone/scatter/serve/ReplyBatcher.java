@@ -26,6 +26,8 @@ final class ReplyBatcher {
   private static final long MIN_LINGER_NANOS = MICROSECONDS.toNanos(1_500);
   private static final long MAX_LINGER_NANOS = MILLISECONDS.toNanos(8);
 
+  private static final long JOB_NANOS = MICROSECONDS.toNanos(250);
+
   /** Only a single result makes a larger message, and a result has limits of its own. */
   private static final long MESSAGE_BYTES = 4 << 20;
 
@@ -104,11 +106,14 @@ final class ReplyBatcher {
     }
   }
 
-  /** In proportion to the wait so far: it adds little to it, and a long call takes few replies. */
+  /**
+   * In proportion to the wait so far: it adds little to it, and a long call takes few replies. A
+   * call of many jobs is given the time to get through them.
+   */
   private void startLingering() {
     if (!closed) {
-      long nanos =
-          Math.clamp((loop.nanos() - arrivedNanos) / 4, MIN_LINGER_NANOS, MAX_LINGER_NANOS);
+      long wantedNanos = Math.max((loop.nanos() - arrivedNanos) / 4, jobs.size() * JOB_NANOS);
+      long nanos = Math.clamp(wantedNanos, MIN_LINGER_NANOS, MAX_LINGER_NANOS);
       linger.cancel();
       linger = loop.schedule(nanos, this::reply);
     }
