@@ -18,9 +18,9 @@ import quillstone.scatter.message.ShardReply.Result;
 import quillstone.scatter.message.ShardRequest.Item;
 
 /**
- * The jobs of one call. Their results go back together as soon as all are finished, and otherwise
- * after lingering a little for company. Owned by the server's loop, but any thread may {@link
- * #post}.
+ * The jobs of one call. Their results go back together as soon as all are nearly done, and
+ * otherwise after lingering a little for company. Owned by the server's loop, but any thread may
+ * {@link #post}.
  */
 final class ReplyBatcher {
   private static final long MIN_LINGER_NANOS = MICROSECONDS.toNanos(1_500);
@@ -43,6 +43,9 @@ final class ReplyBatcher {
   private final Queue<Report> posted = new ConcurrentLinkedQueue<>();
   private final AtomicInteger unpostedShards = new AtomicInteger();
 
+  /** The jobs that still owe more than a few stragglers. */
+  private final AtomicInteger laggingJobs = new AtomicInteger();
+
   /** Whether the loop will soon look at what was posted, without being woken for it. */
   private final AtomicBoolean expected = new AtomicBoolean();
 
@@ -62,7 +65,16 @@ final class ReplyBatcher {
     var job = new ShardJob(jobs.size(), item, usualShards, arrivedNanos, this);
     jobs.add(job);
     unpostedShards.addAndGet(job.shards().size());
+    laggingJobs.incrementAndGet();
     return job;
+  }
+
+  /**
+   * Hears, once for each job, that one part has brought three quarters of its shards. Returns
+   * whether all have now had one.
+   */
+  boolean noteNearlyDone() {
+    return laggingJobs.decrementAndGet() == 0;
   }
 
   /**

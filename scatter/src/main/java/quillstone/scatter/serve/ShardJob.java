@@ -84,8 +84,9 @@ public final class ShardJob {
     }
     Runnable note = () -> unsent = unsent == null ? part : unsent.plus(part, task.task());
     long bytes = part.finding().heapBytes();
+    boolean last = 4 * part.shards().size() >= 3 * shards.size() && batcher.noteNearlyDone();
     if (bytes <= Finding.SMALL_BYTES) {
-      batcher.post(part.shards().size(), false, note);
+      batcher.post(part.shards().size(), last, note);
     } else if (!batcher.tryPostLarge(part.shards().size(), bytes, note)) {
       decline(part.shards());
     }
