@@ -39,7 +39,10 @@ final class SearchScheduler implements AutoCloseable {
 
   private static final long MIN_FIRST_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
   private static final long MAX_FIRST_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
-  private static final int FIRST_TURN_IN_MEANS = 10;
+
+  /** A pasted paragraph needs some thirty times the mean, and is still an ordinary search. */
+  private static final int FIRST_TURN_IN_MEANS = 64;
+
   private static final int SEARCHES_IN_MEAN = 64;
 
   private static final long TRIAL_NANOS = TimeUnit.MICROSECONDS.toNanos(700);
