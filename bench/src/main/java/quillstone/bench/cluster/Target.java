@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
 import quillstone.bench.check.SearchAnswer;
 import quillstone.bench.report.Engine;
 import quillstone.client.Client;
@@ -29,6 +30,8 @@ public final class Target implements AutoCloseable {
       "max_concurrent_shard_requests=200&pre_filter_shard_size=2000";
 
   private static final Duration SEARCH_TIMEOUT = Duration.ofSeconds(10);
+  private static final int MOST_TRIES = 200;
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
   private static final Duration UPKEEP_TIMEOUT = Duration.ofMinutes(5);
 
   private final Client admin;
@@ -57,7 +60,7 @@ public final class Target implements AutoCloseable {
       byte[] nothing = "{\"size\":0,\"track_total_hits\":false}".getBytes(UTF_8);
       SearchAnswer answer =
           SearchAnswer.parse(
-              ok(admin.send(Request.read(search, nothing).withTimeout(UPKEEP_TIMEOUT))).body());
+              insist(Request.read(search, nothing).withTimeout(UPKEEP_TIMEOUT)).body());
       engine = answer.hasCoverage() ? Engine.QUILLSTONE : Engine.OPENSEARCH;
       shards = answer.shards();
       nodes =
@@ -78,6 +81,20 @@ public final class Target implements AutoCloseable {
     for (int i = 0; i < threads; i++) {
       clients.add(new Client(options.withHedging(hedging)));
     }
+  }
+
+  /** Other drivers may already be overloading the cluster. */
+  private Response insist(Request request) throws IOException {
+    CompletableFuture<Response> call = admin.send(request);
+    for (int i = 1; i < MOST_TRIES && isRefused(call); i++) {
+      LockSupport.parkNanos(RETRY_PAUSE.toNanos());
+      call = admin.send(request);
+    }
+    return ok(call);
+  }
+
+  private static boolean isRefused(CompletableFuture<Response> call) {
+    return call.handle((response, _) -> response != null && response.status() == 429).join();
   }
 
   /** Waits for an answer, and insists that it is a success. */
