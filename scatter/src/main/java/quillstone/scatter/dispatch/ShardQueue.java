@@ -29,11 +29,13 @@ final class ShardQueue {
   private static final int FAILED = 2;
   private static final int DOUBTFUL = 5;
 
-  /**
-   * A message is full with its peer's share of this much work, and the next peer gets one too.
-   * Where ticks are long it takes two ticks' worth, since those clusters have no messages to spare.
-   */
+  /** A message is full with its peer's share of this much work, and the next peer gets one too. */
   private static final long FULL_NANOS = MILLISECONDS.toNanos(4);
+
+  /**
+   * It takes more where ticks are longer than that, since such clusters have no messages to spare.
+   */
+  private static final int FULL_TICKS = 4;
 
   /** Sharing a message, and so a task's fixed cost, is worth joining this much more backlog. */
   private static final long MESSAGE_NANOS = MILLISECONDS.toNanos(2);
@@ -46,7 +48,7 @@ final class ShardQueue {
   private int turn;
 
   ShardQueue(ShardSet shards, List<Peer> peers, int firstTurn, long tickNanos) {
-    fullNanos = Math.max(FULL_NANOS, 2 * tickNanos);
+    fullNanos = Math.max(FULL_NANOS, FULL_TICKS * (tickNanos - FULL_NANOS));
     this.shards = shards;
     this.peers = peers;
     this.budget = new HedgeBudget(shards.size());
