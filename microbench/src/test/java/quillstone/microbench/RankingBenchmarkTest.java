@@ -32,20 +32,29 @@ class RankingBenchmarkTest {
         "--query-lines=" + data.resolve("queries-search-benchmark-game.txt"));
   }
 
+  @Test
+  void theFloorOfAnArchiveLeavesOutOnlyLowerScores() {
+    String report =
+        run("--docs=4000", "--archive=400000", "--pilot-rank=3", "--rounds=1", "--queries=300");
+
+    assertThat(report).contains("with every score equal", "with the floor and the pilot");
+  }
+
   private void assertAgreement(String... corpus) {
     var arguments = new ArrayList<>(List.of(corpus));
-    arguments.addAll(
-        List.of(
-            "--dir=" + folder,
-            "--shards=9",
-            "--buffered=100",
-            "--queries=400",
-            "--modes=TOP,FLOOR,COUNT"));
+    arguments.addAll(List.of("--queries=400", "--modes=TOP,FLOOR,COUNT"));
+
+    assertThat(run(arguments.toArray(String[]::new)))
+        .contains("TOP, with every score equal", "COUNT, with every score equal");
+  }
+
+  private String run(String... options) {
+    var arguments = new ArrayList<>(List.of(options));
+    arguments.addAll(List.of("--dir=" + folder, "--shards=9", "--buffered=100"));
     var out = new ByteArrayOutputStream();
     var command = new CommandLine(new RankingBenchmark(new PrintStream(out, true, UTF_8)));
 
     assertThat(command.execute(arguments.toArray(String[]::new))).isZero();
-    assertThat(out.toString(UTF_8))
-        .contains("TOP, with every score equal", "COUNT, with every score equal");
+    return out.toString(UTF_8);
   }
 }

@@ -12,10 +12,11 @@ import quillstone.engine.segment.SegmentView;
 import quillstone.model.cluster.ShardSet;
 
 /**
- * One query over the live documents of some shards in one segment, a window at a time.
+ * One query over the live documents of some shards in one segment, a batch of a pass or a window at
+ * a time.
  *
  * <p>A window belongs to the thread that called {@link #nextWindow}, until that thread next calls
- * it on any search. Between windows the search may wait, or move to another thread.
+ * it on any search. Between those steps the search may wait, or move to another thread.
  */
 public final class SegmentSearch {
 

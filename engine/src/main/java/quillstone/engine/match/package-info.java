@@ -2,15 +2,17 @@
  * Finds and scores a query's matches in segments, exactly as Lucene's BM25 would.
  *
  * <p>A {@link quillstone.engine.match.QueryPlan} is compiled once, and bound to each segment as a
- * tree of matchers. A {@link quillstone.engine.match.SegmentSearch} takes the live documents of the
- * wanted shards through that tree, a window of bits at a time. The same tree serves two needs:
+ * tree of matchers. A {@link quillstone.engine.match.SegmentSearch} uses that tree in two ways:
  *
  * <ul>
- *   <li>To count, sort or facet, it leaves exactly the matches.
- *   <li>To rank, it is told the score that a document must reach, and leaves those that may. It
- *       decides from impacts alone, first 64 documents at a time and then in batches. The few that
- *       are left are scored one by one. Only that last step decides what is a hit, so a loose bound
- *       costs time and nothing else.
+ *   <li>A <em>pass</em> takes its candidates from one list, and looks them up in the others. Most
+ *       searches for the best hits need only a few short ones.
+ *   <li>A <em>window</em> has a bit for each live document of a stretch, and the tree narrows it.
+ *       To count, sort or facet, it leaves exactly the matches. To rank what passes would find too
+ *       dear, it leaves those that may reach the bar.
  * </ul>
+ *
+ * <p>Both decide from impacts alone. The few candidates that are left go to one exact scorer. Only
+ * that last step decides what is a hit, so a loose bound costs time and nothing else.
  */
 package quillstone.engine.match;

@@ -96,12 +96,20 @@ final class HitSearch implements SteppedTask {
 
   @Override
   public boolean isWorthSplitting() {
+    // Passes cover no windows, so the segments that are done count as well.
+    double searched =
+        Math.max((double) searchedDocs, wantedDocs(open == null ? nextView : nextView - 1));
+    return fetcher == null
+        && searched < MAX_SHARE_THROWN_AWAY * wantedDocs(snapshot.views().size());
+  }
+
+  /** About how many documents of the wanted shards the first so many segments have. */
+  private double wantedDocs(int views) {
     long documents = 0;
-    for (SegmentView view : snapshot.views()) {
+    for (SegmentView view : snapshot.views().subList(0, views)) {
       documents += view.segment().size();
     }
-    double wanted = documents * (shards.size() / (double) snapshot.held().size());
-    return fetcher == null && searchedDocs < MAX_SHARE_THROWN_AWAY * wanted;
+    return documents * (shards.size() / (double) snapshot.held().size());
   }
 
   /** Expanding a pattern cannot pause. If it outlasts the turn, it starts again in a longer one. */
