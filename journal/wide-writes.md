@@ -13,6 +13,9 @@ So the period now grows until a pull names 64 changes, up to 1 s. A small, busy 
 
 At an assumed 20 µs a message, a leaf among 264 spends under 1% of a core on its 325 messages. Its fsyncs and indexing were not measured here.
 
+Real machines then showed that a message through a tunnel costs more than we had assumed. So the period now grows to 2.5 s, and heartbeats slow down from 100 nodes, not 300.
+A leaf among 300 has 16 messages a second for the two together, where one among 264 had 53.
+
 ## The coordinator's 6,000 messages stay
 
 A coordinator has 500 writes a second for 307 copysets. These options were reckoned, and not built:
@@ -23,5 +26,6 @@ A coordinator has 500 writes a second for 307 copysets. These options were recko
 | One message for each node, not each copyset | 6 messages among 264 nodes in 4 ms: 1% | Nothing to gain |
 | Each coordinator owns a twelfth of the copysets | 2 writes among 25 copysets: 4% | Clients would need the map, or a write would take one more hop. |
 | Read versions from two replicas, and hedge | 10 messages, not 12 | A paused replica then delays 2% of writes, which is p99. A refusal or an external version needs the third anyway. |
+| Send a write that has an external version at once, and read the old version in the same round | 6 messages | Of two writes with the same version the second gets 409, but a replica that missed the first would keep the second, and spread it. And a shard without a majority could no longer refuse. |
 
-With single writes spread this thinly, no batching helps. The last option is the one to try if a coordinator's network proves to be the limit.
+With single writes spread this thinly, no batching helps. Reading from two replicas is the option to try if a coordinator's network proves to be the limit.
