@@ -27,6 +27,7 @@ import quillstone.model.document.Write;
 import quillstone.model.runtime.Protocol.Traffic;
 import quillstone.replication.message.Protocols;
 import quillstone.replication.message.Request;
+import quillstone.testkit.world.MemoryStore;
 
 /** A load waits at its coordinator, and nothing else waits for it. All times are simulated. */
 class BulkLoadTest {
@@ -93,6 +94,19 @@ class BulkLoadTest {
 
     assertThat(put.resultNow()).hasOnlyElementsOfType(Outcome.Written.class);
     assertThat(load).isNotDone();
+  }
+
+  @Test
+  void onlyALoadIsIndexedAtALoadsPriority() {
+    MemoryStore store = trio.machine(A).boot().store();
+    trio.mustWrite(put("short", "text"));
+    trio.mustWrite(put("long", "x".repeat(100_000)));
+    trio.mustWrite(documents("few", 2));
+    assertThat(store.changesInBulk()).isZero();
+
+    var _ = trio.world.await(load("d", 50));
+
+    assertThat(store.changesInBulk()).isEqualTo(50);
   }
 
   @Test

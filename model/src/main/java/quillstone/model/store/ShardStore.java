@@ -44,9 +44,7 @@ public interface ShardStore {
   CompletableFuture<Void> apply(List<Change> changes);
 
   /** The same for a load or a copy, which may yield to searches and to the writes of clients. */
-  default CompletableFuture<Void> applyInBulk(List<Change> changes) {
-    return apply(changes);
-  }
+  CompletableFuture<Void> applyInBulk(List<Change> changes);
 
   /** The head of each key, in order: {@link Head#absent} for an id never written. */
   CompletableFuture<List<Head>> heads(List<Key> keys);

@@ -110,7 +110,13 @@ final class Storing implements Exchanges.Listener {
         }
       }
     }
-    return ended || changes.isEmpty() ? null : new Request.Store(changes, kind == Kind.BULK_PUTS);
+    return ended || changes.isEmpty() ? null : new Request.Store(changes, isOfALoad());
+  }
+
+  /** One long document is no load. At a load's priority it would hold up all writes behind it. */
+  private boolean isOfALoad() {
+    return kind == Kind.BULK_PUTS
+        && batch.items().stream().anyMatch(item -> item.operation.errand().hasManyItems());
   }
 
   @Override

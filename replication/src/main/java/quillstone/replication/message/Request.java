@@ -36,7 +36,7 @@ public sealed interface Request {
   /**
    * Makes the changes durable and searchable.
    *
-   * @param inBulk whether they are puts of a large call
+   * @param inBulk whether they are puts of a large bulk, which may yield to searches
    */
   @Tag(3)
   record Store(List<Change> changes, boolean inBulk) implements FromCoordinator {

@@ -26,6 +26,7 @@ public final class MemoryStore implements ShardStore {
   private Delay latency = Delay.between(10 * Delay.MICROS, 200 * Delay.MICROS);
   private Delay checkpointLatency = Delay.between(Delay.MILLIS, 20 * Delay.MILLIS);
   private long erasureBytes;
+  private long changesInBulk;
   private CompletableFuture<Void> roomForPuts = CompletableFuture.completedFuture(null);
   private Consumer<Change> watcher = _ -> {};
 
@@ -61,6 +62,11 @@ public final class MemoryStore implements ShardStore {
   /** Shows the watcher each change as it is applied, whether or not it is the greatest. */
   public void watch(Consumer<Change> watcher) {
     this.watcher = watcher;
+  }
+
+  /** How many changes it was told are part of a load or a copy. */
+  public long changesInBulk() {
+    return changesInBulk;
   }
 
   public boolean holds(int shard) {
@@ -106,6 +112,12 @@ public final class MemoryStore implements ShardStore {
   @Override
   public CompletableFuture<Void> drop(ShardSet shards) {
     return durably(drawLatency(), () -> shards.forEach(drive.shards::remove));
+  }
+
+  @Override
+  public CompletableFuture<Void> applyInBulk(List<Change> changes) {
+    changesInBulk += changes.size();
+    return apply(changes);
   }
 
   @Override
