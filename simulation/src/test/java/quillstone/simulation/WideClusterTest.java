@@ -90,7 +90,7 @@ class WideClusterTest {
   }
 
   @Test
-  void aFollowerThatFewWritesReachAsksOnceASecond() {
+  void aFollowerThatFewWritesReachAsksTwiceInFiveSeconds() {
     var script = new Script();
     var asked = new ArrayList<Long>();
     var follows = Script.any(Request.Follow.class).and(Script.sentBy(A)).and(Script.to(B));
@@ -106,7 +106,9 @@ class WideClusterTest {
       script.world.runFor(50 * MILLIS);
     }
 
-    assertThat(asked).filteredOn(nanos -> nanos > began + 5 * SECONDS).hasSizeBetween(4, 6);
+    List<Long> settled = asked.stream().filter(nanos -> nanos > began + 5 * SECONDS).toList();
+    assertThat(settled).hasSize(2);
+    assertThat(settled.getLast() - settled.getFirst()).isBetween(2_500 * MILLIS, 2_550 * MILLIS);
   }
 
   private static Evidence.ByMarks gather(Script script) {
