@@ -25,10 +25,6 @@ final class ChangeApplier implements AutoCloseable {
   /** Analysis can take 20 times a text's size in heap, so larger pieces go one at a time. */
   private static final int LARGE_PIECE_BYTES = 1 << 20;
 
-  /** The analyzed pieces of clients' writes that may wait for the index: about 1 MB of text. */
-  private static final int MAX_WAITING_PIECES = 16;
-
-  private final CombiningQueue promptIndexing = new CombiningQueue(MAX_WAITING_PIECES);
   private final IndexState state;
   private final DocumentAnalyzer analyzer;
   private final Pace pace;
@@ -66,10 +62,7 @@ final class ChangeApplier implements AutoCloseable {
       }
       Workers threads = onlyRemovals ? removals : bytes > LARGE_PIECE_BYTES ? largePuts : usual;
       List<Change> piece = List.copyOf(changes.subList(from, to));
-      pieces.add(
-          threads.equals(promptPuts)
-              ? keepPromptly(piece)
-              : threads.run(() -> keep(prepare(piece))));
+      pieces.add(threads.run(() -> keep(piece)));
     }
     return CompletableFuture.allOf(pieces.toArray(CompletableFuture<?>[]::new));
   }
@@ -83,26 +76,11 @@ final class ChangeApplier implements AutoCloseable {
     removals.close();
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The inner future is the result.
-  private CompletableFuture<Void> keepPromptly(List<Change> changes) {
-    return promptPuts
-        .call(
-            () -> {
-              List<PreparedChange> prepared = prepare(changes);
-              return promptIndexing.run(() -> keep(prepared));
-            })
-        .thenCompose(kept -> kept);
-  }
-
-  private List<PreparedChange> prepare(List<Change> changes) throws IOException {
+  private void keep(List<Change> changes) throws IOException, InterruptedException {
     var prepared = new ArrayList<PreparedChange>(changes.size());
     for (Change change : unlessHeld(changes)) {
       prepared.add(PreparedChange.of(change, analyzer));
     }
-    return prepared;
-  }
-
-  private void keep(List<PreparedChange> prepared) throws InterruptedException {
     if (!prepared.isEmpty()) {
       state.apply(prepared);
     }
