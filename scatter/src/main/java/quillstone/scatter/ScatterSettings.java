@@ -14,7 +14,7 @@ public record ScatterSettings(long tickNanos, int cellLeaves, int pilotLeaves) {
   public static final long AUTOMATIC = 0;
 
   /** A hundred peers at 100 ticks a second are about all the messages that one machine takes. */
-  public static final ScatterSettings DEFAULT = new ScatterSettings(AUTOMATIC, 100, 20);
+  public static final ScatterSettings DEFAULT = new ScatterSettings(AUTOMATIC, 100, 6);
 
   /** Three or four are barely enough at 25,000 queries a second, and one may be away. */
   private static final int RELAYS_PER_CELL = 5;

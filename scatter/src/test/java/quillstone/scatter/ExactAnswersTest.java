@@ -7,6 +7,7 @@ import static quillstone.testkit.world.Delay.MILLIS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -117,6 +118,22 @@ class ExactAnswersTest {
 
     cluster.assertExact(search, cluster.search(search));
     assertThat(cluster.count("repeats")).isZero();
+  }
+
+  @Test
+  void aQueryOfRareWordsTakesOneRoundEvenWithText() {
+    var cluster = new SearchCluster(1, 90, 60);
+    List<Change> documents = ofFallingScore(60, 30);
+    cluster.write(documents);
+    var large =
+        new Statistics(
+            Map.of("body", new Statistics.Field(1_000_000, 15_000_000)),
+            Map.of(new Query.Term("body", "writ"), 30L));
+
+    var found = cluster.search(Search.top(WRIT.query(), 20, Fetch.SOURCE).scoredOn(large));
+
+    assertBestOfCovered(cluster, documents, found);
+    assertThat(cluster.count("shard.searches", "task", "rank")).isEqualTo(60);
   }
 
   @Test

@@ -38,9 +38,9 @@ import quillstone.testkit.world.World;
 final class SearchCluster {
   static final long DEADLINE_NANOS = 250 * MILLIS;
 
-  /** Cells are small, so that a cluster with relays has several. */
+  /** Cells are small, so that a cluster with relays has several. Only wide ones send pilots. */
   private static final ScatterSettings SETTINGS =
-      new ScatterSettings(ScatterSettings.AUTOMATIC, 4, ScatterSettings.DEFAULT.pilotLeaves());
+      new ScatterSettings(ScatterSettings.AUTOMATIC, 4, 20);
 
   final World world;
   final ShardMap map;

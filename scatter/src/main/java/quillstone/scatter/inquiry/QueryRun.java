@@ -112,8 +112,12 @@ final class QueryRun {
     this.statistics = statistics;
     this.shards = shards;
     this.evidence = evidence;
-    context.floors.guess(
-        search, statistics, evidence, deadlineNanos(), guess -> rankWith(guess, shards));
+    if (MatchBound.isRare(search, statistics)) {
+      rankWith(new Guess(ScoreFloor.NONE, MatchBound.of(search.query(), statistics)), shards);
+    } else {
+      context.floors.guess(
+          search, statistics, evidence, deadlineNanos(), guess -> rankWith(guess, shards));
+    }
   }
 
   void reject(Finding.Rejected rejection) {
