@@ -107,10 +107,11 @@ final class CallTracker {
       return true;
     }
     long paceNanos = attempt.gather.paceNanos();
-    return paceNanos >= 0
-        && ageNanos > PACES * paceNanos
-        && (ageNanos > Peer.PATIENCE_NANOS
-            || (attempt.overtaken && paceNanos > 0 && attempt.asked.size() <= FEW_SHARDS));
+    if (attempt.overtaken && paceNanos > 0 && attempt.asked.size() <= FEW_SHARDS) {
+      // A hedge is small and passes the queue, so it should be far quicker than the others were.
+      return ageNanos > (attempt.repeated ? paceNanos / PACES : PACES * paceNanos);
+    }
+    return paceNanos >= 0 && ageNanos > Math.max(PACES * paceNanos, Peer.PATIENCE_NANOS);
   }
 
   private boolean take(
