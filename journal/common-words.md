@@ -42,6 +42,8 @@ Listing them costs 0.75 s more, on the sample alone, every ten minutes. Under sl
 - **Rounds had 3 s.** On a machine that was over its capacity, counting took 104 µs a query where it should take 15, and many queries surveyed. We read that as listings that ran out of time among the costly searches and
   began again. They now have 30 s, and a round is 512 words, which is within a first turn.
 - **A load's buffer has no index of prefixes,** so each of a slice's 1,024 prefixes read all its terms. It is now read once.
+- **Cold code is twenty times dearer.** On a one-core node that had just started, the first census took 86% of the search thread, and queries came back partial for 5 s. The warm-up now takes a census too,
+  and a first census rests after each round that took over 25 ms.
 - The first version landed before the simulated clusters had run, and broke them: their network knew only two kinds of message.
 
 ## The pilot, and queries that cannot use one

@@ -14,6 +14,7 @@ import quillstone.model.search.Finding;
 import quillstone.model.search.ScoredTerms;
 import quillstone.model.search.Search;
 import quillstone.model.search.Task;
+import quillstone.model.search.Vocabulary;
 
 /**
  * Has every kind of search compiled before a client pays for it, by searching a small index of its
@@ -26,6 +27,7 @@ public final class SearchWarmUp {
   private static final int MIN_SEARCHES = 200;
 
   private static final int MAX_SEARCHES = 20_000;
+  private static final int SEARCHES_PER_CENSUS = 50;
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final WarmUpWorkload workload = new WarmUpWorkload(random);
@@ -47,11 +49,22 @@ public final class SearchWarmUp {
           i < MIN_SEARCHES || (i < MAX_SEARCHES && System.nanoTime() - deadlineNanos < 0);
           i++) {
         hits += warmUp.searchOnce().hits().size();
+        if (i % SEARCHES_PER_CENSUS == 0) {
+          warmUp.takeCensus(i / SEARCHES_PER_CENSUS % Vocabulary.SLICES);
+        }
       }
       return hits;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** The first queries set off a census of the common words, which reads every dictionary. */
+  private void takeCensus(int slice) {
+    Mapping mapping = ARCHIVE.mapping();
+    ShardSet shards = snapshot.held().minus(ShardSet.of(slice));
+    var listed = (Finding.Listed) finish(new WordLister(mapping, slice, snapshot, shards));
+    var _ = finish(new WordCounter(mapping, listed.vocabulary().words(), snapshot, shards));
   }
 
   /** Hedges come with a floor, and for a few shards that another search has left out. */

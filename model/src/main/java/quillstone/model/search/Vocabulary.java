@@ -30,7 +30,14 @@ public record Vocabulary(WordList words, long[] holders) {
   }
 
   public static IntStream prefixesOf(int slice) {
-    return IntStream.range(0, 1 << Short.SIZE).filter(prefix -> sliceOf(prefix) == slice);
+    return IntStream.range(0, 1 << Short.SIZE)
+        .filter(prefix -> sliceOf(prefix) == slice && startsUtf8(prefix));
+  }
+
+  private static boolean startsUtf8(int prefix) {
+    int first = prefix >> Byte.SIZE;
+    boolean continued = (prefix & 0xC0) == 0x80;
+    return continued ? first >= 0xC2 && first <= 0xF4 : first < 0x80;
   }
 
   /** Any two letters of one alphabet are about equally likely to fall into each slice. */

@@ -44,6 +44,10 @@ final class CensusTaker {
   /** A busy leaf lists words with the time that searches leave, and a second try would too. */
   private static final long ROUND_NANOS = SECONDS.toNanos(30);
 
+  /** Leaves that take longer over a slice's first census are cold or busy, and are given rests. */
+  private static final long BRISK_NANOS = MILLISECONDS.toNanos(25);
+
+  private static final long MAX_REST_NANOS = SECONDS.toNanos(1);
   private static final long REST_AFTER_FAILURE_NANOS = SECONDS.toNanos(2);
 
   // A census is renewed at a random age between these, so that the slices' work spreads out.
@@ -122,7 +126,15 @@ final class CensusTaker {
   private void scatter(Task task, ShardSet shards, Consumer<Finding> then) {
     long waitNanos = Math.max(0, nextRoundNanos - loop.nanos());
     nextRoundNanos = loop.nanos() + waitNanos + ROUND_GAP_NANOS * takers.getAsInt();
-    var listener = new WholeRound(task, shards, then);
+    long startNanos = loop.nanos() + waitNanos;
+    var listener =
+        new WholeRound(
+            task,
+            shards,
+            finding -> {
+              restIfSlow(loop.nanos() - startNanos);
+              then.accept(finding);
+            });
     Consumer<Evidence> submit =
         proof ->
             dispatcher.submit(
@@ -131,6 +143,14 @@ final class CensusTaker {
     loop.schedule(
         waitNanos,
         () -> loop.when(evidence.gather(), submit, _ -> submit.accept(new Evidence.ByPeer())));
+  }
+
+  /** Queries survey until a first census is done, but a renewal must not outlast the last one. */
+  private void restIfSlow(long tookNanos) {
+    if (tookNanos > BRISK_NANOS && table[wanted.firstEntry().getKey()] == null) {
+      long restedNanos = loop.nanos() + Math.min(MAX_REST_NANOS, 2 * (tookNanos - BRISK_NANOS));
+      nextRoundNanos += Math.max(0, restedNanos - nextRoundNanos);
+    }
   }
 
   private void fail() {
