@@ -59,21 +59,8 @@ of a migration and opens each copy, against a sum that b975c48 itself computed.
 
 ## Heap for merges
 
-The writer of the searchable index works in the heap, so a merge is limited by an estimate of that, and with it the size of a segment. The first estimate went by the sources' bytes alone.
+[A closer estimate](memory-cap.md#heap-for-merges) has since replaced the one here. The writer of the searchable index works in the heap, so a merge is limited by an estimate of that, and with it the size of a segment. The first estimate went by the sources' bytes alone.
 Tables of 5,000 different numbers, in a 512 MB heap of which 200 MB was taken, then needed 15 full collections and peaked at 498 MB. Counting different terms too halved those segments, and left 4.
-
-## Sources are still compressed one by one
-
-Real passages of 826 bytes take 1.75 times OpenSearch's disk, where the target was 1.3. Whole opinions take 1.03 times. Zstandard at level 1, on shuffled passages on a busy machine:
-
-| block | bytes a passage | unpacking one, µs |
-| --- | --- | --- |
-| 826 bytes, as now | 498 | 5 |
-| 8 KB | 362 | 23 |
-| 16 KB | 342 | 40 |
-
-Blocks would reach 1.54 times, still a miss, and would slow every snippet and every merge. A dictionary trained on the archive would hold scraps of documents that must be erased.
-The searchable index is the other half, about 600 bytes a passage.
 
 ## Not done
 

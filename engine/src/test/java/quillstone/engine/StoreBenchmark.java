@@ -49,6 +49,7 @@ final class StoreBenchmark {
   private static final int WRITES_PER_CALL = 6;
   private static final int WRITES_PER_SECOND = Integer.getInteger("rate", 3000);
   private static final int SMALL_JOBS = 200_000;
+  private static final int FEWEST_SMALL_SHARDS = 100;
   private static final int JOBS_IN_BATCH = 10;
   private static final int QUERIES = Integer.getInteger("queries", 2000);
 
@@ -94,7 +95,9 @@ final class StoreBenchmark {
           () -> searchWhile(CompletableFuture.runAsync(() -> write(writes))));
     }
     searches(2);
-    smallJobs();
+    if (index.archive.shardCount() >= FEWEST_SMALL_SHARDS) {
+      smallJobs();
+    }
     measure("erase", documents, () -> await(index.store().erase(index.all, 0)));
     measure("restart", documents, index::restart);
   }
@@ -108,7 +111,7 @@ final class StoreBenchmark {
               .mapToObj(number -> change(number, corpus.source(number, 0)))
               .toList();
       room.acquireUninterruptibly();
-      var _ = index.store().apply(bulk).whenComplete((_, _) -> room.release());
+      var _ = index.store().applyInBulk(bulk).whenComplete((_, _) -> room.release());
     }
     room.acquireUninterruptibly(BULKS_IN_FLIGHT);
   }

@@ -96,6 +96,11 @@ final class IdTable implements IdOrder {
     return docsByRank.getInt(rank);
   }
 
+  /** About the heap that sorting and writing its ids takes. */
+  long writerBytes(int documents) {
+    return 64L * documents + idStarts.get(documents);
+  }
+
   int shard(int doc) {
     return shards.getInt(doc);
   }

@@ -21,6 +21,7 @@ import quillstone.model.schema.Mapping;
 final class MappedField implements FieldIndex {
   private final Section section;
   private final int documents;
+  private final Mapping.Type type;
   private final Map<BytesRef, Integer> commonTerms = new HashMap<>();
   private final ImpactScale scale;
   private final long norms;
@@ -42,13 +43,18 @@ final class MappedField implements FieldIndex {
     lengths = PackedArray.read(section, directory);
     terms = new TermDictionary(data, directory);
     pairs = new TermDictionary(data, directory);
-    boolean textual = mapping.fields().get(field).type().isTextual();
-    column = new MappedColumn(section, documents, textual ? terms : null, directory);
+    type = mapping.fields().get(field).type();
+    column = new MappedColumn(section, documents, type.isTextual() ? terms : null, directory);
     section.check(norms, directory.readVLong());
   }
 
-  int termCount() {
-    return terms.size();
+  /** About the heap that a {@link FieldWriter} takes to write it again. */
+  long writerBytes() {
+    long values = type == Mapping.Type.TEXT ? 0 : column.start(documents);
+    return 40L * documents
+        + terms.writerBytes()
+        + 5 * pairs.postingCount()
+        + (type.isTextual() ? 4 : 32) * values;
   }
 
   @Override

@@ -24,6 +24,7 @@ public final class MappedSegment implements Segment {
   private final int size;
   private final MappedField[] fields;
   private final IdTable ids;
+  private final long writerBytes;
 
   /** The mapping may have more fields at its end than when the segment was written. */
   public MappedSegment(Mapping mapping, MemorySegment memory) {
@@ -46,11 +47,13 @@ public final class MappedSegment implements Segment {
       fields[i] = new MappedField(section, size, mapping, i, directory);
     }
     ids = new IdTable(section, directory);
+    long mostOfFields = Arrays.stream(fields).mapToLong(MappedField::writerBytes).max().orElse(0);
+    writerBytes = 12L * size + Math.max(mostOfFields, ids.writerBytes(size));
   }
 
-  /** How many different terms its fields have, added up. */
-  public long termCount() {
-    return Arrays.stream(fields).mapToLong(MappedField::termCount).sum();
+  /** About the heap that it takes to write it again. The fields are written one by one. */
+  public long writerBytes() {
+    return writerBytes;
   }
 
   public Section section() {

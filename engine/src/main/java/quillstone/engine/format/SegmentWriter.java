@@ -10,8 +10,7 @@ import quillstone.model.schema.Mapping;
  * Writes a {@link MappedSegment}. A flush, a merge and an erasure are all this one operation, on
  * different sources. Nothing of a document that is left out reaches the new section.
  *
- * <p>It needs about 2 bytes of heap for each word of text, 30 for each different term and 100 for
- * each document.
+ * <p>{@link MappedSegment#writerBytes} tells the heap that it needs.
  */
 public final class SegmentWriter {
   private SegmentWriter() {}

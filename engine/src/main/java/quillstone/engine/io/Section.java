@@ -6,6 +6,8 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.zip.CRC32C;
 
 /**
@@ -22,7 +24,7 @@ public final class Section {
       ValueLayout.JAVA_CHAR_UNALIGNED.withOrder(LITTLE_ENDIAN);
   private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
 
-  static final int BLOCK_BYTES = 16 << 10;
+  public static final int BLOCK_BYTES = 16 << 10;
 
   /** A word or a vector that starts in the data may be loaded whole. */
   static final int PADDING_BYTES = 64;
@@ -35,6 +37,9 @@ public final class Section {
   /** A bit for each block. A thread that misses another's mark only verifies the block again. */
   private final long[] verified;
 
+  /** Those of them that were asked for since {@link #takeUsed}. */
+  private final long[] used;
+
   /** Takes exactly the bytes that were written. */
   public Section(MemorySegment memory) {
     this.memory = memory;
@@ -43,10 +48,11 @@ public final class Section {
     long blocks = Math.ceilDiv(dataBytes, BLOCK_BYTES);
     if (dataBytes < 0
         || dataBytes + blocks * Integer.BYTES + TAIL_BYTES != size
-        || checksum(dataBytes, size - Integer.BYTES) != getInt(size - Integer.BYTES)) {
+        || checksum(memory, dataBytes, size - Integer.BYTES) != getInt(size - Integer.BYTES)) {
       throw new CorruptSectionException("the end of the section is damaged or missing");
     }
     verified = new long[(int) (blocks / Long.SIZE) + 1];
+    used = new long[verified.length];
   }
 
   /** What was given to {@link SectionOutput#finish}. */
@@ -66,12 +72,26 @@ public final class Section {
   public void check(long from, long to) {
     long end = Math.min(to, dataBytes);
     for (int block = (int) (from / BLOCK_BYTES); (long) block * BLOCK_BYTES < end; ) {
-      int sound = Long.numberOfTrailingZeros(~(verified[block >> 6] >>> block));
+      int sound = Long.numberOfTrailingZeros(~(used[block >> 6] >>> block));
       if (sound == 0) {
-        verify(block);
+        use(block);
       }
       block += Math.max(1, sound);
     }
+  }
+
+  /** The blocks that were given to {@link #check} since the last call. */
+  public BitSet takeUsed() {
+    long[] words = new long[used.length];
+    Arrays.setAll(words, word -> (long) WORDS.getAndSet(used, word, 0L));
+    return BitSet.valueOf(words);
+  }
+
+  private void use(int block) {
+    if ((verified[block >> 6] & (1L << block)) == 0) {
+      verify(block);
+    }
+    WORDS.getAndBitwiseOr(used, block >> 6, 1L << block);
   }
 
   /** Like {@link #check}, up to the end of the data. */
@@ -81,12 +101,31 @@ public final class Section {
 
   /** Checks a block, even one that has passed before. */
   public void verify(int block) {
+    verify(block, memory, 0);
+  }
+
+  /** Where a range of blocks lies. */
+  public MemorySegment blocks(int from, int to) {
+    long start = (long) from * BLOCK_BYTES;
+    return memory.asSlice(start, Math.min(dataBytes, (long) to * BLOCK_BYTES) - start);
+  }
+
+  /** Checks a range of blocks by a copy of them. */
+  public void verify(int from, int to, MemorySegment copy) {
+    for (int block = from; block < to; block++) {
+      verify(block, copy, (long) from * BLOCK_BYTES);
+    }
+  }
+
+  private void verify(int block, MemorySegment bytes, long offset) {
     long from = (long) block * BLOCK_BYTES;
     int expected = getInt(dataBytes + (long) block * Integer.BYTES);
-    if (checksum(from, Math.min(dataBytes, from + BLOCK_BYTES)) == expected) {
+    if (checksum(bytes, from - offset, Math.min(dataBytes, from + BLOCK_BYTES) - offset)
+        == expected) {
       WORDS.getAndBitwiseOr(verified, block >> 6, 1L << block);
     } else {
       WORDS.getAndBitwiseAnd(verified, block >> 6, ~(1L << block));
+      WORDS.getAndBitwiseAnd(used, block >> 6, ~(1L << block));
       throw new CorruptSectionException("the block at byte " + from + " fails its checksum");
     }
   }
@@ -130,12 +169,12 @@ public final class Section {
   }
 
   /** It reads a copy: a failed read of a mapped page inside the JVM's CRC routine is fatal. */
-  private int checksum(long from, long to) {
+  private static int checksum(MemorySegment bytes, long from, long to) {
     var crc = new CRC32C();
     byte[] copy = new byte[(int) Math.min(BLOCK_BYTES / 4, to - from)];
     for (long at = from; at < to; at += copy.length) {
       int length = (int) Math.min(copy.length, to - at);
-      getBytes(at, copy, 0, length);
+      MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, at, copy, 0, length);
       crc.update(copy, 0, length);
     }
     return (int) crc.getValue();

@@ -31,6 +31,9 @@ public final class Summary {
   private static final int MAX_HEADER_BYTES = 2;
   private static final int MAX_MEMBER_BYTES = 400;
 
+  /** A longer member that is most of its source would have a short document stored twice. */
+  private static final int MAX_MAIN_BYTES = 100;
+
   /** Past this, even short members are omitted. */
   private static final int FULL_BYTES = 768;
 
@@ -69,7 +72,8 @@ public final class Summary {
         json.skipChildren();
         json.nextToken();
         int length = endOfValueBefore(source, tokenStart(json)) - start;
-        if (length <= MAX_MEMBER_BYTES && out.getPosition() + length <= FULL_BYTES) {
+        boolean mainText = length > MAX_MAIN_BYTES && length > source.length / 2;
+        if (length <= MAX_MEMBER_BYTES && !mainText && out.getPosition() + length <= FULL_BYTES) {
           out.writeVInt(length << KIND_BITS | (simple ? SIMPLE : NESTED));
           out.writeBytes(source, start, length);
         } else {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
@@ -31,6 +32,7 @@ import quillstone.model.schema.Mapping;
 public final class SegmentFile implements VersionSource {
   static final int VERSION = 3;
 
+  private final Path path;
   private final String name;
   private final Arena arena;
   private final MemorySegment memory;
@@ -40,17 +42,25 @@ public final class SegmentFile implements VersionSource {
   private final Section versions;
   private final Map<Listing, VersionTable> tables = new EnumMap<>(Listing.class);
   private final VersionTable all;
+  private final long rowsOffset;
   private final IdFilter filter;
   private final ShardSet shards;
+
+  /** The blocks that opening the index checked, which searches read without asking again. */
+  private final BitSet alwaysUsed;
+
+  private final HugePages hugePages;
+
   private final Consumer<SegmentFile> onUnused;
   private final AtomicInteger references = new AtomicInteger(1);
   private final CompletableFuture<Void> removed = new CompletableFuture<>();
   private volatile boolean retired;
 
   SegmentFile(
-      String name, Mapping mapping, Arena arena, MemorySegment file, Consumer<SegmentFile> onUnused)
+      Path path, Mapping mapping, Arena arena, MemorySegment file, Consumer<SegmentFile> onUnused)
       throws IOException {
-    this.name = name;
+    this.path = path;
+    name = path.getFileName().toString();
     this.arena = arena;
     this.onUnused = onUnused;
     memory = file;
@@ -73,9 +83,15 @@ public final class SegmentFile implements VersionSource {
       tables.put(listing, new VersionTable(versions, directory, summaries, indexBytes > 0));
     }
     all = requireNonNull(tables.get(Listing.ALL));
+    // Its table is not verified yet, and a wrong offset only spoils advice.
+    rowsOffset = Math.min(all.start(), versions.root());
     filter = IdFilter.read(versions, directory);
     shards = ShardSet.copyOf(BitSet.valueOf(directory.readBytes()));
     index = indexBytes == 0 ? null : new MappedSegment(mapping, file.asSlice(0, indexBytes));
+    // Only now, since opening it reads its dictionaries from end to end.
+    PageAdvice.readOnlyWhatIsTouched(file);
+    hugePages = new HugePages(searchedParts());
+    alwaysUsed = index == null ? new BitSet() : index.section().takeUsed();
   }
 
   public String name() {
@@ -133,13 +149,11 @@ public final class SegmentFile implements VersionSource {
 
   /** Reads a range of blocks, and throws {@link CorruptSectionException} if one has changed. */
   public void verify(int from, int to) {
-    try {
-      for (int block = from; block < to; block++) {
-        if (block < versions.blockCount()) {
-          versions.verify(block);
-        } else {
-          requireNonNull(index).section().verify(block - versions.blockCount());
-        }
+    int inVersions = versions.blockCount();
+    try (var reader = new UncachedReader(path, memory)) {
+      verify(versions, from, Math.min(to, inVersions), reader);
+      if (index != null) {
+        verify(index.section(), Math.max(0, from - inVersions), to - inVersions, reader);
       }
       if (to == blockCount()) {
         verifyEnds();
@@ -151,6 +165,42 @@ public final class SegmentFile implements VersionSource {
 
   public void verify() {
     verify(0, blockCount());
+  }
+
+  /** Starts to read all but the sources into memory, which is far quicker than page by page. */
+  public void preload() {
+    searchedParts().forEach(PageAdvice::readAhead);
+  }
+
+  public HugePages hugePages() {
+    return hugePages;
+  }
+
+  private List<MemorySegment> searchedParts() {
+    return index == null ? List.of() : List.of(index.section().memory(), rows());
+  }
+
+  private MemorySegment rows() {
+    return versions.memory().asSlice(rowsOffset);
+  }
+
+  /** Tells the kernel of the pages that searches have used since the last call, or always use. */
+  public void markUsedPages() {
+    if (index != null) {
+      BitSet used = index.section().takeUsed();
+      used.or(alwaysUsed);
+      PageAdvice.markUsed(
+          index.section().memory(), offset -> used.get((int) (offset / Section.BLOCK_BYTES)));
+      PageAdvice.markUsed(rows(), _ -> true);
+    }
+  }
+
+  private static void verify(Section section, int from, int to, UncachedReader reader) {
+    int step = UncachedReader.MAX_BYTES / Section.BLOCK_BYTES;
+    for (int start = from; start < to; start += step) {
+      int end = Math.min(to, start + step);
+      section.verify(start, end, reader.read(section.blocks(start, end)));
+    }
   }
 
   /** The sections' tables of checksums and the file's last bytes belong to no block. */

@@ -65,7 +65,7 @@ public final class SegmentFiles implements AutoCloseable {
     try {
       var file =
           new SegmentFile(
-              name,
+              folder.path().resolve(name),
               mapping,
               arena,
               folder.map(name, arena),

@@ -24,6 +24,8 @@ final class SourceWriter {
   /** A source of this size has a block of its own, and a smaller block is filled up in a merge. */
   private static final int HALF_BLOCK_BYTES = BLOCK_BYTES / 2;
 
+  private static final int READ_AHEAD_BYTES = 512 << 10;
+
   private static final int DOC_BITS =
       Integer.SIZE - Integer.numberOfLeadingZeros(Segment.MAX_DOCUMENTS);
 
@@ -77,12 +79,17 @@ final class SourceWriter {
     long[] keys = byBlock.buffer;
     Arrays.sort(keys, 0, byBlock.size());
     var members = new ArrayList<Member>();
+    long readAheadAt = 0;
     for (int i = 0; i < byBlock.size(); i++) {
       int doc = (int) keys[i] & ((1 << DOC_BITS) - 1);
       members.add(
           new Member(
               order.newDoc(number, doc), (VersionTable.InFile) source.document(doc).content()));
       if (i + 1 == byBlock.size() || keys[i + 1] >>> DOC_BITS != keys[i] >>> DOC_BITS) {
+        if (keys[i] >>> DOC_BITS >= readAheadAt) {
+          members.getFirst().content.readAhead(2 * READ_AHEAD_BYTES);
+          readAheadAt = (keys[i] >>> DOC_BITS) + READ_AHEAD_BYTES;
+        }
         addOldBlock(members);
         members.clear();
       }

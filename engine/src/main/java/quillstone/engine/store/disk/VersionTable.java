@@ -2,6 +2,7 @@ package quillstone.engine.store.disk;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -55,6 +56,12 @@ final class VersionTable {
     @Override
     public int bodyBytes() {
       return place.length();
+    }
+
+    /** Starts to read so much of the file, from its block on. */
+    void readAhead(int bytes) {
+      MemorySegment rest = table.section.memory().asSlice(place.offset());
+      PageAdvice.readAhead(rest.asSlice(0, Math.min(bytes, rest.byteSize())));
     }
 
     byte[] readBlock() {
@@ -117,6 +124,11 @@ final class VersionTable {
 
   int size() {
     return size;
+  }
+
+  /** Where its first row is. */
+  long start() {
+    return size == 0 ? 0 : offsets.get(0);
   }
 
   StoredVersion document(int doc) {

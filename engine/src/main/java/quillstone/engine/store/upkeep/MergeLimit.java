@@ -9,11 +9,8 @@ record MergeLimit(long heapBytes, int documents, int tombstones) {
   /** An erasure must have room for a second copy of the largest segment. */
   private static final long MAX_DOCUMENT_BYTES = 6L << 30;
 
-  /** The writer's heap is about two thirds of the index that it writes, and this a document. */
-  private static final int HEAP_BYTES_PER_DOCUMENT = 160;
-
-  /** And this for each different term, which dominates in tables of numbers. */
-  private static final int HEAP_BYTES_PER_TERM = 24;
+  /** A smaller segment has too few pairs of common terms to tell how many a merge will find. */
+  private static final int TELLING_DOCUMENTS = 256;
 
   /** For the thread that may be busy for minutes. */
   static MergeLimit large(long mergeBytes) {
@@ -38,11 +35,12 @@ record MergeLimit(long heapBytes, int documents, int tombstones) {
         documentCount += source.keptVersions();
         bytes += MergeRoom.keptBytes(source);
         long whole =
-            index.section().memory().byteSize() * 2 / 3 + index.termCount() * HEAP_BYTES_PER_TERM;
+            index.writerBytes()
+                + (index.size() < TELLING_DOCUMENTS ? index.section().memory().byteSize() : 0);
         heap += (long) (whole * source.keptShare());
       }
     }
-    return heap + documentCount * HEAP_BYTES_PER_DOCUMENT <= heapBytes
+    return heap <= heapBytes
         && bytes <= MAX_DOCUMENT_BYTES
         && documentCount <= documents
         && tombstoneCount <= tombstones;

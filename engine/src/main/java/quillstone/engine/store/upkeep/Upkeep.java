@@ -12,6 +12,7 @@ public record Upkeep(
     Merger merger,
     Committer committer,
     Scrubber scrubber,
+    CacheKeeper cacheKeeper,
     SegmentEraser eraser,
     Workers exporter)
     implements AutoCloseable {
@@ -29,6 +30,7 @@ public record Upkeep(
         merger,
         committer,
         new Scrubber(state, committer),
+        new CacheKeeper(state, pace),
         new SegmentEraser(state, files, merger, committer),
         new Workers("index-export", 1));
   }
@@ -40,6 +42,7 @@ public record Upkeep(
     flusher.close();
     merger.close();
     scrubber.close();
+    cacheKeeper.close();
     committer.close();
   }
 }

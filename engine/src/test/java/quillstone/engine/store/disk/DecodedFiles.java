@@ -66,7 +66,7 @@ public final class DecodedFiles {
     Mapping mapping = Manifest.of(Manifest.Frame.read(folder)).archive().mapping();
     SegmentFile file;
     try {
-      file = new SegmentFile(name, mapping, Arena.global(), MemorySegment.ofArray(bytes), _ -> {});
+      file = new SegmentFile(path, mapping, Arena.global(), MemorySegment.ofArray(bytes), _ -> {});
     } catch (CorruptSectionException _) {
       // A file that is still being written cannot be decoded yet.
       return;

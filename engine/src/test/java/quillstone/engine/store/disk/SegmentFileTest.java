@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -33,7 +34,7 @@ class SegmentFileTest {
     byte[] intact = bytes.clone();
     var file =
         new SegmentFile(
-            "1", Mapping.DEFAULT, Arena.global(), MemorySegment.ofArray(bytes), _ -> {});
+            Path.of("1"), Mapping.DEFAULT, Arena.global(), MemorySegment.ofArray(bytes), _ -> {});
     file.verify();
 
     int refused = 0;
