@@ -7,7 +7,8 @@ even if only the commonest was asked for.
 
 | option | result |
 | --- | --- |
-| Read each match's ordinal, work out its bucket, and count in a hash table (c5d8e37) | Kept for write buffers, and for segments with over 65,533 buckets. |
+| Read each match's ordinal, work out its bucket, and count in a hash table (c5d8e37) | Kept for write buffers. On 250,000 unique dockets it took 8 to 28 times Lucene's CPU, with an object and a sort for the buckets. |
+| Count by ordinal, and read the keys in one ascending pass (490b7af) | Kept for segments with over 65,533 buckets. [The hunt](query-hunt.md) has its figures. |
 | A cached bucket code for each document | Kept. Counting a match is one read and one addition. Searches fill in the codes as they meet documents, so no search pays for a whole segment. |
 | And cached counts of each block of 4,096 documents, less the documents that do not match, where most do | Kept. A page's CPU fell from 2.2 times that of its bare ranking to 1.8 and 1.9 (two runs each by turns, `bin/searcher-benchmark`). |
 | A bitmap for each bucket, counted against the window | Not built. With 500 sources it reads 60 bytes for every document, matching or not. |

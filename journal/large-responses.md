@@ -19,6 +19,13 @@ version kept 6 ms for sending the refusal, which then reached a client on a busy
 `took` is the last field, so that it can count the rest. Reserving digits at the front and patching
 them would have kept OpenSearch's order, which no JSON reader needs.
 
+## Buckets were chosen while writing
+
+An `_msearch` of 256 searches, each showing 160 of 480,000 buckets, could still end in that 429. Every item kept all its counts until the last had ended,
+and choosing among them all then had only the last item's time. The counts also stood in the response's expected size, a byte for each bucket, so it could be refused as too large.
+
+Each item now chooses as it ends, in two passes with a heap of longs, and keeps only what it shows. That runs on the event loop. Sorting and printing the chosen buckets, which may be 65,535, stay with the writing.
+
 ## A steady reader was cut off
 
 The server relied on Netty's `IdleStateHandler` with `observeOutput`, but that does not hold back the first idle
