@@ -1,9 +1,9 @@
 # Hunting for the worst queries
 
 The standard workload is the one that the engine was tuned on, so it cannot show where the engine is
-slow. The target is at most twice the CPU of one merged Lucene index for any query. This hunt was made
-from the API's manual alone, without reading the ranker. **The target is missed.** The hunt also found one
-kind of phrase that got wrong answers, which is fixed.
+slow. The target is at most twice the CPU of one merged Lucene index for any query. The first hunt was made
+from the API's manual alone, without reading the ranker. It found dozens of kinds at 3 to 400 times, and one kind of phrase that got wrong answers.
+**The target is still missed**: on each corpus 2 to 11 of 249 kinds take over twice Lucene's CPU, and the worst 17 times.
 
 ## Method
 
@@ -12,7 +12,7 @@ bin/hunt-benchmark --dir /tmp/indexes --text passages.ndjson --docs 250000
 bin/hunt-benchmark --dir /tmp/indexes --text passages.ndjson --shape forms --only '.*/next' --millis 1000
 ```
 
-`hunt-queries.txt` in `microbench` holds the queries. With their sorts, counts and facets they make 239
+`hunt-queries.txt` in `microbench` holds the queries. With their sorts, counts and facets they make 249
 kinds of search. Each goes through the real parser, and then by turns to a node's real store and searcher
 (500 shards, one thread) and to Lucene. Ids, their order, scores to the last bit, totals and facets must
 be equal, or the command fails. The words are drawn afresh for each search, and a first round is untimed.
@@ -45,88 +45,95 @@ No phrase with just one repeated word differed. The cause is not confirmed. A gu
 Lucene puts repeated words back into its queue. Since `b896112` such phrases run on Lucene's own matcher
 (`RepeatingPhraseCounter`), and the command above finds 0 differences in 5,664 answers.
 
+## What was slow, and why
+
+At first 17 to 50 kinds on each corpus took over twice Lucene's CPU. Nearly all had one cause. Lucene's documents are in order of id, so a tie never beats
+an earlier hit, and it stops after 20. Ours are in order of shard and then id, so that a shard is a range. Each of 500 shards could then win a tie, and each win read an id.
+
+| problem | design | verdict |
+| --- | --- | --- |
+| Ties | Compare ids, and skip the rest of a shard at its first loser (85e9080) | The *before* column. It still reads an id in every shard. |
+| | Store each document's rank by id, and the inverse. A segment's hits are a heap of longs (82b3874) | Kept. 4.5 bytes a document in a segment of 250,000, and 1.1% of the engine's CPU in a load (one profile). |
+| | Where all matches tie, try documents in order of id until there are enough (82b3874) | Kept for common matches. For m matches of n it takes 20 n / m tries and windows take m ranks, so neither is cheap in between. |
+| | Drop in bulk the documents with the bar's length and impact (a87a2f8) | Kept. Impacts alone cannot tell a tie from a slightly better score. With it `title-ties/next` on the forms fell from 3,264 µs to 262, in one run each, and later rose again: see below. |
+| | Find a floor's or another segment's rank by binary search, after 16 comparisons (82b3874) | Removed in 915cbcc. On 27 nodes it was 6% of searching, all cache misses. Each comparison now settles all ranks on one side of it. That was not timed there again. |
+| | Number documents by id | Not built. A hedge for five shards would read all 500, and moving a shard would read the whole segment. |
+| Sorts | Values and ids for every match that passes the first key (85e9080) | Replaced by rows of integers within a segment. Keywords also narrow by their postings. |
+| | All documents in order of date, for newest first | Not built. With ranks for the ties, the range bitmaps already give 0.1 to 0.3 of Lucene's CPU for common words on the plain corpus. |
+| Short ranges | 64 bitmaps, and a lookup for each document of the outer parts (85e9080) | One day looked up a 64th of the segment. |
+| | 32 bitmaps, and each block of 65,536 documents in order of value (82b3874) | Kept. The order takes the 4 bytes that the bitmaps gave up, and 0.6% of a load. By blocks, a window needs no state and no sort. |
+| Unique facets, wildcards | An object for each bucket, a copy of each term | Replaced by counts by ordinal, and a copy of each group of 16 terms (490b7af). |
+| 10,000 hits | Five dependent cache misses for each hit | Rows are read 64 at a time, and give the id and shard too. |
+
 ## CPU
 
-Before is `9f6df17` and after is `d4300db`. Each is **one run on a busy machine**, and the slowest kinds
-have only three searches in it. No change to the ranker came between the two, so **the columns differ by
-noise**, in places threefold.
+Before is 85e9080 and after is 915cbcc, which also has the ranker's passes. They ran by turns, three times each, on two cores of a busy machine, with `--only` naming these kinds and
+`--millis` 350 or 600. The ratios are the lowest and highest of the three, and the times are their medians in microseconds.
 
-The median kind takes 0.5 to 0.75 of Lucene's CPU, by corpus, and 17 to 50 of the 239 take over twice.
-Below is every kind that did so in both runs on one corpus, with the worst such corpus. The times are
-microseconds, from the second run.
+| kind | corpus | ratio before | after | ours before | after | Lucene |
+| --- | --- | --- | --- | --- | --- | --- |
+| everything/dockets | plain | 11.2 to 37.3 | 1.3 to 1.8 | 304,448 | 14,862 | 9,065 |
+| keyword-ties/deep | plain | 15.2 to 17.4 | 1.6 to 2.2 | 24,726 | 3,082 | 1,665 |
+| everything/deep | plain | 9.9 to 12.2 | 1.1 to 1.1 | 24,346 | 2,328 | 2,073 |
+| title-ties/deep | plain | 9.5 to 11.2 | 4.2 to 6.1 | 25,373 | 15,049 | 2,893 |
+| one-day/top | plain | 7.9 to 9.1 | 1.8 to 2.1 | 293 | 69 | 34 |
+| filter-and-optional/top | plain | 7.3 to 9.7 | 1.4 to 1.6 | 1,676 | 162 | 105 |
+| pages-exact/top | plain | 7.6 to 8.7 | 1.4 to 1.5 | 227 | 32 | 23 |
+| pages-300/top | plain | 6.8 to 7.4 | 0.9 to 1.0 | 30,873 | 3,497 | 3,351 |
+| days-50/top | plain | 3.8 to 7.1 | 1.4 to 1.4 | 12,842 | 1,490 | 1,051 |
+| keyword-ties/top | plain | 5.5 to 6.1 | 1.7 to 1.8 | 122 | 46 | 27 |
+| litigant/top | plain | 4.5 to 5.2 | 1.6 to 1.8 | 99 | 43 | 27 |
+| docket-suffix/top | plain | 3.9 to 4.4 | 1.4 to 1.9 | 25,069 | 9,521 | 5,037 |
+| one-day/newest | plain | 4.2 to 4.4 | 1.8 to 2.0 | 233 | 105 | 55 |
+| everything/by-kind-and-date | plain | 2.8 to 3.3 | 0.9 to 1.0 | 22,065 | 6,900 | 7,060 |
+| one-word/deep | plain | 2.4 to 2.9 | 1.3 to 1.6 | 19,925 | 11,192 | 7,616 |
+| stop-word/by-party | plain | 1.6 to 2.9 | 0.4 to 0.4 | 5,192 | 972 | 2,495 |
+| wildcard-marks/top | plain | 1.8 to 1.9 | 1.5 to 1.8 | 869 | 642 | 396 |
+| stop-word/newest | forms | 16.5 to 19.9 | 1.7 to 1.8 | 2,927 | 199 | 112 |
+| title-ties/newest | forms | 16.5 to 20.2 | 1.8 to 2.0 | 3,251 | 188 | 96 |
+| title-ties/top | forms | 10.5 to 11.1 | 0.7 to 1.2 | 1,145 | 73 | 113 |
+| title-ties/next | forms | 8.4 to 9.4 | 9.6 to 10.5 | 1,444 | 1,107 | 110 |
+| one-word/newest | forms | 6.6 to 7.9 | 1.7 to 1.8 | 736 | 153 | 87 |
+| one-word/next-newest | forms | 4.3 to 6.0 | 1.2 to 1.3 | 1,323 | 172 | 148 |
+| title-phrase/top | forms | 2.4 to 4.3 | 0.9 to 1.1 | 622 | 160 | 152 |
+| has-field/top | forms | 3.1 to 3.8 | 0.6 to 0.6 | 173 | 21 | 34 |
 
-| kind | corpus | ratio before | after | ours | Lucene |
-| --- | --- | --- | --- | --- | --- |
-| keyword-ties/next | forms | 268.0 | 406.9 | 58,726 | 144 |
-| title-ties/next | forms | 79.9 | 101.5 | 21,183 | 209 |
-| days-50/top | plain | 58.0 | 60.7 | 65,835 | 1,085 |
-| stop-word/newest | forms | 17.7 | 32.9 | 10,969 | 333 |
-| everything/dockets | plain | 19.1 | 28.2 | 276,637 | 9,801 |
-| one-word/next-newest | forms | 7.7 | 27.5 | 12,124 | 441 |
-| title-ties/newest | forms | 17.0 | 25.5 | 4,028 | 158 |
-| everything/next | forms | 19.3 | 24.0 | 37,823 | 1,579 |
-| title-ties/top | forms | 14.1 | 17.9 | 1,303 | 73 |
-| keyword-ties/deep | plain | 20.7 | 17.9 | 21,761 | 1,219 |
-| everything/deep | votes | 10.6 | 17.6 | 29,271 | 1,667 |
-| filter-and-optional/top | skewed | 20.4 | 15.3 | 1,925 | 125 |
-| one-word/next | forms | 4.7 | 14.1 | 6,374 | 454 |
-| any-shape-1/next | plain | 17.0 | 13.7 | 14,997 | 1,094 |
-| title-ties/deep | plain | 14.3 | 13.6 | 22,390 | 1,651 |
-| keyword-ties/top | plain | 10.6 | 11.9 | 78 | 7 |
-| pages-exact/top | plain | 6.1 | 11.1 | 244 | 22 |
-| litigant/newest | forms | 8.1 | 9.9 | 996 | 101 |
-| one-word/newest | forms | 10.1 | 9.9 | 2,618 | 265 |
-| litigant/top | skewed | 9.7 | 9.2 | 87 | 10 |
-| one-day/top | skewed | 8.3 | 8.9 | 220 | 25 |
-| stop-word/dockets | forms | 7.0 | 7.9 | 281,562 | 35,653 |
-| one-word/deep | forms | 4.9 | 7.8 | 50,436 | 6,502 |
-| one-day/count | skewed | 7.6 | 7.4 | 155 | 21 |
-| docket-suffix/top | forms | 7.0 | 7.0 | 19,043 | 2,733 |
-| pages-exact/count | plain | 5.4 | 6.7 | 165 | 25 |
-| words-5000/top | votes | 7.4 | 6.4 | 4,843 | 757 |
-| stop-word/deep | forms | 5.3 | 5.8 | 67,862 | 11,658 |
-| one-day/newest | skewed | 5.2 | 5.6 | 188 | 34 |
-| rare-word/dockets | votes | 6.9 | 4.9 | 112,952 | 22,973 |
-| everything/by-kind-and-date | forms | 4.1 | 4.8 | 45,754 | 9,502 |
-| title-phrase/top | forms | 4.9 | 4.7 | 699 | 150 |
-| any-shape-2/next | forms | 3.9 | 4.7 | 20,486 | 4,410 |
-| pages-300/top | skewed | 4.8 | 4.3 | 12,327 | 2,894 |
-| stop-and-optional/top | forms | 2.6 | 4.2 | 2,921 | 696 |
-| has-field/top | forms | 3.7 | 3.9 | 208 | 53 |
-| pages-range/top | skewed | 4.2 | 3.8 | 162 | 42 |
-| litigant-and-words/newest | forms | 3.0 | 3.7 | 475 | 128 |
-| wildcard-marks/top | skewed | 3.5 | 3.3 | 485 | 147 |
-| prefix-1/newest | forms | 3.5 | 3.2 | 5,082 | 1,570 |
-| stop-words-any/deep | forms | 3.0 | 3.0 | 52,904 | 17,351 |
-| any-shape-2/next-newest | forms | 2.2 | 3.0 | 5,789 | 1,957 |
-| pasted-30/next | forms | 2.9 | 2.9 | 12,121 | 4,154 |
-| one-word/by-kind-and-date | votes | 2.6 | 2.9 | 17,990 | 6,177 |
-| any-shape-1/newest | forms | 3.5 | 2.9 | 1,921 | 670 |
-| pasted-30/deep | forms | 2.7 | 2.9 | 34,427 | 12,063 |
-| constant-scores/top | skewed | 2.7 | 2.8 | 560 | 202 |
-| one-day-and-words/top | plain | 2.0 | 2.6 | 472 | 181 |
-| pages-and-since/top | forms | 2.4 | 2.6 | 287 | 111 |
-| prefix-4/top | forms | 2.8 | 2.5 | 303 | 120 |
-| docket-prefix/top | forms | 2.1 | 2.4 | 381 | 160 |
-| prefix-4/newest | forms | 2.2 | 2.1 | 691 | 321 |
-| everything/next-newest | forms | 2.3 | 2.1 | 10,230 | 4,909 |
-| prefix-2/top | votes | 2.4 | 2.0 | 147 | 73 |
+The whole hunt ran once on each corpus at 915cbcc, with `--millis 100`. In those runs and the ones above, none of 683,228 answers differed.
 
-The costly ones fall into few groups:
+| corpus | median ratio | kinds over twice | worst |
+| --- | --- | --- | --- |
+| plain | 0.43 | 8 | 4.0 |
+| forms | 0.51 | 11 | 16.9 |
+| skewed | 0.51 | 9 | 4.9 |
+| votes | 0.47 | 8 | 8.4 |
+| deleted | 0.42 | 4 | 3.3 |
+| opinions | 0.48 | 2 | 2.3 |
 
-- **Sorting masses of ties**: a later page by score and id (`next`), or by a date that many share.
-- **Many single dates or numbers**, joined by OR.
-- **A facet on a keyword that is unique** to each document.
-- **10,000 hits** (`deep`), at 2 µs or more for each.
-- **Optional rare words** beside a filter that nearly everything passes.
+## What is left
 
-Where ours takes under 300 µs, Lucene stops after 20 documents or reads one short list.
+These took over twice Lucene's CPU in some whole run. Those near 2 pass in one run and fail in the next.
 
-Two of them were then worked on. A page by score and id now runs on the ranker, which skips what earlier pages held, and a range inside an OR is made exact at once.
-In one run on the forms, with 0 of 978 answers differing, `keyword-ties/next` took 1.8 times Lucene's CPU, `title-ties/next` 8.2, `everything/next` 0.3,
-`one-word/next` 1.0, `any-shape-1/next` 2.0 and `days-50/top` 2.4. The last two had been worst on the plain corpus, where they were not timed again. The other groups remain.
+| kinds | worst ratio | ours | the limit |
+| --- | --- | --- | --- |
+| A later page within the ties of a title word or phrase | 16.9 | 0.2 to 1.2 ms | A pass scores thousands of ties before windows drop the rest in bulk, which is 60% of the time. Before passes took that share it was still 2.7 to 4.0. We must read each posting's impact to know that none is better, where Lucene has exact maxima for its blocks. |
+| 10,000 hits within such ties | 5.3 | 5 to 8 ms | Fetching and checking 10,000 rows alone takes about Lucene's whole time, and it reads no version. Ties also arrive in random order of id, so the heap turns over. |
+| By score and then date, within such ties | 3.0 | 0.6 ms | Every tie is scored, since its date may win. |
+| One keyword or one day, top 20, count or newest | 4.2 | 12 to 110 µs | Lucene takes 6 to 41 µs. A job, three segments and 20 rows cost us about 12, and each match of a middling keyword a cache miss for its rank. |
+| Newest first with a third of the corpus on that date | 2.5 | 0.1 to 0.2 ms | Each window goes through the winning ranks. |
+| A wildcard such as `a??e?` or `cv-*123` | 2.9 | 0.4 ms; 7 ms | Every entry under the prefix is decoded, postings' header and all. |
+| Ten constant scores joined by OR | 3.1 | 0.4 ms | Their sums tie, and are not recognized as ties. Only one design was tried. |
+| Long sloppy phrases | 2.5 | 10 to 170 ms | Not worked on here. |
+| Eight histograms, or a unique facet, of few matches | 2.2 | 45 to 75 µs; 8 ms | The tables' fixed cost, and reading the keys. |
+
+## Result pages
+
+The *pages* mix gained nothing that we could measure: on 500,000 standard documents a page took 507 to 611 µs before and 514 to 683 after (`bin/searcher-benchmark`, three runs each by turns).
+Snippets rose from 503 to 541 µs to 653 to 847. The highlighter did not change, but sources are now stored in shared blocks.
+In a profile of a whole node under that mix, facets were 4% of the CPU outside the compiler, snippets 7% and collectors 5%, with no method above 2%. So they were left alone.
 
 ## Wrong guesses
+
+We expected newest first to need the documents in order of date. Its cliff was the ties.
 
 These were expected to be cliffs, and on the plain corpus are not: a one-letter prefix (0.97 of Lucene's
 CPU), a term range (1.01), 200 exclusions (0.87), 20,000 ids (0.79), a slop of 100 (0.74), 300 pasted words
@@ -135,5 +142,5 @@ CPU), a term range (1.01), 200 exclusions (0.87), 20,000 ids (0.79), a slop of 1
 
 ## Not hunted
 
-Snippets, date histograms, the `english` analyzer, text outside English, searches of a few shards,
+Snippets, calendar histograms, corpora of over 250,000 documents, the `english` analyzer, text outside English, searches of a few shards,
 and searches during writes.
