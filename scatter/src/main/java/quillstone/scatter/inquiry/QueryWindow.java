@@ -21,6 +21,9 @@ final class QueryWindow {
   /** The most that one answer moves the window. A whole window of late ones halves it. */
   private static final double STEP = 0.5;
 
+  /** While some are refused it widens at most this fast, since it is about right already. */
+  private static final double CAUTION = 0.2;
+
   /** A queue of this length keeps the leaves busy. A longer one only makes queries slower. */
   private static final double QUEUE_NANOS = MILLISECONDS.toNanos(25);
 
@@ -33,11 +36,14 @@ final class QueryWindow {
   /** It grows to hold the queries of this long, so that a short stall holds none back. */
   private static final double SLACK_NANOS = MILLISECONDS.toNanos(125);
 
-  private static final double RATE_MEMORY_NANOS = SECONDS.toNanos(1);
+  private static final double MEMORY_NANOS = SECONDS.toNanos(1);
 
   private final Places running = new Places();
   private double atRest = AT_REST;
   private double size = AT_REST;
+
+  /** How long queries take while none is refused, or the window can narrow no more. */
+  private double usualNanos;
 
   // Queries that ended, each fading with age, and when the last did.
   private double recentlyEnded;
@@ -77,16 +83,24 @@ final class QueryWindow {
     running.free(timeoutNanos);
     // A stall says nothing of the rate.
     double gapNanos = Math.min((double) (nowNanos - endedNanos), QUEUE_NANOS);
-    recentlyEnded = recentlyEnded * (1 - gapNanos / RATE_MEMORY_NANOS) + 1;
+    recentlyEnded = recentlyEnded * (1 - gapNanos / MEMORY_NANOS) + 1;
     endedNanos = nowNanos;
 
     double used = tookNanos / (double) Math.max(1, timeoutNanos);
     double slowness = used / (USED + (USED_IN_OVERLOAD - USED) * strain);
-    // A queue may hide from the askers, but not from the deadline.
-    boolean lost = used >= 1 && size > atRest / 2;
-    double pressure = lost ? slowness : Math.min(slowness, queueNanos / QUEUE_NANOS);
-    double useful = Math.max(recentlyEnded * SLACK_NANOS / RATE_MEMORY_NANOS, 2 * running.taken());
-    size += STEP * Places.sizeOf(timeoutNanos) * Math.max(-1, 1 - pressure);
+    if (size == LEAST || (strain == 0 && used < USED)) {
+      double weight = size == LEAST ? STEP : gapNanos / MEMORY_NANOS;
+      usualNanos += weight * ((double) tookNanos - usualNanos);
+    }
+    // A queue in a relay's or this node's own network is hidden from the askers. It shows as lost
+    // queries, and then, once some are refused, as a delay beyond the usual one, there and back.
+    boolean lost = used >= 1 && size > AT_REST / 2;
+    double hiddenNanos = strain * ((double) tookNanos - usualNanos) / 2;
+    double queued = Math.max((double) queueNanos, hiddenNanos) / QUEUE_NANOS;
+    double pressure = lost ? slowness : Math.min(slowness, queued);
+    double useful = Math.max(recentlyEnded * SLACK_NANOS / MEMORY_NANOS, 2 * running.taken());
+    size +=
+        STEP * Places.sizeOf(timeoutNanos) * Math.clamp(1 - pressure, -1, strain > 0 ? CAUTION : 1);
     size = Math.clamp(size, LEAST, Math.max(atRest / 2, useful));
   }
 }

@@ -95,6 +95,19 @@ class AdmissionTest {
   }
 
   @Test
+  void aQueueThatTheAskersCannotSeeIsKeptShortToo() {
+    long[] freeNanos = {0};
+    takes = now -> (freeNanos[0] = Math.max(freeNanos[0], now) + MILLIS / 2) - now + 20 * MILLIS;
+    stream(1, 2_000);
+    stream(6, 2_000);
+    waits.clear();
+    stream(6, 1_000);
+
+    assertThat(waits).as("of the 2,000 that it can serve").hasSizeGreaterThan(1_900);
+    assertThat(freeNanos[0] - world.nanos()).isLessThan(80 * MILLIS);
+  }
+
+  @Test
   void aStallThatQueriesCanOutliveRefusesNoneAtAHighRate() {
     stream(10, 4_000);
     long endNanos = world.nanos() + 200 * MILLIS;
