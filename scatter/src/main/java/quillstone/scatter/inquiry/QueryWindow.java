@@ -21,9 +21,6 @@ final class QueryWindow {
   /** The most that one answer moves the window. A whole window of late ones halves it. */
   private static final double STEP = 0.5;
 
-  /** While some are refused it widens at most this fast, since it is about right already. */
-  private static final double CAUTION = 0.2;
-
   /** A queue of this length keeps the leaves busy. A longer one only makes queries slower. */
   private static final double QUEUE_NANOS = MILLISECONDS.toNanos(25);
 
@@ -38,12 +35,14 @@ final class QueryWindow {
 
   private static final double MEMORY_NANOS = SECONDS.toNanos(1);
 
+  private static final double QUEUE_MEMORY_NANOS = MILLISECONDS.toNanos(250);
+
   private final Places running = new Places();
   private double atRest = AT_REST;
   private double size = AT_REST;
 
-  /** How long queries take while none is refused, or the window can narrow no more. */
-  private double usualNanos;
+  /** The longest queue of late, which fades. */
+  private double recentQueueNanos;
 
   // Queries that ended, each fading with age, and when the last did.
   private double recentlyEnded;
@@ -88,19 +87,16 @@ final class QueryWindow {
 
     double used = tookNanos / (double) Math.max(1, timeoutNanos);
     double slowness = used / (USED + (USED_IN_OVERLOAD - USED) * strain);
-    if (size == LEAST || (strain == 0 && used < USED)) {
-      double weight = size == LEAST ? STEP : gapNanos / MEMORY_NANOS;
-      usualNanos += weight * ((double) tookNanos - usualNanos);
-    }
-    // A queue in a relay's or this node's own network is hidden from the askers. It shows as lost
-    // queries, and then, once some are refused, as a delay beyond the usual one, there and back.
+    // Relays tell of their queues only when they answer, which a jammed one seldom does. And a
+    // queue
+    // may hide from the askers altogether, but not from the deadline.
+    recentQueueNanos =
+        Math.max((double) queueNanos, recentQueueNanos * (1 - gapNanos / QUEUE_MEMORY_NANOS));
+    double queued = Math.max((double) queueNanos, strain * recentQueueNanos) / QUEUE_NANOS;
     boolean lost = used >= 1 && size > AT_REST / 2;
-    double hiddenNanos = strain * ((double) tookNanos - usualNanos) / 2;
-    double queued = Math.max((double) queueNanos, hiddenNanos) / QUEUE_NANOS;
     double pressure = lost ? slowness : Math.min(slowness, queued);
     double useful = Math.max(recentlyEnded * SLACK_NANOS / MEMORY_NANOS, 2 * running.taken());
-    size +=
-        STEP * Places.sizeOf(timeoutNanos) * Math.clamp(1 - pressure, -1, strain > 0 ? CAUTION : 1);
+    size += STEP * Places.sizeOf(timeoutNanos) * Math.max(-1, 1 - pressure);
     size = Math.clamp(size, LEAST, Math.max(atRest / 2, useful));
   }
 }

@@ -95,13 +95,17 @@ class AdmissionTest {
   }
 
   @Test
-  void aQueueThatTheAskersCannotSeeIsKeptShortToo() {
+  void aQueueThatIsSeldomReportedIsKeptShortToo() {
     long[] freeNanos = {0};
     takes = now -> (freeNanos[0] = Math.max(freeNanos[0], now) + MILLIS / 2) - now + 20 * MILLIS;
     stream(1, 2_000);
-    stream(6, 2_000);
-    waits.clear();
-    stream(6, 1_000);
+    for (int millis = 0; millis < 3_000; millis++) {
+      queueNanos = millis % 50 == 0 ? freeNanos[0] - world.nanos() : 0;
+      stream(6, 1);
+      if (millis == 2_000) {
+        waits.clear();
+      }
+    }
 
     assertThat(waits).as("of the 2,000 that it can serve").hasSizeGreaterThan(1_900);
     assertThat(freeNanos[0] - world.nanos()).isLessThan(80 * MILLIS);
