@@ -20,3 +20,51 @@ At half of goodput on one machine, [write p99 is under 50 ms with each fault](..
 unless the controllers change leader. A data node's fault no longer shows in it: the slowest rows are the first after the bulk load, whatever their fault.
 
 That does not measure the gain. The figures before are from separate machines 2 ms apart, those after from one machine, and the changes were not timed one by one.
+
+# At goodput
+
+On the wide workload, write p99 at goodput was 67 to 157 ms against a target of 50, and in one run late writes cut goodput from 8,000 to 1,835.
+We timed every stage of a write, and every safepoint, in a build that was not kept. "Large" below is six nodes on a virtual machine of 32 cores, with 0.7 or 1 million documents. "Small" is three nodes and the driver on six cores of a busy one, with 150,000.
+
+## The run that missed at any rate
+
+We repeated its steps on the large cluster: a load, overload, and then lower rates. In some seconds the log's fsync, usually under 3 ms, took 400 to 500 ms. The same steps had syncs of one segment of up to 960 ms and deletions of up to 400.
+A merged segment was written to the page cache and synced whole by the next commit, and deleting its sources made the file system discard them whole. The nodes share a disk, so all three replicas stalled together and no mark could help.
+The merges that follow a load are the largest, and one such stall that meets a burst is over 1% of a short trial's writes. The original run left no trace, so this is the cause of its repetition, and only probably its own.
+
+| beside a loop of small fsyncs, two runs | its longest, ms |
+| --- | --- |
+| Nothing | 24, 12 |
+| 600 MB written and then synced | 225, 122 |
+| The same, synced each 8 MB; each 2 MB | 11, 22; 11, 10 |
+| The file deleted | 72, 43 |
+| Cut short by 8 MB at a time; by 2 MB | 9, 9; 14, 9 |
+
+`GradualFiles` takes steps of 4 MB. In the 40 later steps on the large cluster no write p99 passed 470 ms even in overload, and in the 24 for which we kept it, the fsync's p99 was 4 to 21 ms.
+
+## What else a write waited for
+
+For 200 ms in every 2 s the writes come at four times their mean rate, so 40% of them meet a burst, and near goodput a burst fills the machine. Frames finish in order, so whatever holds up one put holds up all behind it.
+
+| cause | how it showed | change |
+| --- | --- | --- |
+| Single puts were indexed by the few threads of low priority that a load may use | Their queue's p99 was 30 to 100 ms on the small cluster, and the loops' 3 to 5 | Threads of their own. A store says whether it is part of a load. |
+| A document over 32 KiB counted as a load, and so did what a follower fetched | The same queue, 40 to 170 ms, for one piece in fifty | Neither does. |
+| A flush took the index's lock each millisecond, at low priority | Puts of 0.2 ms waited up to 45 ms for that lock | The buffers' fill is read without it. |
+| G1 chased its goal of 10 ms with a young generation as small as 40 MB | On the large cluster each node paused four times a second for 15 to 18 ms | A fixed quarter of the heap: one pause in two seconds, of 11 to 30 ms |
+| Each replica looked an id up twice, on another thread | Two more hops in every put | The survey's look-up serves for both. |
+
+## What was tried and dropped
+
+| design | result |
+| --- | --- |
+| ZGC | No pauses, but 7 to 9% more processor time for the same work, as one node of three. In one run each on the large cluster, it and the old G1 settings met no rate from 8,000 to 14,000 in the minute after a load, and the new settings met 14,000. The host was busiest in the first and quietest in the last. |
+| Search threads 5 lower in priority | In overload write p99 fell by about a third, but near goodput it was 90 to 101 ms against 81 to 112, and more queries missed. |
+| Five search threads a node in place of eleven, with long turns | 99 to 132 ms against 122 to 228 at 15,000 queries a second, but none of its four steps was met, against three of four. |
+| One thread indexes for all that wait, with no handover of the lock (`3127276`) | We took the backlog for a convoy. With 50 writes for 100 queries on the small cluster it gave 101 to 272 ms against 92 to 206 for the lock, and 48 to 123 against 45 to 98 at a lower rate. Indexing needs a quarter of a core in a burst, and one thread among many that are runnable gets less. |
+
+## Under pauses
+
+A write that needs a mark while the controllers' leader is stopped waits for an election. With the leader stopped for 0.9 s ten times in 36 s, which is 25 times the standard share, 2.5% of writes took over 250 ms on three nodes, where every write needs that mark.
+Election timeouts of 120 to 200 ms, in place of 200 to 350, made that 0.7%. We kept the longer ones: at the standard share either is far below 1%, and the shorter were not tried on controllers that a thousand nodes keep busy.
+A node that woke had reached its marks within 71 ms each time.
