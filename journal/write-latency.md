@@ -54,6 +54,13 @@ For 200 ms in every 2 s the writes come at four times their mean rate, so 40% of
 | G1 chased its goal of 10 ms with a young generation as small as 40 MB | On the large cluster each node paused four times a second for 15 to 18 ms | A fixed quarter of the heap: one pause in two seconds, of 11 to 30 ms |
 | Each replica looked an id up twice, on another thread | Two more hops in every put | The survey's look-up serves for both. |
 
+Even so, the thread that indexes fell behind in a burst, as one of many that were runnable. It now gets a higher priority where the process may give it one, and so do the log and the loops of writes.
+On the small cluster at 5,000 queries a second, in turns of 6 s, the p99 of a put's time at its replica was 30 to 51 ms against 36 to 170, and at the client 93 to 194 against 63 to 274. Queries did no worse.
+Raising the sockets and the controllers as well gained nothing. Lowering all other threads would need no privilege, but would put the whole node behind any other program.
+
+**The target is still missed at goodput.** Goodput is the rate at which queries only just survive a burst, and a write then waits for a processor at each of some twenty hops, in the HTTP and socket threads that it shares with them too.
+On the large cluster, before the changes for long documents, the lock and priorities, write p99 was 81 to 112 ms at 12,000 to 14,000 queries a second, where query p99 was 61 to 69. Two ways are left: HTTP and socket threads for writes alone, and admission that counts late writes as overload, which would trade goodput for them.
+
 ## What was tried and dropped
 
 | design | result |

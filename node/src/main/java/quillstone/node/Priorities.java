@@ -14,6 +14,7 @@ import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executors;
@@ -24,10 +25,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has Linux run the loops, sockets and searches before the threads that compute for long stretches.
- * On a busy node of few cores a deadline would otherwise wait behind a load and merges. The
- * compiler is left alone: a cold node that is full would starve it, and so stay cold. It goes by
- * the threads' names, since Java's priorities do nothing.
+ * Has Linux run clients' writes first, then loops, sockets and searches, and last the threads that
+ * compute for long stretches. On a busy node of few cores a deadline would otherwise wait behind a
+ * load and merges. The compiler is left alone: a cold node that is full would starve it, and so
+ * stay cold. It goes by the threads' names, since Java's priorities do nothing.
  */
 @SuppressWarnings("restricted") // Only to call getpriority, setpriority and sched_setattr.
 final class Priorities {
@@ -35,15 +36,21 @@ final class Priorities {
   private static final Path THREADS = Path.of("/proc/self/task");
   private static final int BY_ID = 0;
 
-  /** Work that a put waits for gets a third of a loop's share. */
-  private static final Pattern WORK = Pattern.compile("index-apply|http-bulk");
+  /** Threads whose names begin so, and what is added to the process's niceness for them. */
+  private record Tier(Pattern names, int niceness) {
+    Tier(String names, int niceness) {
+      this(Pattern.compile(names), niceness);
+    }
+  }
 
-  private static final int WORK_NICENESS = 5;
-
-  /** Upkeep gets a ninth. */
-  private static final Pattern UPKEEP = Pattern.compile("index-(flush|merge|scrub)");
-
-  private static final int UPKEEP_NICENESS = 10;
+  /** Five steps are a factor of three in share. Only a process that may can go below its own. */
+  private static final List<Tier> TIERS =
+      List.of(
+          // A burst of writes fills the machine, and one thread at a time indexes them all.
+          new Tier("index-(put|takedown)", -8),
+          new Tier("log-write|index-read|writes-|replica-", -5),
+          new Tier("index-apply|http-bulk", 5),
+          new Tier("index-(flush|merge|scrub)", 10));
 
   /**
    * Shares decide only the long run. A thread that wakes still waits out the running one's turn, up
@@ -85,7 +92,7 @@ final class Priorities {
     try (var threads = Files.newDirectoryStream(THREADS)) {
       var seen = new HashSet<Path>();
       for (Path thread : threads) {
-        if (known.contains(thread) || lower(thread)) {
+        if (known.contains(thread) || rank(thread)) {
           seen.add(thread);
         }
       }
@@ -96,24 +103,27 @@ final class Priorities {
   }
 
   /** Returns whether the thread is dealt with. */
-  private boolean lower(Path thread) throws Throwable {
+  private boolean rank(Path thread) throws Throwable {
     String name;
     try {
       name = Files.readString(thread.resolve("comm"));
     } catch (IOException _) {
       return false; // It has ended.
     }
-    int niceness =
-        WORK.matcher(name).lookingAt()
-            ? WORK_NICENESS
-            : UPKEEP.matcher(name).lookingAt() ? UPKEEP_NICENESS : 0;
-    int nice = (int) get.invokeExact(BY_ID, (int) ProcessHandle.current().pid()) + niceness;
+    int nice = (int) get.invokeExact(BY_ID, (int) ProcessHandle.current().pid()) + nicenessOf(name);
     int id = Integer.parseInt(thread.getFileName().toString());
-    if (niceness > 0) {
-      var _ = (int) set.invokeExact(BY_ID, id, nice);
-    }
-    setTurn(id, nice, SHORT_TURN_NANOS);
+    // A new thread starts with its parent's, so even the usual one must be set.
+    var _ = (int) set.invokeExact(BY_ID, id, nice);
+    setTurn(id, (int) get.invokeExact(BY_ID, id), SHORT_TURN_NANOS);
     return true;
+  }
+
+  private static int nicenessOf(String name) {
+    return TIERS.stream()
+        .filter(tier -> tier.names.matcher(name).lookingAt())
+        .mapToInt(Tier::niceness)
+        .findFirst()
+        .orElse(0);
   }
 
   /** A new thread starts with its parent's. */
