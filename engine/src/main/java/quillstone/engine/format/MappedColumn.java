@@ -82,10 +82,6 @@ final class MappedColumn implements Column {
     return ranges.between(countBelow(min), end, this);
   }
 
-  boolean hasOneValueEach() {
-    return oneEach;
-  }
-
   private int countBelow(long number) {
     return Bisection.first(0, numberCount, ordinal -> number(ordinal) >= number);
   }

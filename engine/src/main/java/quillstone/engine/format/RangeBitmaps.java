@@ -7,6 +7,7 @@ import org.apache.lucene.store.DataOutput;
 import quillstone.engine.io.Section;
 import quillstone.engine.io.SectionInput;
 import quillstone.engine.io.SectionOutput;
+import quillstone.engine.segment.Column;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.NumberRange;
 
@@ -92,7 +93,7 @@ final class RangeBitmaps {
   }
 
   /** The documents with an ordinal from one up to another. */
-  NumberRange between(int from, int to, MappedColumn column) {
+  NumberRange between(int from, int to, Column column) {
     return new Range(from, to, column);
   }
 
@@ -151,10 +152,10 @@ final class RangeBitmaps {
   private final class Range implements NumberRange {
     private final int from;
     private final int to;
-    private final MappedColumn column;
+    private final Column column;
     private final int estimate;
 
-    Range(int from, int to, MappedColumn column) {
+    Range(int from, int to, Column column) {
       this.from = from;
       this.to = to;
       this.column = column;
@@ -186,13 +187,13 @@ final class RangeBitmaps {
     /** With no branch on the values, the processor overlaps their cache misses. */
     @Override
     public void mark(int[] docs, int count, int[] marks) {
-      if (!column.hasOneValueEach()) {
-        NumberRange.super.mark(docs, count, marks);
-        return;
-      }
       for (int i = 0; i < count; i++) {
-        int ordinal = column.ordinal(docs[i]);
-        marks[i] = (ordinal - from) | (to - 1 - ordinal);
+        int start = column.start(docs[i]);
+        int others = column.start(docs[i] + 1) - start - 1;
+        int ordinal = column.ordinal(start);
+        boolean several = others > 0;
+        marks[i] =
+            several && contains(docs[i]) ? 0 : (ordinal - from) | (to - 1 - ordinal) | others;
       }
     }
 

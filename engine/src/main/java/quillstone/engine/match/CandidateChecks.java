@@ -24,11 +24,10 @@ final class CandidateChecks {
       this.role = role;
     }
 
-    /** Those that rule most candidates out come first. */
     long order() {
       return role == Role.MUST
-          ? clause.estimate
-          : role == Role.SHOULD ? 4 * clause.estimate : 1L << 40;
+          ? clause.checkOrder()
+          : role == Role.SHOULD ? 4 * clause.checkOrder() : 1L << 40;
     }
   }
 

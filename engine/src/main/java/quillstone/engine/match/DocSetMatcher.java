@@ -62,12 +62,22 @@ abstract class DocSetMatcher extends Matcher {
 
   /** The documents with a date or number in a range. */
   static final class OfRange extends DocSetMatcher {
+    private static final int COMMON_ONE_IN = 16;
+
     private final NumberRange range;
+    private final int documents;
 
     /** The loose ends of a short range would be most of it, so it narrows exactly. */
-    OfRange(NumberRange range, float score) {
+    OfRange(NumberRange range, int documents, float score) {
       super(score, range.estimate(), range.isShort());
       this.range = range;
+      this.documents = documents;
+    }
+
+    /** Each check misses the cache, so it comes after those of all but common words. */
+    @Override
+    long checkOrder() {
+      return estimate + documents / COMMON_ONE_IN;
     }
 
     @Override

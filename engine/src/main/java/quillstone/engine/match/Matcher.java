@@ -137,6 +137,11 @@ abstract class Matcher {
     checks.add(this, role);
   }
 
+  /** Checks go in this order, so that the cheap ones that rule most out come first. */
+  long checkOrder() {
+    return estimate;
+  }
+
   /** Adds to each document's score a bound on its own, and keeps those that then have the least. */
   void check(DocBatch batch, double least, boolean required) {
     DocBatch own = batch.spare();

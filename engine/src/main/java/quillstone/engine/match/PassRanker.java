@@ -23,6 +23,9 @@ final class PassRanker {
   /** The same for starting on windows at all. */
   private static final int WINDOWS_COST = 1000;
 
+  /** Scoring a document that ties costs so many lookups. Windows drop a term's ties unscored. */
+  private static final int TIE_COST = 12;
+
   private final Matcher root;
   private final Segment segment;
   private final Deletions deletions;
@@ -82,10 +85,14 @@ final class PassRanker {
     checks.apply(batch, need);
     if (batch.size > 0) {
       batch.removeIf(deletions::contains);
+      budget -=
+          top.hasTied() && root.equals(clause) && root.narrowsExactly ? TIE_COST * batch.size : 0;
       scorer.offerBestFirst(batch, top);
     }
     if (range == ranges.length || clause.bound < own) {
       clause.finishPass(source, root.needOf(top.barScore()) - checks.sumOfBounds());
+      driver = null;
+    } else if (budget < 0) {
       driver = null;
     }
     return true;

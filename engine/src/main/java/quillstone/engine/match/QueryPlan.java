@@ -180,9 +180,11 @@ public final class QueryPlan {
     return onField(
         query.field(),
         score,
-        (field, _) -> {
+        (field, scope) -> {
           NumberRange range = field.column().range(query.min(), query.max());
-          return range.estimate() == 0 ? null : new DocSetMatcher.OfRange(range, score);
+          return range.estimate() == 0
+              ? null
+              : new DocSetMatcher.OfRange(range, scope.segment().size(), score);
         });
   }
 

@@ -21,12 +21,12 @@ final class SumPruner {
   private static final int MAX_PROBED_ESSENTIALS = 4;
 
   /** Adding up goes on until the rest can give only this share of the need, so that few pass. */
-  private static final double UNSUMMED_SHARE = 0.65;
+  private static final double UNSUMMED_SHARE = 0.8;
 
   /**
    * A clause that is not essential is not added up if it is in more than one document of so many.
    */
-  private static final int MIN_SUMMED_SPACING = 8;
+  private static final int MIN_SUMMED_SPACING = 16;
 
   /** Probing one document costs about as much as reading so many postings. */
   private static final int PROBE_COST = 4;
