@@ -60,5 +60,4 @@ On the wide mix its mean is below the old ranker's, but that comes from paragrap
 On a shard of 2 million documents and the narrow mix it takes 2.1 times the old CPU with no floor, and 2.4 times with one: see docs/performance-ranking.md.
 The target there was a quarter of the old ranker's time with no floor, and with a floor this takes 0.7 to 0.9 of it. That target is missed, and the prototype was far closer to it.
 
-The cost of a window does not fall with the number of candidates, and 2 million documents are 31 windows. That is the likely cause, but no profile was taken at that size. The old ranker also saw the rarest word's documents first
-in all segments, and skipped phrases by signatures of neighbouring words. The next things to try are to go from a short essential list straight to batches, with no windows, and a signature beside each impact.
+The cost of a window does not fall with the number of candidates, and 2 million documents are 31 windows. So the best hits are now found [in passes](ranking-in-passes.md), and windows rank only what is too dear for those.

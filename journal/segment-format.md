@@ -32,6 +32,13 @@ In a segment of 400,000 documents, or 50,000 opinions. "The rest" is mostly posi
 The estimate was 1,190 for a standard document. Positions took about 2 bytes each and not 1.3, because the longest document of a block of 32 sets the width for all.
 So the target of 1,000 bytes is met only if most positions can stay on disk, and that was not measured under a cap on memory.
 
+[Ranking in passes](ranking-in-passes.md) then replaced the lists and dense arrays, and moved positions apart. In the same segments that gave:
+
+| | positions | pairs | dictionary | postings, tiers, columns and ids | all |
+| --- | --- | --- | --- | --- | --- |
+| standard | 507 | 166 | 72 | 512 | 1,257 |
+| real passages | 172 | 81 | 10 | 298 | 561 |
+
 ## Writing
 
 The first write buffer kept each document's positions as the analyzer had grouped them. A flush reads by term, so it took four dependent cache misses for each posting: 44 µs for a real passage, against 12 for a merge.
