@@ -16,7 +16,8 @@ The share of 30,000 *unique* queries that have a word outside the list, counted 
 | **500,000; 2** | 450,000 | 2.5% | 3.5% | 1.1% | |
 | 2,000,000; 2 | 940,000 | | 1.9% | | |
 
-The word counts are the standard corpus's. Real text needs a third as many. On six real nodes with 500,000 documents, 1.9% of queries surveyed from the 15th second on, with the compiler still taking half of the machine.
+The word counts are the standard corpus's. Real text needs a third as many. On six real nodes with 500,000 documents, 1.9% of queries surveyed from the 15th second on, with the compiler still taking 40% of the machine.
+On three nodes with the 64,068 opinions it was 0.5% of *unique* queries and 2.2% of *lawyers*', from the 20th second on.
 
 ## The options
 

@@ -87,7 +87,7 @@ over the slow ones and one for another leaf's hedge, and a pass over 5 of 500 sh
 
 ## Not built
 
-The table of common words, so about half of new queries still wait for a survey. The pilot does not run beside the read of the marks,
+[The table of common words](common-words.md) came later. The pilot does not run beside the read of the marks,
 since a tick waits for that read anyway.
 
 ## Memory that speed uncovered
