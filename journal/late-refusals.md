@@ -1,5 +1,7 @@
 # Why refusals came late
 
+[admission-window.md](admission-window.md) has since replaced these rules.
+
 At three times goodput, some responses took 831 ms on 15 machines, while the nodes' own histograms
 started their clocks only when a request was read. So the first step was to ask the kernel when each
 request arrived (`TCP_INFO`, 3% of the client threads' time). From then on the histogram told a late

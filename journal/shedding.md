@@ -1,5 +1,7 @@
 # Shed by Little's law, once a queue stands
 
+[admission-window.md](admission-window.md) has since replaced these rules.
+
 At three times capacity a queue grows by 2 ms every millisecond, so a signal that waits for slow
 answers comes after the deadline is lost. The coordinator predicts instead: queries in flight,
 divided by the recent rate of finishing. That alone would refuse a harmless burst, so the oldest

@@ -43,3 +43,21 @@ overloaded, so only processor time means anything. Seconds for each node, in two
 Neither is used. The cache holds profiles and no compiled code, so the compiler's work comes sooner and hardly shrinks. The incubating vector module
 also turns off its linking of classes, which we had hoped most from. For a tenth it would need a training run and 72 MB for each build and JDK.
 Less inlining saves as much for nothing, but its cost to the ranker's compiled speed was not measured, and that lasts for good.
+
+## One core
+
+With one core a node, "ready" meant little: after a restart of all three, they served almost nothing for 4 s. Complete answers a second, of 2,500 offered, in single runs on a busy machine:
+
+| | in the 5th second | 15th | 22nd |
+| --- | --- | --- | --- |
+| As it was | 177 | 424 | 376 |
+| The compiler at normal priority. Kept. | 91 | 416 | 895 |
+| Less inlining (`InlineSmallCode=1000`, `FreqInlineSize=120`, `MaxInlineLevel=9`) | 99 | 776 | 1,258 |
+| Both | 283 | 1,171 | 1,217 |
+| No optimizing compiler at all | 1,147 | | |
+
+The last row shows that code which is being profiled is the slow part, and it stays so until the optimizing compiler gets to it. Less inlining lost no capacity on 50,000 documents in two runs each.
+It is still not used, since its cost on large shards is unmeasured.
+
+At 100 queries a second, 73% of the first 8 s were complete. A warm-up of 16 s in place of 2 made that 95%, with nearly all misses in the first second: the rehearsal's words were in no document, so no real postings had been read.
+With 12 s and words from the archive it is 99.4 to 99.5%, in three runs. Counting the common words, which begins with the first queries, takes most of such a node's search thread meanwhile.
