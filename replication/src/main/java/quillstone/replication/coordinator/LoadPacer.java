@@ -25,6 +25,12 @@ final class LoadPacer {
 
   private static final double RISE = 1.033;
 
+  /** After a rest this long the next documents may be far dearer, so the rate starts again. */
+  private static final long IDLE_NANOS = MILLISECONDS.toNanos(300);
+
+  /** It then rises faster, until the first bad step. */
+  private static final double FIRST_RISE = 1.1;
+
   /** So that a load still ends beside searches that are slow for reasons of their own. */
   private static final double LEAST_BYTES_PER_SECOND = 384 << 10;
 
@@ -32,6 +38,8 @@ final class LoadPacer {
   private static final long LONGEST_REST_NANOS = SECONDS.toNanos(1);
 
   private double bytesPerSecond = LEAST_BYTES_PER_SECOND;
+  private double rise = FIRST_RISE;
+  private long busyUntilNanos;
   private long stepNanos;
   private long judgedNanos;
   private int searches;
@@ -40,13 +48,16 @@ final class LoadPacer {
 
   LoadPacer(long nowNanos) {
     stepNanos = nowNanos;
+    busyUntilNanos = nowNanos;
     judgedNanos = nowNanos - UNSEARCHED_NANOS;
   }
 
   synchronized void noteSearch(boolean slow, long nowNanos) {
     if (nowNanos - stepNanos >= STEP_NANOS) {
       if (searches >= SEARCHES_TO_JUDGE) {
-        double factor = slowSearches * SEARCHES_PER_SLOW > searches ? FALL : heldBack ? RISE : 1;
+        boolean bad = slowSearches * SEARCHES_PER_SLOW > searches;
+        rise = bad ? RISE : rise;
+        double factor = bad ? FALL : heldBack ? rise : 1;
         bytesPerSecond = Math.max(LEAST_BYTES_PER_SECOND, bytesPerSecond * factor);
         judgedNanos = nowNanos;
       }
@@ -66,8 +77,15 @@ final class LoadPacer {
 
   /** How much of one window's time a write of this size takes up. */
   synchronized long nanosFor(int bytes, long nowNanos) {
-    return nowNanos - judgedNanos >= UNSEARCHED_NANOS
-        ? 0
-        : Math.min(LONGEST_REST_NANOS, (long) (SECONDS.toNanos(1) * (bytes / bytesPerSecond)));
+    if (nowNanos - busyUntilNanos > IDLE_NANOS) {
+      bytesPerSecond = LEAST_BYTES_PER_SECOND;
+      rise = FIRST_RISE;
+    }
+    long nanos =
+        nowNanos - judgedNanos >= UNSEARCHED_NANOS
+            ? 0
+            : Math.min(LONGEST_REST_NANOS, (long) (SECONDS.toNanos(1) * (bytes / bytesPerSecond)));
+    busyUntilNanos = nowNanos + nanos;
+    return nanos;
   }
 }
