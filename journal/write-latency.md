@@ -55,7 +55,7 @@ For 200 ms in every 2 s the writes come at four times their mean rate, so 40% of
 | Each replica looked an id up twice, on another thread | Two more hops in every put | The survey's look-up serves for both. |
 
 Even so, the thread that indexes fell behind in a burst, as one of many that were runnable. It now gets a higher priority where the process may give it one, and so do the log and the loops of writes.
-On the small cluster at 5,000 queries a second, in turns of 6 s, the p99 of a put's time at its replica was 30 to 51 ms against 36 to 170, and at the client 93 to 194 against 63 to 274. Queries did no worse.
+On the small cluster at 5,000 queries a second, in turns of 6 s, the p99 of a put's time at its replica was 30 to 51 ms against 36 to 170, and at the client 87 to 194 against 63 to 274. Queries did no worse.
 Raising the sockets and the controllers as well gained nothing. Lowering all other threads would need no privilege, but would put the whole node behind any other program.
 
 **The target is still missed at goodput.** Goodput is the rate at which queries only just survive a burst, and a write then waits for a processor at each of some twenty hops, in the HTTP and socket threads that it shares with them too.
