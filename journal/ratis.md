@@ -32,7 +32,7 @@ the higher term itself, without the lock. After that the longest of 60 was 336 m
 
 ## Leader changes
 
-The election timeout is 200 to 350 ms ([a shorter one](write-latency.md#under-pauses) was tried later). The machine was busy (load 35 to 70 on
+The election timeout was 200 to 350 ms here, and [is now shorter](write-latency.md#under-pauses). The machine was busy (load 35 to 70 on
 32 cores).
 
 | | least | median | most |

@@ -44,9 +44,9 @@ final class RatisSettings {
 
   private static void setTimes(RaftProperties properties) {
     // A follower looks once a timeout, so it notices a silent leader after one to two of them.
-    // Heartbeats come every half of the least.
-    Rpc.setTimeoutMin(properties, millis(200));
-    Rpc.setTimeoutMax(properties, millis(350));
+    // Heartbeats come every half of the least. Writes that need a mark wait meanwhile.
+    Rpc.setTimeoutMin(properties, millis(150));
+    Rpc.setTimeoutMax(properties, millis(250));
     Rpc.setFirstElectionTimeoutMin(properties, millis(50));
     Rpc.setFirstElectionTimeoutMax(properties, millis(200));
     // By default a leader that lost its majority stays out of elections for 10 s, though it may
