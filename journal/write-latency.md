@@ -73,5 +73,7 @@ On the large cluster, before the changes for long documents, the lock and priori
 ## Under pauses
 
 A write that needs a mark while the controllers' leader is stopped waits for an election. With the leader stopped for 0.9 s ten times in 36 s, which is 25 times the standard share, 2.5% of writes took over 250 ms on three nodes, where every write needs that mark.
-Election timeouts of 120 to 200 ms, in place of 200 to 350, made that 0.7%. We kept the longer ones: at the standard share either is far below 1%, and the shorter were not tried on controllers that a thousand nodes keep busy.
+Election timeouts of 120 to 200 ms, in place of 200 to 350, made that 0.7%. We expected either to be far below 1% under the standard pauses. But a run of 100 s with the longer ones met four pauses of the leader, and had 0.68% late and a p99 of 205 ms.
+The timeouts are now 150 to 250 ms. We went no lower, since no shorter ones have been tried on controllers that a thousand nodes keep busy. The next run had 0.07% late and a p99 of 66 ms, but only one change of leader, so it does not measure the gain.
+Both were on the small cluster, with 100,000 documents and 2,500 queries a second.
 A node that woke had reached its marks within 71 ms each time.
