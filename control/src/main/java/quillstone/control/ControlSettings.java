@@ -39,8 +39,9 @@ public record ControlSettings(
   }
 
   /**
-   * A data node's period among so many members. By default a controller then takes 400 heartbeats
-   * a second from 300 nodes and about 1,300 from 1,000, and a node may still pause for a second unnoticed.
+   * A data node's period among so many members. By default a controller then takes 400 heartbeats a
+   * second from 300 nodes and about 1,300 from 1,000, and a node may still pause for a second
+   * unnoticed.
    */
   public long heartbeatNanosAmong(int members) {
     long longest = Math.max(heartbeatNanos, silenceNanos * 3 / 8);
