@@ -1,0 +1,42 @@
+# What a bulk load costs
+
+A load ran at 0.96 times OpenSearch's speed, against a target of 1.5. The index alone took 160 µs a copy, so we suspected waiting in the path above it.
+
+## It was the processor
+
+On 32 cores with six nodes, the machine was 75 to 80% busy. These are µs of processor time for a standard document in three copies, from one run of `benchmarks/load-speed` each.
+The first machine's cores waited more for their host's, so it overstates the gain: other runs of that code loaded 31,000 a second.
+
+| threads | `85e9080` | with rows and blocks |
+| --- | --- | --- |
+| analyzing and applying | 349, with compression | 108 |
+| looking ids up for surveys and screens | 58 | 10 |
+| flushing | 150 | 163, with compression |
+| merging | 96 | none until the load had ended |
+| compiling, collecting | 68, 66 | 50, 34 |
+| HTTP, sockets, loops, log and the rest | 173 | 100 |
+| documents a second | 23,500 | 48,800 |
+
+A window four times as large at the coordinator gave 49,800, which is no gain, so it stayed. The disk wrote 0.65 GB a second of the 2.4 that it can.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| Analyze and compress once, and send the result to the replicas | Not built. It saves two thirds of about 170 µs, but adds to every message and to a released log format, and lets one node's fault into all three copies. Analysis now costs about 20 µs for all three. |
+| **Keep rows of term numbers, and invert them at the flush** | Built. Growing a list for each term was a cache miss for each posting under the buffer's one lock, and left the collector an array for each term. |
+| Search those rows by scanning them | Not built. A scan would cost some 4 ms for each term and buffer, so a pasted paragraph would time out. The first search runs the flush's inversion instead. |
+| **A hash table of the buffer's ids** | Built. A put looks for its id four times, in up to four buffers, and the skip list was 6% of a node's time. Only tombstones are listed often enough to keep sorted. |
+| **Merge thirty flushes at once, not ten** | Built. A document is then merged once, where a long load merged it twice. A load of a million documents on six nodes now ends before its first merge. |
+
+The last has a price. A node ends a load with up to 30 segments, or 70 after a long one, and searches are slower until one thread has merged them at about 25 µs a document.
+That thread also limits a long load: 6 million documents went into three nodes at 24,800 a second, which is each node's rate in the short load, merges included.
+
+## A wrong guess
+
+The first new tokenizer had no branch at all: for each character it stored a byte and an offset, and advanced both cursors by 0 or 1. It took 6 ns a character, no less than the branching one.
+Each store's address depended on the loads before it, and we suspect that this virtual machine does not let loads pass such stores. Finding the edges of words in a mask of 64 bits takes 2 ns.
+
+## What is left
+
+The flush is a third of the whole. A fifth of it finds the pairs of common words from positions, which the rows would give directly, and a sixth is compression.

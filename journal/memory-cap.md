@@ -1,0 +1,36 @@
+# Searching with less memory than the files take
+
+The target is 1,000 bytes of memory for a copy of a standard document, whose files take 2,150. Of those, 750 are postings, dictionaries and columns, 500 positions, 180 rows and 720 sources.
+The trials had three nodes of 700,000 documents on six cores of a busy machine, in one cgroup, at 1,000 or 1,500 queries a second with writes. The disk reads 8 MB ahead.
+
+| design, at 1,000 bytes | pages read for a query | outcome |
+| --- | --- | --- |
+| Advise random reads for sources and positions only | 300 | 7 to 9% of queries were answered in time. One miss in the rest reads 8 MB, and evicts as much. |
+| Advise random reads everywhere | 13 to 18 | No collapse, but at 1,500 a second only 70 to 84% were in time. |
+| **That, and tell the kernel which pages are used** | 5.7 | All were in time at 1,000 a second. |
+
+The first was our plan, and the code of `85e9080` advised nothing at all. The second has a trap: since Linux 6.3, a use of a page through such a mapping does not count, so the cache is first in, first out.
+To learn what the best policy could do, we emptied the cache and watched it fill with no cap. At 1,000 bytes a query still touched 5 or 6 new pages, and at 1,100 under 3. So the third design is about as good as evicting the least recently used.
+
+A search already asks its section to check each range that it reads, which tests a bit for each block. Clearing those bits now and then shows which blocks are in use, at no cost to a search while memory is ample.
+`MADV_POPULATE_READ` on the resident pages of those blocks counts as a use, and reads nothing.
+
+| option | why not |
+| --- | --- |
+| Lock the busy parts in memory | The usual limit is 8 MB, and with too little memory a node would be killed rather than slow. |
+| Have the operator lower the device's read-ahead | A default must be safe. |
+| A second, ordinary mapping that a thread touches | A page that is evicted just before the touch costs 8 MB of reading. |
+
+**A wrong guess.** We took positions to be rarely read. A minute of queries touched three quarters of their pages, since phrases of common words look all over them.
+
+A miss costs about 25 µs of processor time in this virtual machine. The trials that met an erasure pass had two to five times the misses while it ran.
+
+## Huge pages
+
+With ample memory the opposite matters: on 27 virtual machines, `MADV_COLLAPSE` on the segments raised capacity from 15,500 to over 19,500 queries a second. But a huge page stays in memory whole if any part of it is used.
+So a node joins pages while 95% of its indexes are in memory, and splits them all below 85%.
+
+## Heap for merges
+
+A merge's heap was estimated as two thirds of the index that it writes, which held a 2 GB heap to segments of 300,000 documents. The writer takes one field at a time, and keeps only its dictionary, its pairs and a few arrays.
+Each segment now counts those when it is opened. A shard of 2 million documents then settled in three segments in a heap of 2 GB, and was erased with no full collection.
