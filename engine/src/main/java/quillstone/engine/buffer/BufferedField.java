@@ -1,12 +1,14 @@
 package quillstone.engine.buffer;
 
 import java.util.Arrays;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.analysis.TermTable;
 import quillstone.engine.segment.Column;
 import quillstone.engine.segment.DocWindow;
+import quillstone.engine.segment.DocumentRows;
 import quillstone.engine.segment.FieldIndex;
 import quillstone.engine.segment.ImpactScale;
 import quillstone.engine.segment.Postings;
@@ -75,6 +77,12 @@ record BufferedField(
   @Override
   public @Nullable Postings pair(BytesRef first, BytesRef second) {
     return null;
+  }
+
+  @Override
+  public @Nullable DocumentRows rows() {
+    IntFunction<int[]> rows = postingsByTerm.rows();
+    return rows == null ? null : new DocumentRows(table.list().size(), table::find, rows);
   }
 
   private int[] allTerms() {

@@ -1,5 +1,6 @@
 package quillstone.engine.buffer;
 
+import java.util.function.IntFunction;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.ImpactScale;
@@ -75,6 +76,11 @@ final class TermRows implements PostingsBuffer {
     public int touch(int term) {
       int start = starts()[term];
       return (int) occurrences[start];
+    }
+
+    @Override
+    public IntFunction<int[]> rows() {
+      return doc -> doc < docs && rows[doc] != null ? rows[doc] : new int[0];
     }
 
     private int[] starts() {

@@ -6,10 +6,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntConsumer;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.segment.DocumentRows;
 import quillstone.engine.segment.FieldIndex;
 import quillstone.engine.segment.ImpactScale;
 import quillstone.engine.segment.ListPostings;
@@ -99,6 +101,19 @@ final class PairWriter {
   }
 
   private void invert(int source, FieldIndex field, List<BytesRef> common) {
+    DocumentRows rows = field.rows();
+    IntConsumer counter = rows == null ? byPositions(field, common) : byRows(rows, common);
+    for (int doc = 0; doc < order.segments().get(source).size(); doc++) {
+      int newDoc = order.newDoc(source, doc);
+      if (newDoc != DocOrder.DROPPED) {
+        counter.accept(doc);
+        addPostings(newDoc, field.norm(doc));
+      }
+    }
+  }
+
+  /** Counts a document's pairs. */
+  private IntConsumer byPositions(FieldIndex field, List<BytesRef> common) {
     var readers = new ArrayList<Reader>();
     for (int code = 0; code < common.size(); code++) {
       Postings postings = field.postings(common.get(code));
@@ -106,15 +121,38 @@ final class PairWriter {
         readers.add(new Reader(code, postings, postings.positions()));
       }
     }
-    for (int doc = 0; doc < order.segments().get(source).size(); doc++) {
-      int newDoc = order.newDoc(source, doc);
-      if (newDoc != DocOrder.DROPPED) {
-        for (Reader reader : readers) {
-          markPositions(reader, doc);
-        }
-        countPairs();
-        addPostings(newDoc, field.norm(doc));
+    return doc -> {
+      for (Reader reader : readers) {
+        markPositions(reader, doc);
       }
+      countPairs();
+    };
+  }
+
+  /** Does the same with no search for any posting. */
+  private IntConsumer byRows(DocumentRows rows, List<BytesRef> common) {
+    // One place on, so that all that stands for no term can go to the first.
+    byte[] codesByTerm = new byte[rows.termCount() + 1];
+    for (int code = 0; code < common.size(); code++) {
+      codesByTerm[Math.max(0, rows.numbers().applyAsInt(common.get(code)) + 1)] = (byte) (code + 1);
+    }
+    codesByTerm[0] = 0;
+    return doc -> {
+      int before = 0;
+      for (int entry : rows.rows().apply(doc)) {
+        int code = codesByTerm[Math.max(0, entry + 1)];
+        if (before * code != 0) {
+          countPair(before, code);
+        }
+        before = code;
+      }
+    };
+  }
+
+  private void countPair(int firstCode, int secondCode) {
+    int pair = (firstCode - 1) * commonCount + secondCode - 1;
+    if (frequencies[pair]++ == 0) {
+      seenPairs.add(pair);
     }
   }
 
@@ -135,10 +173,7 @@ final class PairWriter {
     for (int i = 0; i < codedPositions.size(); i++) {
       int position = codedPositions.buffer[i];
       if (codes[position + 1] != 0) {
-        int pair = (codes[position] - 1) * commonCount + codes[position + 1] - 1;
-        if (frequencies[pair]++ == 0) {
-          seenPairs.add(pair);
-        }
+        countPair(codes[position], codes[position + 1]);
       }
     }
     for (int i = 0; i < codedPositions.size(); i++) {
