@@ -3,6 +3,7 @@ package quillstone.engine.store.disk;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.internal.hppc.LongArrayList;
@@ -11,23 +12,25 @@ import quillstone.engine.io.SectionOutput;
 import quillstone.engine.segment.Segment;
 
 /**
- * Writes the sources of a segment's documents in compressed blocks. They stay in the order in which
- * they arrived, not that of their ids, so that a merge can copy most blocks as they are.
+ * Writes the sources of a segment's documents in compressed blocks. They stay in the order of their
+ * flush, not that of their ids, so that a merge can copy most blocks as they are.
  *
  * <p>Invariant: a block is copied only if all of it is of documents that are kept, or erased text
  * would outlive its erasure.
  */
 final class SourceWriter {
-  /** A fetch unpacks a whole block, at 1.5 µs a kilobyte. Twice the size would save 6% of it. */
-  private static final int BLOCK_BYTES = 8 << 10;
+  /** A fetch unpacks a whole block, at 1.5 µs a kilobyte. Twice the size would save 6% of disk. */
+  private static final int BLOCK_BYTES = 12 << 10;
 
   /** A source of this size has a block of its own, and a smaller block is filled up in a merge. */
-  private static final int HALF_BLOCK_BYTES = BLOCK_BYTES / 2;
+  private static final int LONG_BYTES = 4 << 10;
 
   private static final int READ_AHEAD_BYTES = 512 << 10;
 
   private static final int DOC_BITS =
       Integer.SIZE - Integer.numberOfLeadingZeros(Segment.MAX_DOCUMENTS);
+
+  private record Fresh(int newDoc, StoredVersion.InHeap content) {}
 
   private record Member(int newDoc, VersionTable.InFile content) {}
 
@@ -38,7 +41,7 @@ final class SourceWriter {
   private final int[] packedSizes;
   private final short[] starts;
 
-  private final byte[] block = new byte[BLOCK_BYTES + HALF_BLOCK_BYTES];
+  private final byte[] block = new byte[BLOCK_BYTES + LONG_BYTES];
   private final IntArrayList blockDocs = new IntArrayList();
   private int filled;
 
@@ -65,17 +68,29 @@ final class SourceWriter {
   }
 
   private void addAll(DocOrder order, int number, VersionSource source) throws IOException {
+    var fresh = new ArrayList<Fresh>();
     var byBlock = new LongArrayList();
     Segment index = source.index();
     for (int doc = 0; index != null && doc < index.size(); doc++) {
       int newDoc = order.newDoc(number, doc);
       if (newDoc != DocOrder.DROPPED) {
         switch (source.document(doc).content()) {
-          case StoredVersion.InHeap fresh -> add(newDoc, fresh.body(), 0, fresh.bodyBytes());
+          case StoredVersion.InHeap content -> fresh.add(new Fresh(newDoc, content));
           case VersionTable.InFile old -> byBlock.add(old.place().offset() << DOC_BITS | doc);
         }
       }
     }
+    // Documents with the same title or origin are likely to share words too.
+    fresh.sort(Comparator.comparing(each -> each.content.summary(), Arrays::compareUnsigned));
+    for (Fresh each : fresh) {
+      add(each.newDoc, each.content.body(), 0, each.content.bodyBytes());
+    }
+    addOld(order, number, source, byBlock);
+  }
+
+  /** Takes each document's number below the offset of its block. */
+  private void addOld(DocOrder order, int number, VersionSource source, LongArrayList byBlock)
+      throws IOException {
     long[] keys = byBlock.buffer;
     Arrays.sort(keys, 0, byBlock.size());
     var members = new ArrayList<Member>();
@@ -99,7 +114,7 @@ final class SourceWriter {
   private void addOldBlock(List<Member> kept) throws IOException {
     byte[] packed = kept.getFirst().content.readBlock();
     int keptBytes = kept.stream().mapToInt(member -> member.content.bodyBytes()).sum();
-    if (keptBytes >= HALF_BLOCK_BYTES && keptBytes == Bodies.unpackedBytes(packed)) {
+    if (keptBytes >= LONG_BYTES && keptBytes == Bodies.unpackedBytes(packed)) {
       long offset = append(packed);
       kept.forEach(each -> place(each.newDoc, offset, packed, each.content.place().start()));
       return;
@@ -111,7 +126,7 @@ final class SourceWriter {
   }
 
   private void add(int doc, byte[] bytes, int from, int length) throws IOException {
-    if (length >= HALF_BLOCK_BYTES) {
+    if (length >= LONG_BYTES) {
       byte[] packed = Bodies.pack(bytes, from, length);
       place(doc, append(packed), packed, 0);
       return;
