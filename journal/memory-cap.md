@@ -25,6 +25,12 @@ A search already asks its section to check each range that it reads, which tests
 
 A miss costs about 25 µs of processor time in this virtual machine. The trials that met an erasure pass had two to five times the misses while it ran.
 
+## The target is missed
+
+Those trials were far below goodput. [At goodput](../docs/performance-store.md#memory), 1,400 bytes cost 18%, and 1,000 cost 71% on a quiet machine. On the busy one, three tries at 1,000 held about half the uncapped rate once, and no rate that they tried twice.
+Higher rates bring more writes, whose merges pass through the cache and whose dead documents dilute it. A node under a cap also loses its huge pages.
+The limit is what searches touch: about 1,200 bytes a document within a minute. No policy of eviction can go below that, so the next step is in the format, or in phrases that read fewer positions.
+
 ## Huge pages
 
 With ample memory the opposite matters: on 27 virtual machines, `MADV_COLLAPSE` on the segments raised capacity from 15,500 to over 19,500 queries a second. But a huge page stays in memory whole if any part of it is used.

@@ -29,7 +29,7 @@ and a member that is most of its source is no longer copied into the summary.
 | blocks of 8 KB, and the table of members | 1,010 | 1.39 |
 | no main text in summaries, and smaller postings | 976 | 1.34 |
 | a flush sorts its sources by summary, so passages of one opinion meet | 950 | 1.31 |
-| blocks of 12 KB | BYTES | RATIO |
+| blocks of 12 KB | 938 | 1.29 |
 
 Moves now send sources uncompressed, since the size of a piece must be known without reading them.
 
