@@ -15,12 +15,23 @@ import quillstone.engine.segment.Positions;
 final class MappedPositions implements Positions {
   static final int BLOCK_POSTINGS = 32;
 
+  /** Postings that are closer together are read in order, which needs no prefetching. */
+  private static final int DENSE_SPACING = 8;
+
   private static final int HEADER_BYTES = 2;
   private static final int MAX_HEAD_BYTES = HEADER_BYTES + BLOCK_POSTINGS * Integer.BYTES;
 
   private final Section section;
   private final int size;
   private final long table;
+
+  // The block that was sought last, and where its repeats and positions start, in bits.
+  private int openBlock = -1;
+  private int repeatWidth;
+  private int blockWidth;
+  private long repeats;
+  private long blockFirstBit;
+
   private long firstBit;
   private int width;
 
@@ -36,11 +47,14 @@ final class MappedPositions implements Positions {
   @Override
   public void prefetch(int[] ranks, int count) {
     int blocks = Math.ceilDiv(size, BLOCK_POSTINGS);
+    if (blocks == 1 || ranks[count - 1] - ranks[0] < count * DENSE_SPACING) {
+      return;
+    }
     int loaded = 0;
-    for (int i = 0; i < count && blocks > 1; i++) {
+    for (int i = 0; i < count; i++) {
       loaded += (int) startOfBlock(ranks[i] / BLOCK_POSTINGS);
     }
-    for (int i = 0; i < count && blocks > 1; i++) {
+    for (int i = 0; i < count; i++) {
       int block = ranks[i] / BLOCK_POSTINGS;
       long start = startOfBlock(block);
       long length = startOfBlock(Math.min(blocks - 1, block + 1)) - start;
@@ -52,19 +66,15 @@ final class MappedPositions implements Positions {
 
   @Override
   public int seek(int rank) {
+    if (rank / BLOCK_POSTINGS != openBlock) {
+      open(rank / BLOCK_POSTINGS);
+    }
     int index = rank % BLOCK_POSTINGS;
-    int postings = Math.min(BLOCK_POSTINGS, size - (rank - index));
-    long block = size <= BLOCK_POSTINGS ? table : startOfBlock(rank / BLOCK_POSTINGS);
-    section.check(block, block + MAX_HEAD_BYTES);
-    int repeatWidth = section.getByte(block);
-    width = section.getByte(block + 1);
-    long repeats = (block + HEADER_BYTES) * Byte.SIZE;
     long own = repeats + (long) index * repeatWidth;
     int before = index == 0 ? 0 : (int) section.getBits(own - repeatWidth, repeatWidth);
-    int frequency = (int) section.getBits(own, repeatWidth) - before + 1;
-    firstBit = repeats + (long) postings * repeatWidth + (long) (index + before) * width;
-    section.check(firstBit >>> 3, ((firstBit + (long) frequency * width) >>> 3) + 1);
-    return frequency;
+    width = blockWidth;
+    firstBit = blockFirstBit + (long) (index + before) * width;
+    return (int) section.getBits(own, repeatWidth) - before + 1;
   }
 
   @Override
@@ -81,6 +91,22 @@ final class MappedPositions implements Positions {
   @Override
   public int at(int index) {
     return (int) section.getBits(firstBit + (long) index * width, width);
+  }
+
+  private void open(int block) {
+    int postings = Math.min(BLOCK_POSTINGS, size - block * BLOCK_POSTINGS);
+    long start = size <= BLOCK_POSTINGS ? table : startOfBlock(block);
+    section.check(start, start + MAX_HEAD_BYTES);
+    repeatWidth = section.getByte(start);
+    blockWidth = section.getByte(start + 1);
+    repeats = (start + HEADER_BYTES) * Byte.SIZE;
+    blockFirstBit = repeats + (long) postings * repeatWidth;
+    long count = postings + section.getBits(blockFirstBit - repeatWidth, repeatWidth);
+    long end = Math.ceilDiv(blockFirstBit + count * blockWidth, Byte.SIZE);
+    if (end > start + MAX_HEAD_BYTES) {
+      section.check(start, end);
+    }
+    openBlock = block;
   }
 
   private long startOfBlock(int block) {
