@@ -72,7 +72,7 @@ With a floor, a query on one shard makes 8.5 passes, reads 2,200 candidates, loo
 The wrong guess was that this is memory latency, as the last journal said. One miss in a mapped file does take 250 to 500 ns here. But a query whose data another copy of the code had just read took 73 µs against 89,
 and one that the same code had just run took 53. So under a fifth is data that is not cached. More is branches and code that the processor has not seen lately, and the rest is instructions. That is why prefetching gained so little.
 
-It is also why a search of five shards gained little: 47 to 60 µs against 54 to 64. It still makes nine passes in five segments, for 80 candidates in all. Fewer segments would help more than anything tried here.
+It is also why a search of five shards gained little: 47 to 60 µs against 54 to 64. It still makes nine passes in five segments, for 80 candidates in all. Fewer segments would probably help more than anything tried here.
 
 Two of the prototype's ideas were not built. Both add bytes and writing, where the targets for memory, disk and loads are missed too. The gains are estimates.
 
