@@ -89,7 +89,7 @@ So the load must leave some processor time unused, and only the searches can say
 | By the lateness of a node's loops | A coordinator on its own machine would never see the data nodes' trouble. |
 | At the coordinator, by its searches' times | Chosen. It misses searches that go only to other coordinators, and it holds a load at its least rate beside searches that are slow by nature. |
 
-With it, [removals met the target in eight runs of nine, and searches in five](../docs/performance-loads.md), against one run before. The worst share of searches rose from 93.9 to 99.5%.
+With it, removals met the target in eight runs of nine, and searches in five, against one run before. The worst share of searches rose from 93.9 to 99.5%.
 Opinions now load at 1 to 3 MB/s beside those searches, where they loaded at 5 to 7. Single trials on the busy machine, with a fall of 30% (`d4300db`), had loaded 4 to 22 MB/s with 99.74 to 100% of searches in time. We cannot explain that gap.
 
 G1 stayed. One paced run with ZGC had every removal in time, and 99.87, 99.85 and 99.93% of searches, which is no better.
@@ -109,9 +109,26 @@ Waiting had a price that we missed. The stock npm client resends after 30 s of s
 A bulk that is still waiting for room cannot be promised a 200, so its client may time out. That is harmless if the bulk then never begins. After a long silence the server therefore sends the head, waits 250 ms, and begins only if the connection is still open.
 The same 200 bulks then stored 10,000 documents, with 144 of the bulks resent and none failed.
 
-## What is still unexplained
+## The refusals, at first
 
 Two more runs of the numbers load at `3f9dfd7`, on a machine that other work kept busy, met both targets narrowly (removals 99.97 and 100%, searches
 99.93 and 99.97%) and had no 429 at all. So they say nothing of the refusals, and the script now counts each source of them.
 In the second, the longest pauses were not collections but waits to *reach* a safepoint, of up to 119 ms. A thread of low priority
 that is off its core would do that, and so would the busy machine. We have not told the two apart.
+
+## At a true third of goodput
+
+The 1,500 searches a second were far under a third: a warm cluster met 20,000. But after 15 s of warm-up the compiler still took two of the six cores, so the script now warms up for 60 s.
+In one run of the old rules at 4,000 a second, 155 of 6,958 refusals were the coordinator's and none a data node's. The rest were the HTTP door's, which [has been replaced](admission-window.md).
+
+At 8,000 a second the misses then came in the first two seconds of a load.
+
+| cause | how we knew | remedy |
+| --- | --- | --- |
+| The script's loaders held back its own searches. | They were sent up to 451 ms late. | Loaders run at the lowest priority. |
+| The pace that suited prose carried over to numbers. | Three runs of four missed in the second second of numbers. | The pace starts again after a rest. None of four has missed there since. |
+| The first large bodies touched new pages of the heap. | Collections of 100 ms that were mostly system time. Only a cluster's first bulks missed. | `cluster up` touches a heap of 2 GB at the start. None of three has missed there since. |
+
+One trial of `bulks` with ZGC had a 99.9th percentile of 53 ms, and G1 with a fixed young generation then had 46, so G1 stayed.
+
+[What is left](../docs/performance-loads.md) comes late in a load of numbers: a stall of 300 ms in one run, and the death of all three nodes in another. We have not found the cause of either.

@@ -21,7 +21,7 @@ record NodeProcess(Path folder, ClusterFile.Entry entry) {
   /** Gives the node a session of its own, so that it outlives the terminal. */
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
-  private static final long FULL_SIZE_HEAP_BYTES = 4L << 30;
+  private static final long FULL_SIZE_HEAP_BYTES = 2L << 30;
 
   Path settings() {
     return folder.resolve(entry.name() + ".properties");
@@ -69,8 +69,8 @@ record NodeProcess(Path folder, ClusterFile.Entry entry) {
   }
 
   /**
-   * Has a full-size heap mapped in at the start, if the machine has ample memory. A heap that grows
-   * under load pays for its page faults inside searches and collections.
+   * Has a heap of the default size or more mapped in at the start, if the machine has ample memory.
+   * A heap that grows under load pays for its page faults inside searches and collections.
    */
   private static String touchedHeap(String heap, int nodes) {
     long amount = Long.parseLong(heap.substring(0, heap.length() - 1));
