@@ -10,7 +10,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * @param pilotLeaves a query that reaches this many data nodes first guesses a floor from a sample
  */
 public record ScatterSettings(long tickNanos, int cellLeaves, int pilotLeaves) {
-  /** A tick that grows with the cluster, from 1 to 10 ms. */
+  /** A tick that grows with the cluster, from 1 to 20 ms. */
   public static final long AUTOMATIC = 0;
 
   /** A hundred peers at 100 ticks a second are about all the messages that one machine takes. */

@@ -28,16 +28,19 @@ import quillstone.scatter.message.Level;
  * no move of a replica can join two cells.
  */
 final class Topology {
-  /**
-   * An asker then sends about 3,000 requests a second, and more once ticks are at their longest.
-   */
+  /** An asker then sends about 3,000 requests a second, until its ticks are long. */
   private static final long TICK_NANOS_PER_PEER = MICROSECONDS.toNanos(300);
 
   /** A leaf then gets about 500 requests a second. */
   private static final long TICK_NANOS_PER_COORDINATOR = MICROSECONDS.toNanos(650);
 
   private static final long MIN_TICK_NANOS = MILLISECONDS.toNanos(1);
-  private static final long MAX_TICK_NANOS = MILLISECONDS.toNanos(10);
+  private static final long LONG_TICK_NANOS = MILLISECONDS.toNanos(10);
+
+  /** Ticks grow past that only to keep an asker within what its network carries. */
+  private static final long LEAST_NANOS_PER_PEER = MICROSECONDS.toNanos(200);
+
+  private static final long MAX_TICK_NANOS = MILLISECONDS.toNanos(20);
 
   /** With fewer, a stopped rack and one pause could leave a cell none. */
   private static final int MIN_RELAYS_PER_CELL = 3;
@@ -92,14 +95,16 @@ final class Topology {
         Math.min(
             Math.min(sorted.size(), settings.cells(leaves)),
             Math.max(Math.min(1, relays.size()), relays.size() / MIN_RELAYS_PER_CELL));
+    int asked = count > 0 ? count : leaves;
+    int askedAtOnce = level == Level.RELAY ? Math.min(asked, settings.cellLeaves()) : asked;
     long sparingNanos =
-        Math.max(
-            TICK_NANOS_PER_PEER * (count > 0 ? count : leaves),
-            TICK_NANOS_PER_COORDINATOR * coordinators.size());
+        Math.max(TICK_NANOS_PER_PEER * asked, TICK_NANOS_PER_COORDINATOR * coordinators.size());
+    long leastNanos =
+        Math.clamp(LEAST_NANOS_PER_PEER * askedAtOnce, MIN_TICK_NANOS, MAX_TICK_NANOS);
     tickNanos =
         settings.tickNanos() != ScatterSettings.AUTOMATIC
             ? settings.tickNanos()
-            : Math.clamp(sparingNanos, MIN_TICK_NANOS, MAX_TICK_NANOS);
+            : Math.max(leastNanos, Math.min(sparingNanos, LONG_TICK_NANOS));
     for (Copyset copyset : sorted) {
       List<Peer> replicas = copyset.nodes().stream().map(n -> peers.apply(n, Level.LEAF)).toList();
       copysets.add(
