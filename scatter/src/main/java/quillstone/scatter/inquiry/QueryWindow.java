@@ -41,6 +41,9 @@ final class QueryWindow {
   private double atRest = AT_REST;
   private double size = AT_REST;
 
+  /** From a rest until it first narrows, it grows by whole steps, as in TCP's slow start. */
+  private boolean opening = true;
+
   /** The longest queue of late, which fades. */
   private double recentQueueNanos;
 
@@ -61,6 +64,7 @@ final class QueryWindow {
     if (running.queries() == 0) {
       atRest = Math.max(AT_REST, AT_REST_PER_LEAF * leaves);
       size = Math.max(size, atRest);
+      opening = true;
     }
   }
 
@@ -88,15 +92,15 @@ final class QueryWindow {
     double used = tookNanos / (double) Math.max(1, timeoutNanos);
     double slowness = used / (USED + (USED_IN_OVERLOAD - USED) * strain);
     // Relays tell of their queues only when they answer, which a jammed one seldom does. And a
-    // queue
-    // may hide from the askers altogether, but not from the deadline.
+    // queue may hide from the askers altogether, but not from the deadline.
     recentQueueNanos =
         Math.max((double) queueNanos, recentQueueNanos * (1 - gapNanos / QUEUE_MEMORY_NANOS));
     double queued = Math.max((double) queueNanos, strain * recentQueueNanos) / QUEUE_NANOS;
     boolean lost = used >= 1 && size > AT_REST / 2;
     double pressure = lost ? slowness : Math.min(slowness, queued);
     double useful = Math.max(recentlyEnded * SLACK_NANOS / MEMORY_NANOS, 2 * running.taken());
-    size += STEP * Places.sizeOf(timeoutNanos) * Math.max(-1, 1 - pressure);
+    opening &= pressure < 1;
+    size += STEP * Places.sizeOf(timeoutNanos) * (opening ? 1 : Math.max(-1, 1 - pressure));
     size = Math.clamp(size, LEAST, Math.max(atRest / 2, useful));
   }
 }

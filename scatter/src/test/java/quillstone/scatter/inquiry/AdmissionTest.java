@@ -36,7 +36,7 @@ class AdmissionTest {
     assertThat(waits).hasSize(256).allMatch(wait -> wait < 50 * MILLIS);
 
     offer(1_000, TIMEOUT);
-    assertThat(refused).isGreaterThan(500);
+    assertThat(refused).isBetween(1_000 - 256 - 64, 1_000 - 256);
     assertThat(admission.admitsSearch(0, TIMEOUT)).as("before it is parsed").isFalse();
   }
 
@@ -81,6 +81,54 @@ class AdmissionTest {
     stream(1, 4_000);
 
     assertThat(refused).isZero();
+  }
+
+  @Test
+  void aShortQueueRefusesNoSlowQueriesAfterTheFirstSecond() {
+    queueNanos = 20 * MILLIS;
+    takes = _ -> 140 * MILLIS;
+    stream(1, 1_000);
+    refused = 0;
+    stream(1, 4_000);
+
+    assertThat(refused).isZero();
+  }
+
+  @Test
+  void slowQueriesThatWereOvertakenStopNobody() {
+    takes = _ -> 10 * MILLIS;
+    stream(1, 2_000);
+    takes = _ -> TIMEOUT;
+    offer(100, TIMEOUT);
+    world.runFor(MILLIS);
+    takes = _ -> MILLIS;
+    stream(1, 149);
+    offer(100, TIMEOUT);
+    world.runFor(TIMEOUT);
+
+    assertThat(refused).isZero();
+  }
+
+  @Test
+  void inLastingOverloadASearchThatHasWaitedGivesWayToFreshOnes() {
+    assertThat(admission.admitsSearch(40 * MILLIS, TIMEOUT)).isTrue();
+    for (int i = 0; i < 1_000; i++) {
+      var _ = admission.admitsSearch(90 * MILLIS, TIMEOUT);
+      world.runFor(MILLIS);
+    }
+
+    assertThat(admission.admitsSearch(40 * MILLIS, TIMEOUT)).isFalse();
+    assertThat(admission.admitsSearch(MILLIS, TIMEOUT)).isTrue();
+    for (int stall = 0; stall < 15; stall++) {
+      world.runFor(40 * MILLIS);
+      for (long waited = 40; waited > -40; waited--) {
+        var _ = admission.admitsSearch(Math.max(0, waited) * MILLIS, TIMEOUT);
+        world.runFor(waited > 0 ? MILLIS / 20 : MILLIS);
+      }
+    }
+    assertThat(admission.admitsSearch(40 * MILLIS, TIMEOUT))
+        .as("the refusals that stalls then cause do not keep it going")
+        .isTrue();
   }
 
   @Test
