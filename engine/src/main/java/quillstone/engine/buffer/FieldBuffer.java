@@ -47,9 +47,11 @@ final class FieldBuffer {
   long heapBytes() {
     return postings.heapBytes()
         + terms.heapBytes()
+        + (prefixes == null ? 0 : prefixes.heapBytes())
         + 8L * lengths.buffer.length
         + 4L * ordinals.buffer.length
-        + 32L * numbers.size();
+        + 8L * numbers.buffer.length
+        + 12L * ordinalsByNumber.keys.length;
   }
 
   FieldIndex snapshot(int docs) {

@@ -25,6 +25,7 @@ final class PrefixIndex {
       new AtomicReferenceArray<>(BUCKETS);
 
   private final int[] filled = new int[BUCKETS];
+  private long heapBytes;
 
   void add(int term, BytesRef text) {
     int bucket = bucketOf(text);
@@ -32,9 +33,14 @@ final class PrefixIndex {
     if (entries == null || filled[bucket] == entries.length) {
       entries = entries == null ? new int[4] : Arrays.copyOf(entries, 2 * entries.length);
       buckets.set(bucket, entries);
+      heapBytes += (long) Integer.BYTES * (entries.length - filled[bucket]);
     }
     entries[filled[bucket]++] = term + 1;
     entries[filled[bucket]++] = nextBytes(text);
+  }
+
+  long heapBytes() {
+    return heapBytes;
   }
 
   /** Among the first so many terms, at least those that lie between these bounds. */

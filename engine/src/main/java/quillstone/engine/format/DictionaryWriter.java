@@ -1,8 +1,8 @@
 package quillstone.engine.format;
 
-import com.carrotsearch.hppc.IntArrayList;
 import java.io.IOException;
 import java.util.concurrent.ThreadLocalRandom;
+import org.apache.lucene.store.ByteBuffersDataInput;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.BytesRef;
@@ -22,12 +22,18 @@ final class DictionaryWriter {
    */
   private static final int SEED = ThreadLocalRandom.current().nextInt();
 
-  private final ByteBuffersDataOutput entries = new ByteBuffersDataOutput();
-  private final IntArrayList offsets = new IntArrayList();
-  private final IntArrayList hashes = new IntArrayList();
+  /** The collector rounds large arrays up to whole regions, which can double their size. */
+  private static final int MAX_PAGE_BITS = 14;
+
+  private final ByteBuffersDataOutput entries = paged();
+
+  /** For each term, its hash above its entry's offset. */
+  private final ByteBuffersDataOutput keys = paged();
+
+  private int size;
 
   int size() {
-    return offsets.size();
+    return size;
   }
 
   /** Takes the terms in order, and returns where to write the {@link TermEntry} of this one. */
@@ -35,8 +41,8 @@ final class DictionaryWriter {
     if (entries.size() > MAX_BYTES) {
       throw new IllegalArgumentException("a field has too many different terms for one segment");
     }
-    offsets.add((int) entries.size());
-    hashes.add(HashedTerm.hash(term, SEED));
+    keys.writeLong((long) HashedTerm.hash(term, SEED) << Integer.SIZE | entries.size());
+    size++;
     entries.writeVInt(term.length);
     entries.writeBytes(term.bytes, term.offset, term.length);
     return entries;
@@ -45,12 +51,20 @@ final class DictionaryWriter {
   void write(SectionOutput out, DataOutput directory) throws IOException {
     int offsetBits = BitPacker.widthOf(entries.size());
     int[] slots = new int[size() + size() / 2 + 1];
-    for (int term = 0; term < size(); term++) {
-      int slot = TermDictionary.home(hashes.get(term), slots.length);
+    ByteBuffersDataInput in = keys.toDataInput();
+    int[] groupOffsets = new int[Math.ceilDiv(size, TermDictionary.GROUP_TERMS)];
+    for (int term = 0; term < size; term++) {
+      long key = in.readLong();
+      int hash = (int) (key >>> Integer.SIZE);
+      int offset = (int) key;
+      if (term % TermDictionary.GROUP_TERMS == 0) {
+        groupOffsets[term / TermDictionary.GROUP_TERMS] = offset;
+      }
+      int slot = TermDictionary.home(hash, slots.length);
       while (slots[slot] != 0) {
         slot = (slot + 1) % slots.length;
       }
-      slots[slot] = hashes.get(term) << offsetBits | (offsets.get(term) + 1);
+      slots[slot] = hash << offsetBits | (offset + 1);
     }
     directory.writeVInt(size());
     directory.writeVInt(SEED);
@@ -62,10 +76,14 @@ final class DictionaryWriter {
     }
     directory.writeVLong(out.position());
     entries.copyTo(out);
-    PackedArray.write(
-        Math.ceilDiv(size(), TermDictionary.GROUP_TERMS),
-        group -> offsets.get(group * TermDictionary.GROUP_TERMS),
-        out,
-        directory);
+    PackedArray.write(groupOffsets.length, group -> groupOffsets[group], out, directory);
+  }
+
+  private static ByteBuffersDataOutput paged() {
+    return new ByteBuffersDataOutput(
+        ByteBuffersDataOutput.DEFAULT_MIN_BITS_PER_BLOCK,
+        MAX_PAGE_BITS,
+        ByteBuffersDataOutput.ALLOCATE_BB_ON_HEAP,
+        ByteBuffersDataOutput.NO_REUSE);
   }
 }

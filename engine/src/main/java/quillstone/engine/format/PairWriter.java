@@ -30,6 +30,9 @@ final class PairWriter {
   private static final int MIN_POSTINGS = 32;
   private static final int MAX_SPACING = 8;
 
+  /** Long documents that are alike have millions of terms that could be common. */
+  private static final int MAX_CANDIDATES = 4096;
+
   private record Candidate(BytesRef term, long occurrences) {}
 
   private record Reader(int code, Postings postings, Positions positions) {}
@@ -62,14 +65,16 @@ final class PairWriter {
   void consider(BytesRef term, int postings, long occurrences) {
     if (postings >= Math.max(MIN_POSTINGS, order.size() / MAX_SPACING)) {
       candidates.add(new Candidate(BytesRef.deepCopyOf(term), occurrences));
+      if (candidates.size() == MAX_CANDIDATES) {
+        keepCommonest();
+      }
     }
   }
 
   /** Lists the common terms in the directory, and returns the dictionary of their pairs. */
   DictionaryWriter write(PostingsWriter out, DataOutput directory) throws IOException {
-    candidates.sort(Comparator.comparingLong(Candidate::occurrences).reversed());
-    List<BytesRef> common =
-        candidates.stream().limit(MAX_COMMON_TERMS).map(Candidate::term).toList();
+    keepCommonest();
+    List<BytesRef> common = candidates.stream().map(Candidate::term).toList();
     commonCount = common.size();
     directory.writeVInt(commonCount);
     for (BytesRef term : common) {
@@ -98,6 +103,11 @@ final class PairWriter {
       }
     }
     return dictionary;
+  }
+
+  private void keepCommonest() {
+    candidates.sort(Comparator.comparingLong(Candidate::occurrences).reversed());
+    candidates.subList(Math.min(candidates.size(), MAX_COMMON_TERMS), candidates.size()).clear();
   }
 
   private void invert(int source, FieldIndex field, List<BytesRef> common) {

@@ -3,7 +3,6 @@ package quillstone.engine.format;
 import com.carrotsearch.hppc.LongArrayList;
 import java.io.IOException;
 import org.apache.lucene.store.DataOutput;
-import org.apache.lucene.util.ArrayUtil;
 import quillstone.engine.io.BitPacker;
 import quillstone.engine.io.SectionOutput;
 import quillstone.engine.segment.Positions;
@@ -23,7 +22,11 @@ final class PositionsWriter {
   private long drainedUpTo = -1;
 
   private final int[] repeats = new int[MappedPositions.BLOCK_POSTINGS];
-  private int[] positions = new int[0];
+
+  // Where each posting of the block is read from. Its positions may be too many to copy.
+  private final Positions[] sources = new Positions[MappedPositions.BLOCK_POSTINGS];
+  private final long[] marks = new long[MappedPositions.BLOCK_POSTINGS];
+
   private int postingCount;
   private int positionCount;
   private int maxPosition;
@@ -32,15 +35,12 @@ final class PositionsWriter {
     this.out = out;
   }
 
-  /** Copies the posting that the source has turned to. */
+  /** Takes the posting that the source has turned to. It may move the source to another. */
   void add(Positions source, int frequency) throws IOException {
-    if (positions.length < positionCount + frequency) {
-      positions = ArrayUtil.grow(positions, positionCount + frequency);
-    }
-    for (int i = 0; i < frequency; i++) {
-      positions[positionCount++] = source.at(i);
-    }
-    maxPosition = Math.max(maxPosition, positions[positionCount - 1]);
+    sources[postingCount] = source;
+    marks[postingCount] = source.mark();
+    positionCount += frequency;
+    maxPosition = Math.max(maxPosition, source.at(frequency - 1));
     repeats[postingCount] = positionCount - postingCount - 1;
     if (++postingCount == repeats.length) {
       writeBlock();
@@ -86,15 +86,22 @@ final class PositionsWriter {
     for (int i = 0; i < postingCount; i++) {
       packer.add(repeats[i], repeatWidth);
     }
-    for (int i = 0; i < positionCount; i++) {
-      packer.add(positions[i], width);
+    for (int i = 0; i < postingCount; i++) {
+      sources[i].reset(marks[i]);
+      copy(sources[i], repeats[i] - (i == 0 ? 0 : repeats[i - 1]) + 1, width);
     }
     packer.finish();
     postingCount = 0;
     positionCount = 0;
     maxPosition = 0;
-    if (packer.size() >= EXTENT_BYTES) {
-      drain();
+  }
+
+  private void copy(Positions source, int frequency, int width) throws IOException {
+    for (int i = 0; i < frequency; i++) {
+      packer.add(source.at(i), width);
+      if (packer.size() >= EXTENT_BYTES) {
+        drain();
+      }
     }
   }
 

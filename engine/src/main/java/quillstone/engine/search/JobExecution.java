@@ -71,7 +71,7 @@ final class JobExecution implements ScheduledWork {
     try {
       context.source().awaitDisk();
       budget.startTurn(nanos);
-      while (finding == null && !job.abandoned()) {
+      while (finding == null && !isUnwanted()) {
         finding = task().step();
         if (finding == null && budget.isSpent()) {
           return Progress.UNFINISHED;
@@ -128,13 +128,17 @@ final class JobExecution implements ScheduledWork {
     finish(Finding.Rejected.BUSY);
   }
 
+  private boolean isUnwanted() {
+    return job.abandoned() || snapshot.isRecalled();
+  }
+
   private SteppedTask task() {
     if (task == null) {
       Mapping mapping = context.archive().mapping();
       task =
           switch (job.task()) {
             case Task.Rank rank ->
-                new HitSearch(context, rank, snapshot, shards, memory, budget, job::abandoned);
+                new HitSearch(context, rank, snapshot, shards, memory, budget, this::isUnwanted);
             case Task.Measure measure -> new TermSurvey(mapping, measure.terms(), snapshot, shards);
             case Task.ListWords list -> new WordLister(mapping, list.slice(), snapshot, shards);
             case Task.CountWords count -> new WordCounter(mapping, count.words(), snapshot, shards);

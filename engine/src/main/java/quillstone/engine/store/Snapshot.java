@@ -25,6 +25,11 @@ public interface Snapshot extends AutoCloseable {
   /** For a caller that has it open: it must then be closed once more. */
   Snapshot pinAgain();
 
+  /** Whether puts are waiting for the heap that it holds, so that its reader should give up. */
+  default boolean isRecalled() {
+    return false;
+  }
+
   /** Never blocks. */
   @Override
   void close();

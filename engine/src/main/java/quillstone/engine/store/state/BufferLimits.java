@@ -7,8 +7,9 @@ import java.util.function.BooleanSupplier;
  * When a write buffer is frozen, and when writes wait. A search costs several times as much for a
  * document in a buffer as for one in a file, so buffers are kept small while searches come.
  *
- * @param totalBytes the heap for all buffers. Tombstones may take a quarter as much again.
- * @param maxFrozen with so many frozen, the open buffer grows until one of them is flushed
+ * @param totalBytes the heap for all buffers. Tombstones may take a quarter as much again, and
+ *     {@link LingeringBuffers} half.
+ * @param maxFrozen with so many frozen, the open buffer grows to its full share of that heap
  * @param loadBytesPerSecond an unsearched buffer that fills faster is taking a load
  */
 public record BufferLimits(
@@ -28,6 +29,8 @@ public record BufferLimits(
   /** So that a load of long documents is soon noticed. */
   private static final long MAX_UNSEARCHED_BYTES = 32 << 20;
 
+  private static final long NEGLIGIBLE_BYTES = 8 << 20;
+
   public BufferLimits(long totalBytes, int maxFrozen, BooleanSupplier searched) {
     this(totalBytes, maxFrozen, searched, 4 << 20);
   }
@@ -38,13 +41,16 @@ public record BufferLimits(
         open.isForLoad()
             ? MAX_LOAD_BYTES
             : searched.getAsBoolean() ? totalBytes : MAX_UNSEARCHED_BYTES;
-    return open.heapBytes() >= Math.min(mostBytes, totalBytes / (maxFrozen + 1))
+    return open.heapBytes() >= Math.min(mostBytes, shareBytes())
         || open.documentCount() >= (early ? SEARCHED_DOCUMENTS : UNSEARCHED_DOCUMENTS);
   }
 
-  /** Whether it must take no more, since searches would invert each of its snapshots. */
+  /**
+   * Whether it must take no more. Searches would invert each snapshot of a load's buffer. And
+   * arrays grow by doubling, so one that had all the room would pass it by as much again.
+   */
   boolean isOverdue(VersionBuffer open) {
-    return open.isForLoad() && searched.getAsBoolean();
+    return open.heapBytes() >= shareBytes() || (open.isForLoad() && searched.getAsBoolean());
   }
 
   /** Whether the buffer after this one should be made for a load. */
@@ -61,8 +67,18 @@ public record BufferLimits(
     return Math.max((double) bytes / totalBytes, (double) documents / maxDocuments);
   }
 
+  /** Whether puts must wait for readers to let go of buffers that have been flushed. */
+  boolean isHeldUp(long bytes, long lingeringBytes) {
+    return lingeringBytes > NEGLIGIBLE_BYTES
+        && bytes + lingeringBytes >= totalBytes + totalBytes / 2;
+  }
+
   /** Tombstones have room of their own, so that a takedown waits for no flush of puts. */
   boolean isFullOfTombstones(long bytes, long tombstoneBytes) {
     return bytes >= totalBytes && tombstoneBytes >= totalBytes / 4;
+  }
+
+  private long shareBytes() {
+    return totalBytes / (maxFrozen + 1);
   }
 }

@@ -11,10 +11,12 @@ public final class FrozenBuffer {
   private final MaskedSource content;
   private final long heapBytes;
   private final long tombstoneBytes;
+  private final long firstEpoch;
   private @Nullable Rewrite flushed;
 
-  FrozenBuffer(MaskedSource content, VersionBuffer buffer) {
+  FrozenBuffer(MaskedSource content, VersionBuffer buffer, long firstEpoch) {
     this.content = content;
+    this.firstEpoch = firstEpoch;
     heapBytes = buffer.heapBytes();
     tombstoneBytes = buffer.tombstoneBytes();
   }
@@ -33,6 +35,11 @@ public final class FrozenBuffer {
 
   VersionSource source() {
     return content.source();
+  }
+
+  /** The number of the epoch in which it was opened. */
+  long firstEpoch() {
+    return firstEpoch;
   }
 
   int documentCount() {

@@ -66,6 +66,11 @@ public final class IndexSnapshot implements Snapshot {
     return this;
   }
 
+  @Override
+  public boolean isRecalled() {
+    return epoch.isRecalled();
+  }
+
   boolean tryPin() {
     return epoch.tryEnter();
   }

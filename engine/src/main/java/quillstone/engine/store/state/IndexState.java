@@ -34,9 +34,13 @@ public final class IndexState {
   /** What all the buffers hold. */
   private record Buffered(long bytes, int documents) {}
 
+  /** Readers take no lock, so they wake nobody when they leave. */
+  private static final long READERS_POLL_MILLIS = 20;
+
   private final Archive archive;
   private final BufferLimits limits;
   private final List<FrozenBuffer> frozen = new ArrayList<>();
+  private final LingeringBuffers lingering = new LingeringBuffers();
 
   /** Held from the indexing of some documents until they are shown. It is taken first. */
   private final Object indexing = new Object();
@@ -47,6 +51,7 @@ public final class IndexState {
   private VersionBuffer open;
   private VersionSource openSource;
   private Epoch epoch = new Epoch();
+  private long openedInEpoch;
   private long changeCount;
   private boolean closed;
   private volatile @Nullable AssertionError broken;
@@ -95,6 +100,7 @@ public final class IndexState {
     synchronized (indexing) {
       while (true) {
         freezeIfDue();
+        awaitReaders();
         VersionBuffer target = awaitRoom(() -> fill() >= 1);
         List<PreparedChange> fresh = target.withoutStale(changes);
         VersionBuffer.Indexed indexed = wholeOrFatal(() -> target.index(fresh));
@@ -124,7 +130,10 @@ public final class IndexState {
   /** Puts the files of a flush or a merge in the place of their sources. */
   public synchronized void install(Rewrite rewrite) {
     publish(wholeOrFatal(() -> rewrite.applyTo(catalog)), rewrite.files());
-    frozen.removeIf(buffer -> catalog.maskOf(buffer.source()) == null);
+    List<FrozenBuffer> flushed =
+        frozen.stream().filter(buffer -> catalog.maskOf(buffer.source()) == null).toList();
+    frozen.removeAll(flushed);
+    flushed.forEach(buffer -> lingering.add(buffer, epoch.number() - 1));
     countBuffered();
     freezeIfDue();
     notifyAll();
@@ -286,6 +295,13 @@ public final class IndexState {
     return open;
   }
 
+  private synchronized void awaitReaders() throws InterruptedException {
+    while (!closed && limits.isHeldUp(bufferedBytes(), lingering.heapBytes())) {
+      lingering.recallOldest();
+      wait(READERS_POLL_MILLIS);
+    }
+  }
+
   private void freeze() {
     requireUnbroken();
     if (open.isEmpty()) {
@@ -297,7 +313,7 @@ public final class IndexState {
               Deletions dead = requireNonNull(catalog.maskOf(openSource)).deletions();
               var content = new MaskedSource(openSource, dead, open.shards(), 0);
               catalog = catalog.edited(openSource, _ -> content);
-              frozen.add(new FrozenBuffer(content, open));
+              frozen.add(new FrozenBuffer(content, open, openedInEpoch));
               openBuffer(limits.isLoading(open));
               return new IndexSnapshot(catalog, totals, epoch);
             });
@@ -309,6 +325,7 @@ public final class IndexState {
     Segment largest =
         catalog.sources().isEmpty() ? null : catalog.sources().getFirst().source().index();
     open = new VersionBuffer(archive.mapping(), largest, forLoad);
+    openedInEpoch = epoch.number();
     openSource = open.snapshot();
     ShardSet any = archive.shards();
     catalog =
@@ -327,6 +344,7 @@ public final class IndexState {
     catalog = next;
     published = new IndexSnapshot(catalog, totals, epoch);
     ended.leave();
+    lingering.noteEnded(ended);
   }
 
   /** The thread's handler stops the node, whether or not anyone waits for this call. */

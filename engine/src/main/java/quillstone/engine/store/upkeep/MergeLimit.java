@@ -34,10 +34,11 @@ record MergeLimit(long heapBytes, int documents, int tombstones) {
       } else {
         documentCount += source.keptVersions();
         bytes += MergeRoom.keptBytes(source);
+        // Masked documents earn no discount, since those that are kept may have all the terms.
         long whole =
             index.writerBytes()
                 + (index.size() < TELLING_DOCUMENTS ? index.section().memory().byteSize() : 0);
-        heap += (long) (whole * source.keptShare());
+        heap += source.keptVersions() == 0 ? 0 : whole;
       }
     }
     return heap <= heapBytes

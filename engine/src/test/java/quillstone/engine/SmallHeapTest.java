@@ -1,0 +1,60 @@
+package quillstone.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quillstone.engine.SmallHeapLoad.Shape;
+
+/** Whatever its documents look like, the index keeps within the heap, under a node's options. */
+class SmallHeapTest {
+  private record Run(Process process, Path log) {}
+
+  @TempDir Path folder;
+
+  @Test
+  void aLoadOfAnyShapeFitsWithSlowReadersAndWithout() throws IOException, InterruptedException {
+    var runs = new ArrayList<Run>();
+    try {
+      for (Shape shape : Shape.values()) {
+        for (boolean read : List.of(false, true)) {
+          runs.add(start(shape, read));
+        }
+      }
+      for (Run run : runs) {
+        assertThat(run.process.waitFor(5, TimeUnit.MINUTES)).as("%s ends", run.log).isTrue();
+        assertThat(run.process.exitValue())
+            .as("%s: %s", run.log, Files.readString(run.log))
+            .isZero();
+      }
+    } finally {
+      runs.forEach(run -> run.process.destroyForcibly().onExit().join());
+    }
+  }
+
+  private Run start(Shape shape, boolean read) throws IOException {
+    Path index = folder.resolve(shape + (read ? "-read" : "-unread"));
+    Path log = Path.of(index + ".log");
+    var command =
+        new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "@" + Path.of(System.getProperty("quillstone.home"), "bin", "node.options"),
+            "-Xmx128m",
+            "-XX:ActiveProcessorCount=2",
+            "-XX:TieredStopAtLevel=1", // Compiling would be most of the test's time.
+            "--enable-native-access=ALL-UNNAMED",
+            "-cp",
+            System.getProperty("java.class.path"),
+            SmallHeapLoad.class.getName(),
+            index.toString(),
+            shape.name(),
+            Boolean.toString(read));
+    return new Run(command.redirectErrorStream(true).redirectOutput(log.toFile()).start(), log);
+  }
+}
