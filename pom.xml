@@ -44,6 +44,8 @@
     <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF</errorprone>
     <!-- javac always warns of an incubating module, so a module that uses the Vector API sets this to false. -->
     <maven.compiler.failOnWarning>true</maven.compiler.failOnWarning>
+    <!-- How many test classes of the slowest modules run side by side. A system test wants 5 cores and 16 GB. -->
+    <testForks>1</testForks>
   </properties>
 
   <dependencyManagement>

@@ -37,6 +37,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <argLine>-Xmx${heap}</argLine>
+          <forkCount>${testForks}</forkCount>
         </configuration>
       </plugin>
     </plugins>

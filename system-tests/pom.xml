@@ -50,6 +50,10 @@
     <plugins>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>${testForks}</forkCount>
+          <runOrder>alphabetical</runOrder>
+        </configuration>
         <executions>
           <execution>
             <!-- These tests run the packaged program. -->
