@@ -51,6 +51,18 @@ class HeavyRequestsTest {
   }
 
   @Test
+  void theLargestDocumentsThatTheHeapAllowsAreIndexedAndLargerOnesRefused() {
+    String largest = "{\"body\":\"" + "a ".repeat(8_000_000) + "\"}";
+    for (int i = 0; i < 2; i++) {
+      assertThat(put("largest" + i, largest).status()).isEqualTo(201);
+    }
+
+    String larger = "{\"index\":{}}\n{\"body\":\"" + "a ".repeat(11_900_000) + "\"}\n";
+    assertThat(http.post("/archive/_bulk", larger).json().findValuesAsText("status"))
+        .containsExactly("413");
+  }
+
+  @Test
   void readsOfManyLargeDocumentsAreRefused() {
     String source = "{\"kind\":\"large\",\"unindexed\":\"" + "x".repeat(12 << 20) + "\"}";
     for (int i = 0; i < 48; i++) {

@@ -16,7 +16,11 @@ import quillstone.model.schema.SourceParser;
 
 /** Builds valid writes, from a URL's parameters and from a bulk's action lines alike. */
 final class Writes {
-  static final int DOCUMENT_BYTES = 32 << 20;
+  /** Indexing a document can take a replica fifteen times its size, beside all else it holds. */
+  private static final int HEAP_PER_DOCUMENT = 32;
+
+  static final int DOCUMENT_BYTES =
+      (int) Math.min(32 << 20, Runtime.getRuntime().maxMemory() / HEAP_PER_DOCUMENT);
 
   private final SourceParser parser;
 
