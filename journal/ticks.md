@@ -4,6 +4,7 @@ At b975c48 `scatter` had 4,400 lines and about 28 mechanisms, each added against
 ([hedging.md](hedging.md), [wide-clusters.md](wide-clusters.md)). One steadily slow node of three still made up to 78% of
 answers partial, and a late leaf could empty a page. A stand-in with no index had held the peak on 264 machines with
 one rule: at each tick, one message to each copyset. We rebuilt on that rule (`cc0f86f`), and kept the old tests of behaviour with their limits.
+[real-machines.md](real-machines.md) has what it then did on 27 and 300 machines.
 
 ## What the rule alone did
 

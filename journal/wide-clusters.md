@@ -57,3 +57,16 @@ a leaf's fixed cost for each query matters more than its postings, so a few larg
 The overload row of that run hung all three drivers. Each could open 49,000 connections, and one could not even save its ledger, so we take it that they ran out of files.
 Netty reports a socket that cannot be made on a thread of its own, where the client then changed its queue of waiting
 requests. Our local runs had at most six coordinators, and never reached the limit.
+
+## The figures published with b975c48
+
+They are for the narrow workload, in steps of 8 or 10 s. `git show 85e9080:docs/performance-faults.md` has the whole page, and [real-machines.md](real-machines.md) the runs that followed.
+
+| data nodes | documents | goodput | lowest rate missed |
+| --- | --- | --- | --- |
+| 96 of 1 core | 1 million | 9,000 | 12,000 |
+| 300 of 1 core, with relays | 1 million | 10,000 | 13,000 |
+| 27 of 6 cores | 20 million | 25,000 | 30,000 |
+| 3 of 2 cores, with three shards of 2 million | 6 million | 8,380 | 8,860 |
+
+The last row gave a projection of 6,000 cores and 13 TB of memory for 2 billion documents.

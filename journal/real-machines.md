@@ -1,0 +1,109 @@
+# The new index and ticks on real machines
+
+Until these runs the query path on ticks had met only simulated networks, and the index only one machine.
+[performance-faults.md](../docs/performance-faults.md) has the final figures and the method. **Both targets for goodput are missed, by factors of three and four.**
+Every figure here is from one run, of 12 to 35 s unless it is said, on virtual machines whose speeds differ twofold.
+
+## One-core leaves of 50,000 documents
+
+| commit | data nodes | change | met | full at | a leaf's search, µs |
+| --- | --- | --- | --- | --- | --- |
+| `85e9080` | 30 | no pilot, and a fifth to a half of the queries survey | | 6,300 | 180 |
+| | | a pilot | 6,000 | 8,000 | |
+| `5726424` | 99 | the table of common words | 8,000 | 8,000 to 10,000 | 120 |
+| `0f4d42a` | 300 | [ranking in passes](ranking-in-passes.md), fewer small segments; ticks of 10 ms | 5,000 | 9,500 | |
+| | | ticks of 20 ms | 8,000 | 12,400 | |
+| | | 16 relays in four cells, ticks of 10 ms | 8,000; 99.56% of 11,000 for 60 s | 14,500 | 55 to 125 |
+
+The first two clusters had 0.5 and 1.65 million documents and 2.4 and 8 writes per 100 queries, so that each leaf had the load that it has among 300.
+
+**Askers.** With no relays each coordinator sent 10,700 requests a second and handled 30,000 packets. Its threads were not full, and a leaf that we sampled was a third busy,
+but whole coordinators heard nothing for 100 ms at a time. So ticks now lengthen from 50 peers on. Small cells did better still, since a leaf then hears from four relays and not from ten coordinators.
+
+**The limit is one leaf.** Among 100 copysets, some copyset has two replicas paused 3% of the time, and the third must then take the whole rate.
+It needs 120 to 140 µs for a query in all, so it is full at 7,000 to 8,000. Under slow shards and pauses, 6,000 held for 60 s, and 8,000 was 95% good.
+25,000 needs 30 µs in all, as the stand-in had. Ranking alone takes 22 µs in its benchmark, with warm caches and the node's own best score as the floor.
+On these machines a search took 55 to 125, and messages, decoding and the network's tunnel as much again.
+
+A second copyset for each node lowers that worst load from three times the usual to twice. But over half of a small leaf's cost is fixed, and each query would pay it twice as often.
+The model below found no gain under pauses, and 15% less without them. We did not try it on these machines, and the default is still two.
+
+**A core that is kept busy stalls.** A process of real-time priority was held up for 25 to 30 ms at a time on the busiest leaves, which looks like a quota on the host.
+So a leaf is good for about three quarters of its core, and compiling or merging at a low priority still costs latency.
+
+**Cold code.** A one-core node had compiled for 57 s of processor time when it was done, and needed minutes of moderate load to get there. Overload kept it cold.
+The first steps on the 99 nodes were 81% good at 5,000, and the same cluster later met 8,000.
+
+**Commits fed themselves.** Each flushed a few documents, whose merge called for the next commit 5 s later. Nodes with 20 writes a second had four to six small segments,
+and looking terms up took 27% of a search. Small merges now wait for the log's checkpoint.
+
+## A model of those leaves
+
+We gave the simulated leaves the measured costs: 170 µs a message, 7 µs an item, 2.5 times the cost without a floor, bursts of writes, speeds of 0.75 to 1.25, and a stall past 75 ms of work in 100.
+Those changes to the model were throwaways, and are not committed. Each cell is the share of queries missed on 99 nodes, as the mean of four seeds of 15 s.
+
+| variant | 9,700 a second | 7,700 with pauses |
+| --- | --- | --- |
+| Pilots go to a random sample | 1.01% | 0.95% |
+| To the less strained of two | 0 | 0.29% |
+| And pass the leaf's queue. Kept. | 0 | 0.12% |
+
+| on top of that | 10,200 | 8,000 with pauses | messages a query |
+| --- | --- | --- | --- |
+| Nothing | 1.63% | 0.86% | 10.3 |
+| Silent after 35 ms, not 20 | 1.61% | 0.78% | 10.4 |
+| Late after 25 ms, not 15 | 2.00% | 1.21% | 10.3 |
+| The pilot has 45 ms, not 20 | 1.94% | 1.10% | 11.0 |
+| Hedge after 60 ms, not 38 | 0 | 0.40% | 10.4 |
+| Ticks of 15 ms | 0.61% | 0.44% | 10.0 |
+| Two copysets a node | 15.92% | 0.30% | 13.1 |
+| Replies linger longer. Kept, for calls of many jobs. | 0.83% | 0.48% | 8.7 |
+| A message takes four times the work. Kept, for long ticks. | 0 | 0.45% | 8.1 |
+
+With both kept changes a query took 6.3 messages, and 10,600 was met. All of these move the limit by a few percent. Larger messages at every tick length cost
+`DeadlineUnderFaultsTest`'s dear cluster 8 ms at p99, so they apply only to ticks of over 4 ms. Later hedges were left out, since one slow node would pay for them.
+
+In the same simulation an asker's thread took 255 µs for a query to 100 copysets, and 137 once it stopped visiting finished attempts and merging parts that add nothing.
+The machine was also faster in the second run, so about a quarter of that is the gain.
+
+## Six-core nodes of 2.2 million documents
+
+Here searching is nearly all of the cost, and it waits for memory.
+
+| commit | change | full at | paragraphs |
+| --- | --- | --- | --- |
+| `ded532e` with later pilots | two copysets a node, a pilot | 15,500 | refused |
+| | the mapped segments joined into huge pages | 19,400 or more | refused |
+| | one copyset a node, two segments in place of four, huge pages | 17,500 | refused |
+| `8e766c9`, other machines | two copysets, huge pages by default | 13,500 | served |
+
+**Huge pages gave a quarter**, where on one machine with 500,000 documents they had given 3%. Two of the 27 kernels refused them.
+
+**One copyset a node gained nothing,** though it halves the number of searches. The cost follows the documents, and two copysets balance better among uneven machines.
+
+**Paragraphs were refused as costly.** One query in a hundred is a pasted paragraph, which took about 20 ms of a leaf against a mean of 0.7. A search was set aside at ten times the mean,
+so a third of them missed at a quarter of capacity, and goodput was nothing. They now get 64 times the mean. The higher rates in the table are therefore not a better state:
+searching in windows, which is mostly paragraphs, is over a quarter of the work once they are served. They are still most of the misses at goodput.
+
+A query costs 8.7 ms of searching over 20 million documents. 25,000 a second under pauses would need about 3.
+
+With a rack stopped and pauses on, 105 answers came late, one of them after 6.3 s, and nearly all in one second. Two of six coordinators and two of three controllers were then stopped.
+That answer came when the rack woke, so the client had probably run out of hedges, or sent one to the other stopped coordinator. We did not confirm it.
+
+## 999 nodes on the 300 machines
+
+Three or four processes on each core were green 56 s after their start, on controllers of two cores, and loaded 2 million documents in 107 s.
+**Searches then failed:** 0.2% were good at 500 a second, after 50 s of warm-up, and relays found thousands of leaves silent each second.
+We did not profile it. The likely cause is three or four cold Java processes compiling on one core, since one alone needs two minutes. So it says little of 1,000 real machines,
+and the rehearsal is still to be done, with a longer warm-up or fewer processes on each core.
+
+## Wrong guesses
+
+- **Fixed costs limit large nodes too.** Halving the searches of a query there changed nothing.
+- **8% of the time went to date filters on the write buffer.** The profiler had charged a cache miss in the mapped column to the other of two inlined methods.
+- **Passing the queue is what a pilot needs.** One seed made it look harmful, and four showed a small gain. Choosing where to send it mattered more.
+
+## Loss of power
+
+On 30 machines at `85e9080`, under 1,500 writes a second, one data node lost power, then all of them, and then all of them with the controllers. Unsynced writes were dropped each time.
+The cluster came back green. None of 72,913 answers was stale, and 129 agreed with exhaustive search. This was `bench`'s check, not the promise checker's, and segments have changed format since.
