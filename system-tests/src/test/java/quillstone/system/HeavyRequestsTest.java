@@ -52,7 +52,7 @@ class HeavyRequestsTest {
 
   @Test
   void theLargestDocumentsThatTheHeapAllowsAreIndexedAndLargerOnesRefused() {
-    String largest = "{\"body\":\"" + "a ".repeat(8_000_000) + "\"}";
+    String largest = "{\"body\":\"" + "a ".repeat(6_700_000) + "\"}";
     for (int i = 0; i < 2; i++) {
       assertThat(put("largest" + i, largest).status()).isEqualTo(201);
     }

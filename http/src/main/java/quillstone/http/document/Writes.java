@@ -16,8 +16,8 @@ import quillstone.model.schema.SourceParser;
 
 /** Builds valid writes, from a URL's parameters and from a bulk's action lines alike. */
 final class Writes {
-  /** Indexing a document can take a replica fifteen times its size, beside all else it holds. */
-  private static final int HEAP_PER_DOCUMENT = 32;
+  /** A node that takes many such documents can hold 25 times the size of one. */
+  private static final int HEAP_PER_DOCUMENT = 40;
 
   static final int DOCUMENT_BYTES =
       (int) Math.min(32 << 20, Runtime.getRuntime().maxMemory() / HEAP_PER_DOCUMENT);
