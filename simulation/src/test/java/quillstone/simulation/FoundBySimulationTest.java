@@ -184,6 +184,19 @@ class FoundBySimulationTest {
   }
 
   @Test
+  void aLogWithADamagedTailStillVouchesForAWriteWhoseOtherHolderIsGone() {
+    Write takedown = script.takedown();
+    Fabric.Rule lag = script.acknowledgeWithout(C, takedown);
+    script.crash(B);
+    String log = script.drive(A).files().getLast().name();
+    script.restart(A, () -> script.drive(A).appendZeros(log, 100));
+    lag.lift();
+
+    assertThat(script.comesToServe(A)).as("with only C, who is marked").isTrue();
+    assertThat(script.get().body()).isEqualTo(takedown.body());
+  }
+
+  @Test
   void aWriteThatTheReplayBringsBackIntoARebuiltShardReachesThePeers() {
     Write put = script.put();
     script.strandOn(C, put);
