@@ -131,4 +131,16 @@ Six alternating runs had to fit in half an hour, so trials were 3 s and holds 10
 - **We guessed too high.** A rough trial had met 12,000 *busy* queries a second, so each search began at 14,000, where 61 to 70% were good. Every run thus began with two steps of overload.
   In one, writes went on missing at 7,168 and 3,670 while every query was good, and the search ended at 1,835. A backlog from the overload or from the load's merges would explain it. Neither was tested. The run is reported as it came.
 - **One search set the next one's first rate,** so that run's next two figures are only lower bounds.
-- **We expected one shard to be OpenSearch's best layout.** It has the most capacity, but 0.1 to 0.2% of the queries were late at most rates from 739 to 2,383, which is just over the line. The ratio to OpenSearch is therefore 7.6 at 99.9% and about 3.4 at 99.8%, and the manual gives both.
+- **We expected one shard to be OpenSearch's best layout.** It has the most capacity, but 0.1 to 0.2% of the queries were late at most rates from 739 to 2,383, which is just over the line. The ratio to OpenSearch is therefore 7.6 at 99.9% and about 3.4 at 99.8%.
+
+### The figures of ee25ee5
+
+Those runs gave 1,835, 9,276 and 8,014 *busy* queries a second, and 4,200 or more, 5,263 and 6,011 with slow shards and pauses. *Unique* had a median of 7,895, *pages* of 3,200, and the load of 31,000 documents a second.
+OpenSearch with 1, 6 and 12 shards held 684, 1,057 and 905 *busy*, and 645, 1,250 and 886 *unique*. For *pages*, 6 shards were 99% good at 200 and missed 99.9% at every rate down to 102, at 130 ms of CPU a query.
+
+### Measuring again, at dcdbe5a
+
+- **The warm-up changed as well as the code.** For a minute after a load the nodes compile and merge, so they now get 70 s at half of goodput first. No *busy* run collapsed. Part of the rise from 8,014 to 13,240 may be this, as `ee25ee5` was not run again.
+- **A 3 s trial flatters.** Two of three 60 s holds failed at the trial's rate, and were met 7% lower. One run with faults failed all three of its holds. It was not repeated.
+- **Result pages did not gain:** 3,360 against 3,200, at 7 ms of CPU against 6.4, on different machines.
+- **We gave OpenSearch too little time.** Its *pages* came last in each run, and was cut off with 6 shards and with 1. Twenty-four shards served under half of what 6 did.
