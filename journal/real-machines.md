@@ -88,7 +88,8 @@ searching in windows, which is mostly paragraphs, is over a quarter of the work 
 A query costs 8.7 ms of searching over 20 million documents. 25,000 a second under pauses would need about 3.
 
 With a rack stopped and pauses on, 105 answers came late, one of them after 6.3 s, and nearly all in one second. Two of six coordinators and two of three controllers were then stopped.
-That answer came when the rack woke, so the client had probably run out of hedges, or sent one to the other stopped coordinator. We did not confirm it.
+That answer came when the rack woke. From reading the client, not confirmed: when every coordinator seems silent it picks the least busy, which can be the stopped one,
+and a hedge's 429 then waits for that attempt however long it takes. It should pick the one last heard from, and give up on a silent one.
 
 ## 999 nodes on the 300 machines
 
