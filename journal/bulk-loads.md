@@ -134,3 +134,9 @@ One trial of `bulks` with ZGC had a 99.9th percentile of 53 ms, and G1 with a fi
 That left two failures late in a load of numbers: a stall of 300 ms in one run of three, and the death of all three nodes in another. [The heap had holes in its limits](heap-in-a-load.md).
 With those closed no node died in [three more runs](../docs/performance-loads.md), but searches again missed for two seconds in one of them.
 In those seconds all three nodes paused to finish marking, for 51 to 125 ms: they take the same writes, so their collections fall together. The machine was three times oversubscribed, and we have not told the two causes apart.
+
+## The miss beside numbers is not the busy machine's
+
+At `d4f309b`, with a load average of 61 to 109, searches beside numbers were 100, 100 and 99.21% complete. In that miss all three nodes paused to finish marking, for 51 to 125 ms.
+On a machine that ran nothing else, at `eca31b9`, they were 99.78, 99.89 and 100%, and each miss was again a single second. Those runs' pauses were not kept.
+The next things to try are `-XX:-ClassUnloadingWithConcurrentMark`, and a lower ceiling for the pacer, since the replicas of one copyset fill their heaps together.
