@@ -138,5 +138,5 @@ In those seconds all three nodes paused to finish marking, for 51 to 125 ms: the
 ## The miss beside numbers is not the busy machine's
 
 At `d4f309b`, with a load average of 61 to 109, searches beside numbers were 100, 100 and 99.21% complete. In that miss all three nodes paused to finish marking, for 51 to 125 ms.
-On a machine that ran nothing else, at `eca31b9`, they were 99.78, 99.89 and 100%, and each miss was again a single second. Those runs' pauses were not kept.
+On a machine that ran nothing else, at `09f6d22`, they were 99.78, 99.89 and 100%, and each miss was again a single second. Those runs' pauses were not kept.
 The next things to try are `-XX:-ClassUnloadingWithConcurrentMark`, and a lower ceiling for the pacer, since the replicas of one copyset fill their heaps together.
