@@ -18,7 +18,7 @@ Every figure here is from one run, of 12 to 35 s unless it is said, on virtual m
 The first two clusters had 0.5 and 1.65 million documents and 2.4 and 8 writes per 100 queries, so that each leaf had the load that it has among 300.
 
 **Askers.** With no relays each coordinator sent 10,700 requests a second and handled 30,000 packets. Its threads were not full, and a leaf that we sampled was a third busy,
-but whole coordinators heard nothing for 100 ms at a time. So ticks now lengthen from 50 peers on. Small cells did better still, since a leaf then hears from four relays and not from ten coordinators.
+but hundreds of leaves a second were taken for silent, and some answers covered no shard. We read that as the coordinators' networks being full. So ticks now lengthen from 50 peers on. Small cells did better still, since a leaf then hears from four relays and not from ten coordinators.
 
 **The limit is one leaf.** Among 100 copysets, some copyset has two replicas paused 3% of the time, and the third must then take the whole rate.
 It needs 120 to 140 µs for a query in all, so it is full at 7,000 to 8,000. Under slow shards and pauses, 6,000 held for 60 s, and 8,000 was 95% good.
@@ -34,8 +34,8 @@ So a leaf is good for about three quarters of its core, and compiling or merging
 **Cold code.** A one-core node had compiled for 57 s of processor time when it was done, and needed minutes of moderate load to get there. Overload kept it cold.
 The first steps on the 99 nodes were 81% good at 5,000, and the same cluster later met 8,000.
 
-**Commits fed themselves.** Each flushed a few documents, whose merge called for the next commit 5 s later. Nodes with 20 writes a second had four to six small segments,
-and looking terms up took 27% of a search. Small merges now wait for the log's checkpoint.
+**Commits fed themselves.** Each flushed a few documents, whose merge called for the next commit 5 s later. The one node that we listed had nine small files, some of them tombstones, beside its large segment,
+and on six others binding a query to the segments took 27% of a search. Small merges now wait for the log's checkpoint. That change was not timed alone, and has no test.
 
 ## A model of those leaves
 
@@ -64,7 +64,7 @@ With both kept changes a query took 6.3 messages, and 10,600 was met. All of the
 `DeadlineUnderFaultsTest`'s dear cluster 8 ms at p99, so they apply only to ticks of over 4 ms. Later hedges were left out, since one slow node would pay for them.
 
 In the same simulation an asker's thread took 255 µs for a query to 100 copysets, and 137 once it stopped visiting finished attempts and merging parts that add nothing.
-The machine was also faster in the second run, so about a quarter of that is the gain.
+Unchanged code was also 29% faster in the second run, so the gain is about a quarter, and not a half.
 
 ## Six-core nodes of 2.2 million documents
 
@@ -78,16 +78,17 @@ Here searching is nearly all of the cost, and it waits for memory.
 | `8e766c9`, other machines | two copysets, huge pages by default | 13,500 | served |
 
 **Huge pages gave a quarter**, where on one machine with 500,000 documents they had given 3%. Two of the 27 kernels refused them.
+That is one step before and one after, not by turns, so further warming up may be part of the gain.
 
 **One copyset a node gained nothing,** though it halves the number of searches. The cost follows the documents, and two copysets balance better among uneven machines.
 
-**Paragraphs were refused as costly.** One query in a hundred is a pasted paragraph, which took about 20 ms of a leaf against a mean of 0.7. A search was set aside at ten times the mean,
+**Paragraphs were refused as costly.** One query in a hundred is a pasted paragraph, which we estimate at 20 ms of a leaf, from the ranking benchmark's ratio of about 30 to a measured mean of 0.7. It was not timed on these machines. A search was set aside at ten times the mean,
 so a third of them missed at a quarter of capacity, and goodput was nothing. They now get 64 times the mean. The higher rates in the table are therefore not a better state:
-searching in windows, which is mostly paragraphs, is over a quarter of the work once they are served. They are still most of the misses at goodput.
+searching in windows, which we take to be mostly paragraphs, is over a quarter of the work once they are served. They are still most of the misses at goodput.
 
 A query costs 8.7 ms of searching over 20 million documents. 25,000 a second under pauses would need about 3.
 
-With a rack stopped and pauses on, 105 answers came late, one of them after 6.3 s, and nearly all in one second. Two of six coordinators and two of three controllers were then stopped.
+With a rack stopped and pauses on, 105 answers came late, one of them after 6.3 s, and nearly all in one second. A coordinator and a controller were then paused, and the stopped rack probably held another of each.
 That answer came when the rack woke. From reading the client, not confirmed: when every coordinator seems silent it picks the least busy, which can be the stopped one,
 and a hedge's 429 then waits for that attempt however long it takes. It should pick the one last heard from, and give up on a silent one.
 
