@@ -13,3 +13,19 @@ Writes are never hedged. A second copy of a versioned put would be harmless, but
 ## The driver's own cost
 
 Against canned answers at 25,000 queries and 6,000 writes a second, on a busy machine, two client threads were each about 80% busy, and the driver used 2.2 cores. Starting cold at that rate built a backlog of 2 s, which took 16 s to clear. The warm-up now ramps, and there are four threads.
+
+## A stopped coordinator, told from a slow one
+
+With a rack stopped, [one search was answered after 6.3 s](real-machines.md), when the rack woke. `ClientTest` and `RouterTest` reproduce four ways for a read to wait that long, each of which failed before:
+
+- When all coordinators seemed silent, a call went to the least busy. That is the stopped one, which calls have been avoiding. It now goes to the one that answered last.
+- A hedge's 429 or 503 waited for the first attempt without limit.
+- More reads were stranded than the hedge budget allowed. A client that sent no more earned no more.
+- Three attempts all met stopped coordinators.
+
+| remedy for the last three | verdict |
+| --- | --- |
+| Give up on a silent coordinator | A client with one slow search finds its coordinator silent, so a hedge's 429 would beat a good answer. |
+| Give up at the deadline | The client knows the cluster's default only from some 429s, and does not parse a search's own `timeout`. |
+| Let the budget grow with time | 35 stranded reads would take seconds at any rate that is safe in overload. |
+| Ask the coordinator something trivial, and give up if it stays silent for 100 ms | Kept. It needs no knowledge of the request. Only a read that is stuck sends it, and one probe serves all of them. |

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -12,8 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One request's attempts, from the first until the answer. Owned by the client's thread. */
 final class Call {
-  /** Attempts that reach a server. Those that cannot even connect cost nothing, and don't count. */
+  /**
+   * Attempts that cannot connect, or lie at a stopped coordinator, cost nothing and don't count.
+   */
   private static final int MAX_ATTEMPTS = 3;
+
+  /** Any answer to it will do, a refusal too. */
+  private static final Request PROBE = Request.read("/");
 
   private static final int NOT_FOUND = 404;
   private static final int UNAVAILABLE = 503;
@@ -61,6 +67,14 @@ final class Call {
     attempt(router.pick(tried, nowNanos), nowNanos);
   }
 
+  /** Excludes every coordinator but one. */
+  static BitSet allBut(int coordinator, int coordinatorCount) {
+    var others = new BitSet();
+    others.set(0, coordinatorCount);
+    others.clear(Objects.checkIndex(coordinator, coordinatorCount));
+    return others;
+  }
+
   /** Gives up on the call. Any thread may do this. */
   void abort() {
     result.completeExceptionally(new NoAnswerException("the client was closed", true));
@@ -70,12 +84,33 @@ final class Call {
     return request.kind() == Request.Kind.READ;
   }
 
-  private boolean mayHedge() {
-    return isRead() && router.hedging() && !result.isDone() && mayTryAgain();
+  /** Whether it has anything better to do than wait for the attempts that are out. */
+  private boolean hasAlternative() {
+    boolean untried = tried.nextClearBit(0) < pools.size();
+    return isRead() && router.hedging() && !result.isDone() && (untried || refusal != null);
   }
 
-  private boolean mayTryAgain() {
-    return delivered + out.size() < MAX_ATTEMPTS;
+  private boolean mayTryAgain(long nowNanos) {
+    return delivered + awaited(nowNanos) < MAX_ATTEMPTS;
+  }
+
+  /** The attempts worth waiting for. A write may take effect whenever its coordinator wakes. */
+  private int awaited(long nowNanos) {
+    int awaited = 0;
+    for (Attempt attempt : out) {
+      awaited += isRead() && router.untilStoppedNanos(attempt.coordinator, nowNanos) <= 0 ? 0 : 1;
+    }
+    return awaited;
+  }
+
+  /** Finds out whether the silent coordinators that it waits for are stopped. */
+  private void probe(long nowNanos) {
+    for (Attempt attempt : List.copyOf(out)) {
+      if (router.startProbe(attempt.coordinator, nowNanos)) {
+        BitSet others = allBut(attempt.coordinator, pools.size());
+        new Call(PROBE, others, new CompletableFuture<>(), router, null, pools, timers).start();
+      }
+    }
   }
 
   private void attempt(int coordinator, long nowNanos) {
@@ -87,11 +122,15 @@ final class Call {
   }
 
   private void armTimer(long nowNanos) {
-    long leftNanos = deadlineNanos - nowNanos;
-    boolean watched = mayHedge() || (throttle != null && isRead() && !result.isDone());
-    long waitNanos =
-        watched ? Math.min(router.hedgeDelayNanos(), patienceLeft(nowNanos)) : leftNanos;
-    timer = timers.schedule(this::onTimer, Math.min(leftNanos, waitNanos), NANOSECONDS);
+    long waitNanos = deadlineNanos - nowNanos;
+    if (hasAlternative() || (throttle != null && isRead() && !result.isDone())) {
+      waitNanos = Math.min(waitNanos, Math.min(router.hedgeDelayNanos(), patienceLeft(nowNanos)));
+      for (Attempt attempt : out) {
+        long untilNanos = router.untilStoppedNanos(attempt.coordinator, nowNanos);
+        waitNanos = untilNanos > 0 ? Math.min(waitNanos, untilNanos) : waitNanos;
+      }
+    }
+    timer = timers.schedule(this::onTimer, waitNanos, NANOSECONDS);
   }
 
   /** In overload, the time until a search is refused here rather than answered late. */
@@ -118,10 +157,29 @@ final class Call {
     if (throttle != null && patienceLeft(nowNanos) <= 0) {
       result.complete(throttle.refusal());
     }
-    armTimer(nowNanos);
+    if (hasAlternative()) {
+      goAround(nowNanos);
+    }
+    if (!out.isEmpty()) {
+      armTimer(nowNanos);
+    }
+  }
+
+  private void goAround(long nowNanos) {
+    if (awaited(nowNanos) == 0) {
+      // This moves load and adds none, so it needs no budget.
+      boolean shed = refusal != null && refusal.status() == TOO_MANY_REQUESTS;
+      if ((shed || !keepTrying(nowNanos)) && refusal != null) {
+        end(refusal, nowNanos);
+      }
+      return;
+    }
     boolean overloaded = throttle != null && throttle.isOn(nowNanos);
-    int target = mayHedge() && !overloaded ? router.pickHedge(tried, nowNanos) : Router.NONE;
-    if (target != Router.NONE) {
+    int target =
+        mayTryAgain(nowNanos) && !overloaded ? router.pickHedge(tried, nowNanos) : Router.NONE;
+    if (target == Router.NONE) {
+      probe(nowNanos);
+    } else {
       attempt(target, nowNanos);
     }
   }
@@ -130,16 +188,25 @@ final class Call {
     return request.timeout().toMillis() + " ms";
   }
 
-  /** Starts another attempt if none is out. Returns whether the call is still waiting for one. */
+  /** Starts another attempt if none is awaited. Returns whether one is awaited now. */
   private boolean keepTrying(long nowNanos) {
-    if (out.isEmpty() && !result.isDone() && mayTryAgain() && nowNanos - deadlineNanos < 0) {
-      int next = router.pick(tried, nowNanos);
-      if (next != Router.NONE) {
-        attempt(next, nowNanos);
-        return true;
-      }
+    if (awaited(nowNanos) > 0) {
+      return true;
     }
-    return !out.isEmpty();
+    boolean may = !result.isDone() && mayTryAgain(nowNanos) && nowNanos - deadlineNanos < 0;
+    int next = may ? router.pick(tried, nowNanos) : Router.NONE;
+    if (next != Router.NONE) {
+      attempt(next, nowNanos);
+    }
+    return next != Router.NONE;
+  }
+
+  private void end(Response response, long nowNanos) {
+    stopTimerIfIdle();
+    if (throttle != null && !result.isDone()) {
+      throttle.answered(response, nowNanos);
+    }
+    result.complete(response);
   }
 
   private void stopTimerIfIdle() {
@@ -186,7 +253,7 @@ final class Call {
         router.readTook(nowNanos - startNanos);
       }
       // A 429 is never retried, since that would feed the overload, but it does not beat an
-      // attempt that is still out.
+      // attempt that is still awaited.
       boolean waiting =
           switch (response.status()) {
             case UNAVAILABLE -> {
@@ -195,16 +262,14 @@ final class Call {
             }
             case TOO_MANY_REQUESTS -> {
               refusal = response;
-              yield !out.isEmpty();
+              yield awaited(nowNanos) > 0;
             }
             default -> false;
           };
       if (!waiting) {
-        stopTimerIfIdle();
-        if (throttle != null && !result.isDone()) {
-          throttle.answered(response, nowNanos);
-        }
-        result.complete(response);
+        end(response, nowNanos);
+      } else if (hasAlternative()) {
+        probe(nowNanos);
       }
     }
 
@@ -217,7 +282,8 @@ final class Call {
       // Such a write may yet take effect. Sending it again could apply it twice, and an earlier
       // refusal no longer describes the call.
       boolean inDoubt = sent && !isRead();
-      if (!inDoubt && keepTrying(nowNanos)) {
+      // With nothing else to give, it waits even for a stopped coordinator.
+      if (!inDoubt && (keepTrying(nowNanos) || (refusal == null && !out.isEmpty()))) {
         return;
       }
       stopTimerIfIdle();

@@ -15,7 +15,6 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -83,10 +82,7 @@ public final class Client implements AutoCloseable {
 
   /** Sends to one coordinator only, named by its place in the options: for its metrics, say. */
   public CompletableFuture<Response> sendTo(int coordinator, Request request) {
-    var others = new BitSet();
-    others.set(0, pools.size());
-    others.clear(Objects.checkIndex(coordinator, pools.size()));
-    return send(request, others, null);
+    return send(request, Call.allBut(coordinator, pools.size()), null);
   }
 
   private CompletableFuture<Response> send(

@@ -20,9 +20,18 @@ final class Router {
   /** How long a coordinator is avoided after a connection to it failed. */
   static final long SHUN_NANOS = 1_000_000_000;
 
+  /** The least time that a coordinator has to answer a probe. */
+  static final long PROBE_NANOS = 100_000_000;
+
   private static final class Coordinator {
     int outstanding;
     long quietSinceNanos;
+
+    /** The place of its last answer among all coordinators' answers, or 0 if it has given none. */
+    long lastAnswer;
+
+    boolean probed;
+    long probedAtNanos;
     boolean failed;
     long failedAtNanos;
   }
@@ -34,6 +43,7 @@ final class Router {
   private final HedgeBudget forSlowReads = new HedgeBudget(0.02);
   private final HedgeBudget forSilence = new HedgeBudget(0.05);
   private double medianNanos = MAX_DELAY_NANOS / 8.0;
+  private long answers;
 
   Router(int coordinatorCount, boolean hedging, RandomGenerator random) {
     this.coordinators = new Coordinator[coordinatorCount];
@@ -65,9 +75,10 @@ final class Router {
     if (responsive != NONE) {
       return responsive;
     }
+    // Not the least busy: calls have avoided a stopped coordinator, so it owes the fewest answers.
     int best = NONE;
     for (int i = tried.nextClearBit(0); i < coordinators.length; i = tried.nextClearBit(i + 1)) {
-      best = lessBusy(best, i);
+      best = laterHeard(best, i);
     }
     return best;
   }
@@ -90,6 +101,32 @@ final class Router {
     return target;
   }
 
+  /**
+   * Whether to probe the coordinator now, which the caller must then do. Silence alone does not
+   * tell one that is stopped from one whose only searches are slow.
+   */
+  boolean startProbe(int index, long nowNanos) {
+    Coordinator coordinator = coordinators[index];
+    if (coordinator.probed || !isSilent(coordinator, nowNanos)) {
+      return false;
+    }
+    coordinator.probed = true;
+    coordinator.probedAtNanos = nowNanos;
+    return true;
+  }
+
+  /**
+   * The time until the coordinator counts as <i>stopped</i>, for having answered nothing since it
+   * was probed. It is at most 0 if it does, and {@link Long#MAX_VALUE} if no probe is out.
+   */
+  long untilStoppedNanos(int index, long nowNanos) {
+    Coordinator coordinator = coordinators[index];
+    long allowedNanos = Math.max(PROBE_NANOS, (long) (2 * medianNanos));
+    return coordinator.probed
+        ? allowedNanos - (nowNanos - coordinator.probedAtNanos)
+        : Long.MAX_VALUE;
+  }
+
   void sent(int index, long nowNanos) {
     Coordinator coordinator = coordinators[index];
     if (coordinator.outstanding++ == 0) {
@@ -101,7 +138,9 @@ final class Router {
     Coordinator coordinator = coordinators[index];
     coordinator.outstanding--;
     coordinator.quietSinceNanos = nowNanos;
+    coordinator.lastAnswer = ++answers;
     coordinator.failed = false;
+    coordinator.probed = false;
   }
 
   void failed(int index, long nowNanos) {
@@ -109,6 +148,7 @@ final class Router {
     coordinator.outstanding--;
     coordinator.failed = true;
     coordinator.failedAtNanos = nowNanos;
+    coordinator.probed = false;
   }
 
   /** Nudges the estimate of the median towards this sample. */
@@ -133,7 +173,14 @@ final class Router {
   }
 
   private int lessBusy(int a, int b) {
-    return a == NONE || coordinators[b].outstanding < coordinators[a].outstanding ? b : a;
+    return coordinators[b].outstanding < coordinators[a].outstanding ? b : a;
+  }
+
+  private int laterHeard(int a, int b) {
+    if (a == NONE || coordinators[b].lastAnswer > coordinators[a].lastAnswer) {
+      return b;
+    }
+    return coordinators[b].lastAnswer == coordinators[a].lastAnswer ? lessBusy(a, b) : a;
   }
 
   private boolean isSilent(Coordinator coordinator, long nowNanos) {

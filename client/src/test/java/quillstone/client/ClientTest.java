@@ -16,9 +16,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -27,13 +29,17 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@Timeout(60)
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ClientTest {
   private static final byte[] SOURCE = "{}".getBytes(UTF_8);
   private static final String REFUSAL =
       "{\"error\":{\"type\":\"unavailable_shards_exception\"},\"status\":503}";
   private static final HttpHandler SILENCE = _ -> {};
   private static final HttpHandler HANG_UP = HttpExchange::close;
+
+  /** It outlasts the test, so a call that waits for a stopped coordinator fails that. */
+  private static final Request PATIENT_SEARCH =
+      Request.read("/archive/_search", SOURCE).withTimeout(Duration.ofMinutes(2));
 
   private final List<HttpServer> servers = new ArrayList<>();
   private final List<String> received = new CopyOnWriteArrayList<>();
@@ -67,6 +73,51 @@ class ClientTest {
 
     assertThat(client.search("{}").join().status()).isEqualTo(200);
     assertThat(client.hedges()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {429, 503})
+  void aHedgesRefusalDoesNotWaitForAStoppedCoordinator(int status) throws IOException {
+    connectToServersOfWhichTheFirstCalledAreStopped(2, 1, status(status));
+
+    assertThat(client.send(PATIENT_SEARCH).join().status()).isEqualTo(status);
+  }
+
+  @Test
+  void aHedgesRefusalWaitsForACoordinatorThatIsOnlySlow() throws IOException {
+    var slow = new CompletableFuture<HttpExchange>();
+    var probes = new AtomicInteger();
+    HttpHandler handler =
+        exchange -> {
+          if (exchange.getRequestMethod().equals("GET")) {
+            status(200).handle(exchange);
+            if (probes.incrementAndGet() == 8) {
+              status(200).handle(slow.join());
+            }
+          } else if (!slow.complete(exchange)) {
+            status(429).handle(exchange);
+          }
+        };
+    client = new Client(ClientOptions.of(List.of(server(handler), server(handler))));
+    IntStream.range(0, 2).forEach(each -> client.sendTo(each, Request.read("/")).join());
+
+    assertThat(client.send(PATIENT_SEARCH).join().status()).isEqualTo(200);
+  }
+
+  @Test
+  void aReadGoesPastAnyNumberOfStoppedCoordinators() throws IOException {
+    connectToServersOfWhichTheFirstCalledAreStopped(5, 4, status(200));
+
+    assertThat(client.send(PATIENT_SEARCH).join().status()).isEqualTo(200);
+  }
+
+  @Test
+  void moreReadsThanTheHedgeBudgetAllowsLeaveAStoppedCoordinator() throws IOException {
+    connectToServersOfWhichTheFirstCalledAreStopped(2, 1, status(200));
+
+    var calls = IntStream.range(0, 90).mapToObj(_ -> client.send(PATIENT_SEARCH)).toList();
+
+    assertThat(calls).allMatch(call -> call.join().status() == 200);
   }
 
   @Test
@@ -213,6 +264,23 @@ class ClientTest {
   private void connectToThreeThatInTurn(HttpHandler... handlers) throws IOException {
     HttpHandler next = exchange -> handlers[received.size() - 1].handle(exchange);
     client = new Client(ClientOptions.of(List.of(server(next), server(next), server(next))));
+  }
+
+  private void connectToServersOfWhichTheFirstCalledAreStopped(
+      int count, int stoppedCount, HttpHandler others) throws IOException {
+    var stopped = new HashSet<InetSocketAddress>();
+    HttpHandler handler =
+        exchange -> {
+          if (stopped.size() < stoppedCount) {
+            stopped.add(exchange.getLocalAddress());
+          }
+          (stopped.contains(exchange.getLocalAddress()) ? SILENCE : others).handle(exchange);
+        };
+    var addresses = new ArrayList<URI>();
+    while (addresses.size() < count) {
+      addresses.add(server(handler));
+    }
+    client = new Client(ClientOptions.of(addresses));
   }
 
   private URI server(HttpHandler handler) throws IOException {

@@ -67,6 +67,30 @@ class RouterTest {
   }
 
   @Test
+  void whenAllAreSilentTheOneLastHeardFromIsPickedThoughItIsTheBusiest() {
+    IntStream.of(0, 2, 1, 1, 1).forEach(coordinator -> router.sent(coordinator, 0));
+    router.answered(1, 0);
+
+    assertThat(picks(Router.MAX_DELAY_NANOS)).containsOnly(1);
+  }
+
+  @Test
+  void aCoordinatorIsStoppedOnlyWhileItLeavesAProbeUnanswered() {
+    router.sent(0, 0);
+    long silent = Router.MAX_DELAY_NANOS;
+    assertThat(router.startProbe(0, 0)).as("it is not silent yet").isFalse();
+    assertThat(router.untilStoppedNanos(0, 100 * silent)).isPositive();
+
+    assertThat(router.startProbe(0, silent)).isTrue();
+    assertThat(router.startProbe(0, silent)).as("one probe serves all calls").isFalse();
+    assertThat(router.untilStoppedNanos(0, silent + Router.PROBE_NANOS - 1)).isPositive();
+    assertThat(router.untilStoppedNanos(0, silent + Router.PROBE_NANOS)).isZero();
+
+    router.answered(0, 100 * silent);
+    assertThat(router.untilStoppedNanos(0, 100 * silent)).isPositive();
+  }
+
+  @Test
   void oneSickCoordinatorDoesNotPutOffHedging() {
     for (int read = 0; read < 3000; read++) {
       router.readTook(read % 3 == 0 ? 1_000_000_000 : 2_000_000);
