@@ -16,14 +16,20 @@ final class FaultChecks {
   /** A figure, and whether it is within its bound. */
   record Check(String text, boolean holds) {}
 
+  private static final Check UNCOUNTED = new Check("no shard searches were counted", false);
+
   private FaultChecks() {}
 
-  static boolean held(Step step) {
-    return of(step).stream().allMatch(Check::holds);
+  static boolean held(Step step, boolean counted) {
+    return of(step, counted).stream().allMatch(Check::holds);
   }
 
-  /** The share that was good, the slowest response, and then what the row adds. */
-  static List<Check> of(Step step) {
+  /**
+   * The share that was good, the slowest response, and then what the row adds.
+   *
+   * @param counted whether the step is that of the driver that reads the servers' counters
+   */
+  static List<Check> of(Step step, boolean counted) {
     Row row = Row.valueOf(step.name());
     List<Second> judged = judged(step);
     Tally queries = Tally.sum(judged.stream().map(Second::queries).toList());
@@ -38,14 +44,21 @@ final class FaultChecks {
     checks.add(new Check(format("%.0f ms", slowest), slowest <= DEADLINE_MILLIS));
     checks.addAll(
         switch (row) {
-          case NONE -> List.of(hedges(step, 2));
-          case SLOW_SHARDS -> List.of(under("p99", queries.p99Millis(), 100), hedges(step, 5));
+          case SLOW_SHARDS -> List.of(under("p99", queries.p99Millis(), 100));
           case PAUSES -> List.of(under("write p99", step.writes().p99Millis(), 100));
-          case RACK -> List.of(busiestSecond(step, judged));
           case OVERLOAD -> List.of(recovery(step));
           case HUGE_QUERIES -> List.of(hugeOnes(step));
-          case RACK_AND_PAUSES, LAG -> List.of();
+          case NONE, RACK, RACK_AND_PAUSES, LAG -> List.of();
         });
+    if (counted) {
+      checks.addAll(
+          switch (row) {
+            case NONE -> List.of(hedges(step, 2));
+            case SLOW_SHARDS -> List.of(hedges(step, 5));
+            case RACK -> List.of(busiestSecond(step, judged));
+            case PAUSES, OVERLOAD, HUGE_QUERIES, RACK_AND_PAUSES, LAG -> List.of();
+          });
+    }
     return checks;
   }
 
@@ -66,7 +79,9 @@ final class FaultChecks {
   private static Check hedges(Step step, double boundPercent) {
     double percent =
         100 * sum(step.series(), "reason=hedge") / sum(step.series(), "shard_searches");
-    return new Check(format("hedges %.2f%%", percent), percent < boundPercent);
+    return Double.isFinite(percent)
+        ? new Check(format("hedges %.2f%%", percent), percent < boundPercent)
+        : UNCOUNTED;
   }
 
   private static Check busiestSecond(Step step, List<Second> judged) {
@@ -75,7 +90,9 @@ final class FaultChecks {
     double most =
         judged.stream().mapToDouble(each -> each.counted("shard_searches")).max().orElse(0);
     double percent = 100 * most / usual;
-    return new Check(format("shard searches at most %.0f%% of before", percent), percent <= 110);
+    return Double.isFinite(percent)
+        ? new Check(format("shard searches at most %.0f%% of before", percent), percent <= 110)
+        : UNCOUNTED;
   }
 
   private static Check recovery(Step step) {

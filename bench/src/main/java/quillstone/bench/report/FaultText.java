@@ -11,14 +11,14 @@ import quillstone.bench.cluster.FaultTable.Row;
 final class FaultText {
   private FaultText() {}
 
-  static List<String> table(List<Step> steps) {
+  static List<String> table(List<Step> steps, boolean counted) {
     var lines = new ArrayList<String>();
     lines.add("| fault | complete in time | must | p50 ms | p99 ms | slowest | also | held |");
     lines.add("| --- | --- | --- | --- | --- | --- | --- | --- |");
     for (Step step : steps) {
       Row row = Row.valueOf(step.name());
       Tally queries = Tally.sum(FaultChecks.judged(step).stream().map(Second::queries).toList());
-      List<String> checks = FaultChecks.of(step).stream().map(FaultText::cell).toList();
+      List<String> checks = FaultChecks.of(step, counted).stream().map(FaultText::cell).toList();
       lines.add(
           format(
               "| %s | %s | %s%% | %.1f | %.1f | %s | %s | %s |",
@@ -29,7 +29,11 @@ final class FaultText {
               queries.p99Millis(),
               checks.get(1),
               String.join("; ", checks.subList(2, checks.size())),
-              FaultChecks.held(step) ? "yes" : "no"));
+              FaultChecks.held(step, counted) ? "yes" : "no"));
+    }
+    if (!counted) {
+      lines.add("");
+      lines.add("Hedges and shard searches are judged by driver 1, and by `bench merge`.");
     }
     return lines;
   }

@@ -46,7 +46,7 @@ public final class ReportText {
       lines.addAll(details(shown(report)));
     }
     if (report.kind() == Report.Kind.FAULTS) {
-      lines.addAll(FaultText.table(report.steps()));
+      lines.addAll(FaultText.table(report.steps(), hasCounters(report)));
     }
     if (report.kind() != Report.Kind.LOAD) {
       lines.addAll(findings(report));
@@ -85,6 +85,11 @@ public final class ReportText {
               .stripTrailing());
     }
     return lines;
+  }
+
+  /** Only the first driver reads the servers' counters. */
+  private static boolean hasCounters(Report report) {
+    return report.drivers().contains(1);
   }
 
   private static Step shown(Report report) {
@@ -175,7 +180,10 @@ public final class ReportText {
       case FAULTS ->
           format(
               "held %d of %d rows",
-              report.steps().stream().filter(FaultChecks::held).count(), report.steps().size());
+              report.steps().stream()
+                  .filter(step -> FaultChecks.held(step, hasCounters(report)))
+                  .count(),
+              report.steps().size());
       case PROFILE ->
           format("idle median %.2f ms", report.steps().getFirst().queries().p50Millis())
               + disk(report);

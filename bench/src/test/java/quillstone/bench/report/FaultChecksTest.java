@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quillstone.bench.cluster.FaultRun;
 import quillstone.bench.cluster.FaultTable.Row;
@@ -26,7 +27,7 @@ class FaultChecksTest {
     Second second = second(9_999, 0);
     second.queries().record(Outcome.LATE, 300 * MS);
 
-    assertThat(FaultText.table(List.of(step(Row.LAG, List.of(second)))).getLast())
+    assertThat(FaultText.table(List.of(step(Row.LAG, List.of(second))), true).getLast())
         .matches("\\| lag \\| 99\\.990% \\| 99\\.9% .* \\| \\*\\*30. ms\\*\\* \\| +\\| no \\|");
   }
 
@@ -54,6 +55,20 @@ class FaultChecksTest {
   }
 
   @Test
+  void aDriverThatReadsNoCountersLeavesThemToTheFirst() {
+    var uncounted = new Second(second(1_000, 0).queries(), new Tally(), 1, 0, Map.of(), List.of());
+    List<Step> steps =
+        Stream.of(Row.NONE, Row.SLOW_SHARDS, Row.RACK)
+            .map(row -> step(row, nCopies(3, uncounted)))
+            .toList();
+
+    assertThat(String.join("\n", FaultText.table(steps, false)))
+        .contains("driver 1")
+        .doesNotContain("NaN", "| no |");
+    assertThat(String.join("\n", FaultText.table(steps, true))).doesNotContain("NaN", "| yes |");
+  }
+
+  @Test
   void overloadIsJudgedAgainstGoodputAndMustEndWithinTwoSeconds() {
     assertThat(held(Row.OVERLOAD, surge(800, 2))).isTrue();
     assertThat(held(Row.OVERLOAD, surge(799, 2))).isFalse();
@@ -71,7 +86,7 @@ class FaultChecksTest {
   }
 
   private static boolean held(Row row, List<Second> series) {
-    return FaultChecks.held(step(row, series));
+    return FaultChecks.held(step(row, series), true);
   }
 
   private static Step step(Row row, List<Second> series) {
