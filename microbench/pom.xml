@@ -24,6 +24,10 @@
     </dependency>
     <dependency>
       <groupId>quillstone</groupId>
+      <artifactId>quillstone-scatter</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>quillstone</groupId>
       <artifactId>quillstone-transport</artifactId>
     </dependency>
     <dependency>
