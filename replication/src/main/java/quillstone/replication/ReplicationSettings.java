@@ -3,6 +3,8 @@ package quillstone.replication;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import quillstone.model.runtime.HeapShare;
+
 /**
  * Replication's sizes and periods. None of them bears on safety.
  *
@@ -11,7 +13,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param lingerNanos how long a busy coordinator gathers writes into a batch
  * @param graceNanos how long the third replica gets, beyond the time that the first two took
  * @param coordinatorBytes the calls with puts that a coordinator holds before it refuses more.
- *     Reads have as much again, and so do calls with only deletes and takedowns.
+ *     Calls with only deletes and takedowns have as much again.
  * @param windowBytes how much of the large calls a coordinator has under way to the same three
  *     nodes
  * @param evidenceNanos how long a batch of queries waits for controllers that failed to answer last
@@ -76,10 +78,15 @@ public record ReplicationSettings(
    */
   public static ReplicationSettings forHeap(long heapBytes) {
     return DEFAULT.with(
-        heapBytes / 4,
+        HeapShare.WRITE_REQUESTS.of(heapBytes),
         DEFAULT.evidenceNanos,
-        Math.min(heapBytes / 64, DEFAULT.intakeBytes),
-        Math.min(heapBytes / 32, DEFAULT.historyBytes));
+        Math.min(HeapShare.INTAKE.of(heapBytes) / 4, DEFAULT.intakeBytes),
+        Math.min(HeapShare.HISTORY.of(heapBytes), DEFAULT.historyBytes));
+  }
+
+  /** What a coordinator holds of documents that it reads by id. */
+  public long readBytes() {
+    return Math.min(coordinatorBytes, HeapShare.READ_REQUESTS.bytes());
   }
 
   /** A call that holds more than this is large, and goes through a window. */

@@ -8,6 +8,7 @@ import java.util.SplittableRandom;
 import quillstone.engine.search.facet.BucketTables;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Allowance;
+import quillstone.model.runtime.HeapShare;
 import quillstone.model.schema.Archive;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Finding;
@@ -36,7 +37,8 @@ public final class SearchWarmUp {
 
   private SearchWarmUp() throws IOException {
     snapshot = new WarmUpSnapshot(ARCHIVE, workload::source);
-    context = new SearchContext(ARCHIVE, snapshot, Allowance.shareOfHeap(), new BucketTables());
+    context =
+        new SearchContext(ARCHIVE, snapshot, Allowance.of(HeapShare.SEARCHES), new BucketTables());
   }
 
   /** Blocks for about this long at most, and returns how many hits it found. */

@@ -8,6 +8,7 @@ import quillstone.engine.store.Snapshot;
 import quillstone.engine.store.SnapshotSource;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Allowance;
+import quillstone.model.runtime.HeapShare;
 import quillstone.model.schema.Archive;
 import quillstone.model.store.ShardSearcher;
 
@@ -27,7 +28,8 @@ public final class SnapshotSearcher implements ShardSearcher, AutoCloseable {
       int threads,
       double costlyCores,
       MeterRegistry meters) {
-    context = new SearchContext(archive, source, Allowance.shareOfHeap(), new BucketTables());
+    context =
+        new SearchContext(archive, source, Allowance.of(HeapShare.SEARCHES), new BucketTables());
     scheduler = new SearchScheduler(threads, costlyCores, meters);
   }
 

@@ -1,6 +1,7 @@
 package quillstone.engine.store;
 
 import java.time.Duration;
+import quillstone.model.runtime.HeapShare;
 
 /**
  * What a store may use. Besides these threads it has ten that are mostly idle.
@@ -33,15 +34,15 @@ public record StoreSettings(
     }
   }
 
-  /** With the scratch space of flushes, this comes to two fifths of the heap. */
+  /** A third of the buffers' share is for flushed ones that searches still read. */
   public static StoreSettings forMachine(int cores, long heapBytes) {
     return new StoreSettings(
         Math.clamp(cores - 1, 1, 4),
         Math.clamp(cores / 2, 1, 3),
         Math.max(1, cores / 3),
         Math.clamp(cores / 10.0, 0.2, 1),
-        heapBytes / 8,
-        heapBytes / 5,
+        HeapShare.WRITE_BUFFERS.of(heapBytes) * 2 / 3,
+        HeapShare.MERGES.of(heapBytes),
         DEAD_TEXT_AGE);
   }
 }

@@ -19,6 +19,7 @@ import quillstone.http.server.Request;
 import quillstone.http.server.Response;
 import quillstone.http.server.Route;
 import quillstone.model.runtime.Allowance;
+import quillstone.model.runtime.HeapShare;
 import quillstone.model.schema.Archive;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Finding;
@@ -34,8 +35,7 @@ public final class SearchApi {
   private final SearchParser parser;
   private final SearchRunner runner;
 
-  /** For findings that wait for the rest of their {@code _msearch}. */
-  private final Allowance waiting = Allowance.shareOfHeap();
+  private final Allowance waiting = Allowance.of(HeapShare.WAITING_FINDINGS);
 
   public SearchApi(Archive archive, Searches searches, Supplier<SearchDefaults> defaults) {
     this.archive = archive;

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
+import quillstone.model.runtime.HeapShare;
 import quillstone.transport.net.Address;
 import quillstone.transport.thread.SocketThreads;
 
@@ -60,8 +61,9 @@ public final class HttpServer implements AutoCloseable {
       Duration stall) {
     /** Plain HTTP, open to whoever can reach the address. */
     public static Settings open(Address address) {
-      // A bulk is held about twice over while it is parsed, and again as it is replicated.
-      long bytesInFlight = Math.min(Runtime.getRuntime().maxMemory() / 16, 1 << 30);
+      // Requests may hold this, one more body as large, and half as much in modest ones.
+      long forRequests = HeapShare.WRITE_REQUESTS.bytes() * 2 / 5;
+      long bytesInFlight = Math.min(Math.min(forRequests, HeapShare.RESPONSES.bytes()), 1 << 30);
       return new Settings(
           address, null, Authenticator.NONE, 10_000, bytesInFlight, Duration.ofSeconds(30));
     }

@@ -14,9 +14,8 @@ public final class Allowance {
     this.limitBytes = limitBytes;
   }
 
-  /** A sixteenth of this process's heap. */
-  public static Allowance shareOfHeap() {
-    return new Allowance(Runtime.getRuntime().maxMemory() / 16);
+  public static Allowance of(HeapShare share) {
+    return new Allowance(share.bytes());
   }
 
   /**

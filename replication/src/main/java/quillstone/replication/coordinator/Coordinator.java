@@ -42,7 +42,10 @@ public final class Coordinator implements Documents {
     this.pacer = new LoadPacer(loop.nanos());
     this.largeCallBytes = settings.largeCallBytes();
     for (Intent intent : Intent.values()) {
-      allowances.put(intent, new Allowance(settings.coordinatorBytes()));
+      allowances.put(
+          intent,
+          new Allowance(
+              intent == Intent.READ ? settings.readBytes() : settings.coordinatorBytes()));
     }
     this.quorums = new CompletableFuture<>();
     loop.execute(() -> quorums.complete(onLoop.apply(pacer)));

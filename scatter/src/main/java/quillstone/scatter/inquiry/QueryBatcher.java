@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 import quillstone.model.freshness.Evidence;
 import quillstone.model.freshness.EvidenceSource;
 import quillstone.model.runtime.Allowance;
+import quillstone.model.runtime.HeapShare;
 import quillstone.model.runtime.Loop;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Gate;
@@ -47,7 +48,7 @@ public final class QueryBatcher {
     this.evidenceSource = evidenceSource;
     var outcomes = new Outcomes(meters);
     this.admission = new Admission(loop, dispatcher::queueNanos, dispatcher::leaves, outcomes);
-    var memory = Allowance.shareOfHeap();
+    var memory = Allowance.of(HeapShare.MERGED_FINDINGS);
     this.surveyor = new Surveyor(loop, memory, dispatcher, commonWords, meters);
     this.context =
         new QueryRun.Context(

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.freshness.Evidence;
 import quillstone.model.runtime.Allowance;
+import quillstone.model.runtime.HeapShare;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 import quillstone.scatter.message.Level;
@@ -48,7 +49,7 @@ public final class RequestServer {
   private final Network.Port<ShardReply> coordinators;
   private final Network.Port<ShardReply> relays;
   private final Map<Asker, NavigableMap<Long, ReplyBatcher>> open = new HashMap<>();
-  private final Allowance unsent = Allowance.shareOfHeap();
+  private final Allowance unsent = Allowance.of(HeapShare.UNSENT_FINDINGS);
   private int openJobs;
 
   private RequestServer(Level level, Loop loop, Network network, Worker worker) {

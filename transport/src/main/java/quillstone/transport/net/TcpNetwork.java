@@ -26,9 +26,6 @@ import quillstone.transport.thread.SocketThreads;
  * Sends messages to nodes by name, and hands arriving ones to their protocol's loop. Thread-safe.
  */
 public final class TcpNetwork implements Network, AutoCloseable {
-  /** What waits to be sent on a lane, to all peers together, may take this part of the heap. */
-  private static final int HEAP_PER_SEND_BUDGET = 8;
-
   private record Route(NodeId peer, Lane lane) {}
 
   private record Listener<M>(Protocol<M> protocol, Loop loop, Receiver<M> receiver) {
@@ -68,7 +65,7 @@ public final class TcpNetwork implements Network, AutoCloseable {
     this.metrics = metrics;
     this.dropped = metrics.counter("quillstone.network.dropped");
     for (Lane lane : Lane.values()) {
-      var budget = new SendBudget(lane, Runtime.getRuntime().maxMemory() / HEAP_PER_SEND_BUDGET);
+      var budget = new SendBudget(lane, lane.share.bytes());
       budgets.put(lane, budget);
       var tags = Tags.of("lane", lane.name().toLowerCase(Locale.ROOT));
       metrics.gauge("quillstone.network.queued.bytes", tags, budget, SendBudget::queuedBytes);

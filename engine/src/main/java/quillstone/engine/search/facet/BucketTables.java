@@ -6,13 +6,11 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import quillstone.engine.segment.Column;
+import quillstone.model.runtime.HeapShare;
 import quillstone.model.search.Facet;
 
 /** A node's {@link BucketTable}s, in a bounded share of the heap. Thread-safe. */
 public final class BucketTables {
-  /** A table takes two bytes a document, so a heap of 1 GB keeps five for 6 million. */
-  private static final int HEAP_PARTS = 16;
-
   /** What an entry takes by itself, with the segment that it may keep from being collected. */
   private static final int ENTRY_BYTES = 16 << 10;
 
@@ -25,7 +23,7 @@ public final class BucketTables {
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .expireAfterAccess(UNUSED)
-          .maximumWeight(Runtime.getRuntime().maxMemory() / HEAP_PARTS)
+          .maximumWeight(HeapShare.BUCKET_TABLES.bytes())
           .weigher(
               (Key _, Optional<BucketTable> table) ->
                   ENTRY_BYTES + table.map(BucketTable::heapBytes).orElse(0))
