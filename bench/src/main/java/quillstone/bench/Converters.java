@@ -57,7 +57,8 @@ final class Converters {
   static final class ToShare implements ITypeConverter<Share> {
     @Override
     public Share convert(String text) {
-      Matcher parts = matching("(\\d{1,4})/(\\d{1,4})", text, "a driver and their number: 2/4");
+      Matcher parts =
+          matching("(\\d{1,4})/([1-9]\\d{0,3})", text, "a driver and their number: 2/4");
       return new Share(Integer.parseInt(parts.group(1)) - 1, Integer.parseInt(parts.group(2)));
     }
   }

@@ -62,7 +62,13 @@ abstract class DrivingCommand extends ReportingCommand {
     return cluster.isLocal();
   }
 
+  /** This driver's part of the queries. */
   Share share() {
+    return Share.ALL;
+  }
+
+  /** The documents that it writes. */
+  Share documents() {
     return Share.ALL;
   }
 
@@ -72,23 +78,34 @@ abstract class DrivingCommand extends ReportingCommand {
     CorpusOptions.Described loaded = corpus.fromLedger(file);
     LedgerFile.Header header = loaded.header();
     Share share = share();
+    Share documents = documents();
     require(
-        header.writer().equals(Share.ALL) || header.writer().equals(share),
+        header.writer().equals(Share.ALL) || header.writer().equals(documents),
         file + " holds the writes of one of several drivers: give the same --driver as before");
-    Ledger ledger = header.emptyLedger(share);
+    Ledger ledger = header.emptyLedger(documents);
     if (Files.exists(file)) {
       LedgerFile.readInto(ledger, file);
     }
     long seed = header.seedForRun();
     QueryMix mix = queries.mix(loaded.corpus(), ledger.loaded(), seed, share, this::print);
-    double writesPerQuery = writes().writesPerQuery();
+    double writesPerQuery =
+        documents.equals(Share.NONE)
+            ? 0
+            : writes().writesPerQuery() * share.count() / documents.count();
     var plan =
-        new Plan(loaded.corpus(), mix, writesPerQuery, seed, writes().faults(), queries.audited());
+        new Plan(
+            loaded.corpus(),
+            share,
+            mix,
+            writesPerQuery,
+            seed,
+            writes().faults(),
+            queries.audited());
     require(
         isLocal() || hostsPauseThemselves() || faults().stream().noneMatch(Fault::stopsNodes),
-        "pauses and rack need a local cluster: give --dir, or see `bench pause`");
+        "stopping nodes needs a local cluster: give --dir, or see `bench pause`");
     try (Target target = cluster.connect(faults());
-        var _ = new LedgerKeeper(file, header.afterRun(share), ledger)) {
+        var _ = new LedgerKeeper(file, header.afterRun(documents), ledger)) {
       boolean quillstone = target.engine() == Engine.QUILLSTONE;
       require(
           quillstone || faults().stream().allMatch(Fault::stopsNodes),
@@ -97,7 +114,7 @@ abstract class DrivingCommand extends ReportingCommand {
       var experiments = new Experiments(new Driver(target, plan, ledger, inspector), this::print);
       Duration standardWarmUp = quillstone ? QUILLSTONE_WARM_UP : OPENSEARCH_WARM_UP;
       List<Step> steps = run(experiments, warmUp != null ? warmUp : standardWarmUp);
-      if (quillstone && share.equals(Share.ALL)) {
+      if (quillstone && documents.equals(Share.ALL)) {
         inspector.auditAtRest(mix, queries.audited());
       }
       return new Report(

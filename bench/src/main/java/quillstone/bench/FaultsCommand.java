@@ -1,10 +1,13 @@
 package quillstone.bench;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -22,10 +25,15 @@ import quillstone.bench.report.Step;
 final class FaultsCommand extends JointCommand {
   @Option(
       names = "--goodput",
-      required = true,
       paramLabel = "N",
       description = "The cluster's goodput with no fault, in queries a second.")
-  private double goodput;
+  private @Nullable Double goodput;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "N",
+      description = "Queries a second of all drivers together, instead of 60%% of --goodput.")
+  private @Nullable Double rate;
 
   @Mixin private TimetableOptions timetable = new TimetableOptions();
 
@@ -54,10 +62,11 @@ final class FaultsCommand extends JointCommand {
   @Override
   List<Step> run(Experiments experiments, Duration warmUp)
       throws IOException, InterruptedException {
-    require(goodput > 0 && goodput <= 1e7, "--goodput must be from 0 to 1e7");
+    require((goodput == null) != (rate == null), "give either --goodput or --rate");
+    double total = goodput != null ? FaultTable.LOAD * goodput : requireNonNull(rate);
+    require(total > 0 && total <= 1e7, "the rate must be from 0 to 1e7");
     boolean stopsNodes = faults().stream().anyMatch(Fault::stopsNodes);
     long startNanos = startNanos(stopsNodes && !isLocal(), warmUp);
-    return experiments.faultTable(
-        timetable.slots(startNanos, warmUp), ownPart(FaultTable.LOAD * goodput));
+    return experiments.faultTable(timetable.slots(startNanos, warmUp), ownPart(total));
   }
 }

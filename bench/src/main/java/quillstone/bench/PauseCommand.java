@@ -19,7 +19,7 @@ import quillstone.bench.cluster.Target;
 @Command(
     name = "pause",
     description =
-        "Stops and wakes this host's nodes, at random or on the timetable of `bench faults`.")
+        "Stops and wakes this host's nodes at random, or as the timetable of `bench faults` says.")
 final class PauseCommand extends BenchSubcommand {
   @Mixin private ClusterOptions cluster = new ClusterOptions();
   @Mixin private TimetableOptions timetable = new TimetableOptions();
@@ -59,6 +59,9 @@ final class PauseCommand extends BenchSubcommand {
   private void followTimetable() throws IOException, InterruptedException {
     try (Target target = cluster.connect(Set.of())) {
       target.adopt(pids);
+      if (timetable.rows().contains(FaultTable.Row.TWO_KILLED)) {
+        var _ = target.shardMap(); // Now, or every host would ask for it under load.
+      }
       for (FaultTable.Slot slot : timetable.slots(start.nanos(false, warmUp), warmUp)) {
         Set<Fault> pauses = slot.row().faults();
         pauses.removeIf(fault -> !fault.stopsNodes());

@@ -1,5 +1,7 @@
 package quillstone.bench;
 
+import static quillstone.bench.BenchSubcommand.require;
+
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +17,8 @@ final class TimetableOptions {
       converter = Converters.ToRow.class,
       description =
           "none, slow-shards, pauses, rack, rack-and-pauses, lag, overload or huge-queries."
-              + " Default: all.")
+              + " Default: all of those. For large clusters there are also slow-shards-and-pauses,"
+              + " stalls-and-cuts and two-killed.")
   private @Nullable List<FaultTable.Row> rows;
 
   @Option(names = "--pause-seed", paramLabel = "N", description = "Decides who is paused when.")
@@ -26,7 +29,11 @@ final class TimetableOptions {
   }
 
   List<FaultTable.Row> rows() {
-    return rows == null ? List.of(FaultTable.Row.values()) : rows;
+    List<FaultTable.Row> chosen = rows == null ? FaultTable.Row.standard() : rows;
+    require(
+        !chosen.subList(0, chosen.size() - 1).contains(FaultTable.Row.TWO_KILLED),
+        "two-killed must be the last row, since its nodes stay down");
+    return chosen;
   }
 
   List<FaultTable.Slot> slots(long startNanos, Duration warmUp) {

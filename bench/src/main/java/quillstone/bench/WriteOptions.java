@@ -20,7 +20,8 @@ final class WriteOptions {
       split = ",",
       paramLabel = "FAULT",
       converter = Converters.ToFault.class,
-      description = "slow-shards, pauses, rack, lag or huge-queries, in every measured step.")
+      description =
+          "slow-shards, pauses, rack, lag, huge-queries or stalls-and-cuts, in every measured step.")
   private @Nullable List<Fault> faults;
 
   @Option(
@@ -48,8 +49,11 @@ final class WriteOptions {
   }
 
   Set<Fault> faults() {
-    require(
-        faults == null || !faults.contains(Fault.OVERLOAD), "overload is a row of `bench faults`");
+    for (Fault row : List.of(Fault.OVERLOAD, Fault.TWO_KILLED)) {
+      require(
+          faults == null || !faults.contains(row),
+          Converters.label(row) + " is a row of `bench faults`");
+    }
     return faults == null ? EnumSet.noneOf(Fault.class) : EnumSet.copyOf(faults);
   }
 }

@@ -150,6 +150,24 @@ class BenchCommandTest {
   }
 
   @Test
+  void withOneWriterTheFirstDriverAuditsAndTheOthersOnlyAsk() throws IOException {
+    long start = Instant.now().getEpochSecond() + 3;
+    String run = SHORT_RUN + " --one-writer --docs 300 --url " + server.url();
+    String timed = run + " --start-at " + start;
+    var first = CompletableFuture.supplyAsync(() -> bench(timed + files(1) + " --driver 1/2"));
+    Result second = bench(timed + files(2) + " --driver 2/2");
+
+    assertThat(first.join().exitCode()).as(first.join().output()).isZero();
+    assertThat(second.exitCode()).as(second.output()).isZero();
+    Report writer = Report.read(dir.resolve("1.json"));
+    Step reader = Report.read(dir.resolve("2.json")).steps().getFirst();
+    assertThat(writer.findings().auditedAtRest()).isEqualTo(20);
+    assertThat(writer.steps().getFirst().writes().count()).isPositive();
+    assertThat(reader.queries().count()).isPositive();
+    assertThat(reader.writes().count()).isZero();
+  }
+
+  @Test
   void goodputIsARateThatWasHeldAndNotOneThatWasOnlyTried() throws IOException {
     Result result =
         drive("goodput --from 20 --warm-up 0s --duration 500ms --hold 1s --budget 0s --audit 5");

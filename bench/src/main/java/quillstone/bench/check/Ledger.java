@@ -93,6 +93,7 @@ public final class Ledger {
   private long firstUnused;
   private long writesBegun;
   private boolean sealed;
+  private boolean keepsAllHistory;
 
   /** A ledger for documents 0 to {@code loaded - 1} at revision 0, all loaded by this time. */
   public Ledger(long loaded, long loadedNanos, Share share) {
@@ -108,6 +109,11 @@ public final class Ledger {
 
   public Share share() {
     return share;
+  }
+
+  /** From now on, for an audit that comes long after its answers. */
+  public synchronized void keepAllHistory() {
+    keepsAllHistory = true;
   }
 
   /** No document has this number or a higher one. */
@@ -139,7 +145,8 @@ public final class Ledger {
     if (status == Status.ACKNOWLEDGED) {
       entry.acknowledgedNanos = nowNanos;
       recentlyAcknowledged.add(entry);
-      while (nowNanos - recentlyAcknowledged.getFirst().acknowledgedNanos > HISTORY_NANOS) {
+      while (!keepsAllHistory
+          && nowNanos - recentlyAcknowledged.getFirst().acknowledgedNanos > HISTORY_NANOS) {
         recentlyAcknowledged.removeFirst().previous = null;
       }
     }

@@ -22,6 +22,8 @@ public record Violation(Kind kind, String detail) {
     WRONG_SNIPPET(false),
     /** A 409 or 410 for a write above every version ever sent. */
     WRONG_CONFLICT(false),
+    /** A write that a shard took with no majority, or did not take with one. */
+    WRONG_QUORUM(false),
     /** Not the top 20 of an exhaustive search, or not its scores. */
     NOT_EXACT(false),
     MALFORMED_ANSWER(false);

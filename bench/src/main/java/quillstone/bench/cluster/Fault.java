@@ -13,9 +13,13 @@ public enum Fault {
   /** Three times goodput is offered for 30 s. */
   OVERLOAD,
   /** One query in 100 is followed by a hugely expensive one. */
-  HUGE_QUERIES;
+  HUGE_QUERIES,
+  /** 1% of the data nodes have stalled disks, and 1% are cut off. No two share a shard. */
+  STALLS_AND_CUTS,
+  /** Two nodes of one copyset are killed, a third of the way into a step, and stay down. */
+  TWO_KILLED;
 
   public boolean stopsNodes() {
-    return this == PAUSES || this == RACK;
+    return this == PAUSES || this == RACK || this == TWO_KILLED;
   }
 }

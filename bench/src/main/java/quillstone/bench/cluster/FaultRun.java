@@ -1,6 +1,7 @@
 package quillstone.bench.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -43,7 +44,8 @@ public final class FaultRun implements AutoCloseable {
       long startNanos,
       Duration length,
       long seed,
-      Consumer<String> log) {
+      Consumer<String> log)
+      throws IOException {
     this.target = target;
     this.log = log;
     this.startNanos = startNanos;
@@ -61,6 +63,16 @@ public final class FaultRun implements AutoCloseable {
         case PAUSES -> pauseAtRandom(millis, new SplittableRandom(seed));
         case RACK -> pause(firstRack(), millis / 3, RACK_MILLIS, "rack stopped");
         case LAG -> inject(firstRack(), "\"kind\":\"lag\"", millis / 6, LAG_MILLIS, "rack lags");
+        case STALLS_AND_CUTS -> stallAndCut(millis);
+        case TWO_KILLED -> {
+          List<String> victims = target.shardMap().victims();
+          at(
+              millis / 3,
+              () -> {
+                processesOf(named(victims)).forEach(ProcessHandle::destroyForcibly);
+                log.accept(victims + " killed");
+              });
+        }
         case OVERLOAD, HUGE_QUERIES -> {} // The driver sends these.
       }
     }
@@ -99,6 +111,27 @@ public final class FaultRun implements AutoCloseable {
         .toList();
   }
 
+  private List<Integer> named(List<String> names) {
+    List<String> all = target.members().stream().map(LocalNodes.Node::name).toList();
+    return names.stream().map(all::indexOf).toList();
+  }
+
+  private List<ProcessHandle> processesOf(List<Integer> nodes) {
+    return nodes.stream().flatMap(i -> target.members().get(i).process().stream()).toList();
+  }
+
+  private void stallAndCut(long millis) throws IOException {
+    ShardMap map = target.shardMap();
+    int each = Math.ceilDiv(map.nodes().size(), 100);
+    List<Integer> nodes = named(map.strangers(2 * each));
+    String everyone =
+        target.members().stream().map(LocalNodes.Node::name).collect(joining("\",\"", "\"", "\""));
+    String cut = "\"kind\":\"cut\",\"direction\":\"both\",\"peers\":[" + everyone + "]";
+    String stall = "\"kind\":\"disk_stall\",\"reads\":true";
+    inject(nodes.subList(0, each), stall, millis / 6, millis / 2, each + " disks stalled");
+    inject(nodes.subList(each, 2 * each), cut, millis / 6, millis / 2, each + " nodes cut off");
+  }
+
   private void pauseAtRandom(long millis, SplittableRandom random) {
     List<LocalNodes.Node> nodes = target.members();
     for (int node = 0; node < nodes.size(); node++) {
@@ -110,8 +143,7 @@ public final class FaultRun implements AutoCloseable {
   }
 
   private void pause(List<Integer> nodes, long atMillis, long lengthMillis, String what) {
-    List<ProcessHandle> processes =
-        nodes.stream().flatMap(i -> target.members().get(i).process().stream()).toList();
+    List<ProcessHandle> processes = processesOf(nodes);
     begin(atMillis, lengthMillis, what, () -> pauser.stop(processes));
     at(atMillis + lengthMillis, () -> pauser.wake(processes));
   }

@@ -10,7 +10,7 @@ import java.util.Set;
  * The rows of the fault table, and a timetable that drivers and hosts can keep with no messages.
  */
 public final class FaultTable {
-  /** Every row runs at this share of fault-free goodput. */
+  /** Unless a rate is given, the rows run at this share of fault-free goodput. */
   public static final double LOAD = 0.6;
 
   private static final Duration LEAD_IN = Duration.ofSeconds(3);
@@ -26,7 +26,16 @@ public final class FaultTable {
     LAG(42, 99.9, Fault.LAG),
     /** Its percentage is of goodput, not of what is offered. */
     OVERLOAD(40, 80, Fault.OVERLOAD),
-    HUGE_QUERIES(20, 99.9, Fault.HUGE_QUERIES);
+    HUGE_QUERIES(20, 99.9, Fault.HUGE_QUERIES),
+    SLOW_SHARDS_AND_PAUSES(180, 99.9, Fault.SLOW_SHARDS, Fault.PAUSES),
+    STALLS_AND_CUTS(60, 99.9, Fault.STALLS_AND_CUTS),
+    /** No row may follow it. */
+    TWO_KILLED(60, 99.9, Fault.TWO_KILLED);
+
+    /** Those that any cluster can be put through in a few minutes, and comes out of whole. */
+    public static List<Row> standard() {
+      return List.copyOf(EnumSet.range(NONE, HUGE_QUERIES));
+    }
 
     private final int seconds;
     private final double mustPercent;

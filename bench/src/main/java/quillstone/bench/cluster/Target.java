@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import quillstone.bench.check.SearchAnswer;
 import quillstone.bench.report.Engine;
 import quillstone.client.Client;
@@ -43,6 +44,7 @@ public final class Target implements AutoCloseable {
   private final int nodes;
   private final String searchTarget;
   private final List<Client> clients = new ArrayList<>();
+  private @Nullable ShardMap shardMap;
 
   /**
    * Asks the cluster what it is.
@@ -169,6 +171,14 @@ public final class Target implements AutoCloseable {
       members.set(
           at, new LocalNodes.Node(node.name(), node.rack(), node.http(), node.data(), process));
     }
+  }
+
+  /** As it was when first asked for. */
+  public synchronized ShardMap shardMap() throws IOException {
+    if (shardMap == null) {
+      shardMap = ShardMap.of(insist(Request.read("/_cat/shards?format=json")).json());
+    }
+    return shardMap;
   }
 
   /** Every node, in the same order for whoever asks. Those on other machines have no process. */

@@ -22,6 +22,7 @@ import quillstone.bench.report.Engine;
 import quillstone.bench.report.Step;
 import quillstone.bench.workload.Arrivals;
 import quillstone.bench.workload.QueryClass;
+import quillstone.bench.workload.Share;
 import quillstone.bench.workload.WriteMix;
 
 /** Runs steps of load. Owned by the pacer, which is the thread that calls it. */
@@ -87,6 +88,7 @@ public final class Driver {
 
   private final Target target;
   private final Plan plan;
+  private final Ledger ledger;
   private final Inspector inspector;
   private final Traffic traffic;
   private final QuerySupply supply;
@@ -96,6 +98,7 @@ public final class Driver {
 
   private final boolean alone;
   private final List<Audit.Sample> unaudited = new ArrayList<>();
+  private boolean defersAudits;
   private long steps;
   private CompletableFuture<Void> lastPoll = CompletableFuture.completedFuture(null);
 
@@ -106,9 +109,10 @@ public final class Driver {
     var writes = new WriteMix(ledger.loaded(), ledger.firstUnused(), plan.seed(), ledger.share());
     this.traffic = new Traffic(target, plan.corpus(), ledger, writes, inspector);
     this.supply = new QuerySupply(plan.queries());
-    this.leads = ledger.share().index() == 0;
-    this.alone = ledger.share().count() == 1;
-    this.steps = (long) ledger.share().index() << Integer.SIZE;
+    this.leads = plan.share().index() == 0;
+    this.alone = plan.share().count() == 1;
+    this.ledger = ledger;
+    this.steps = (long) plan.share().index() << Integer.SIZE;
   }
 
   boolean isAlone() {
@@ -123,10 +127,19 @@ public final class Driver {
     return inspector.voided();
   }
 
+  /** Audits the step too, unless {@link #deferAudits} was called. */
   public Step run(OpenLoop step) throws IOException, InterruptedException {
     Step measured = run(step, plan.faults(), nextSeed());
-    audit();
+    if (!defersAudits) {
+      audit();
+    }
     return measured;
+  }
+
+  /** For steps on a timetable, which an audit would upset. Call {@link #audit} after the last. */
+  void deferAudits() {
+    defersAudits = true;
+    ledger.keepAllHistory();
   }
 
   /** Checks every answer, but spares the seconds that an audit takes. */
@@ -163,6 +176,9 @@ public final class Driver {
       recorder.awaitAtMost(0);
     }
     lastPoll.join();
+    if (applied.contains(Fault.TWO_KILLED)) {
+      inspector.note(QuorumProbe.check(target));
+    }
     unaudited.addAll(recorder.samples());
     return recorder.step(step.name(), step.rate(), lengthNanos, used);
   }
@@ -228,7 +244,10 @@ public final class Driver {
     double queries = step.rate() * lengthNanos / 1e9;
     long auditFromNanos = Math.max(0, lengthNanos - AUDITED_NANOS);
     long auditGapNanos = (lengthNanos - auditFromNanos) / Math.max(1, plan.audited());
-    boolean audits = alone && target.engine() == Engine.QUILLSTONE && plan.audited() > 0;
+    boolean audits =
+        ledger.share().equals(Share.ALL)
+            && target.engine() == Engine.QUILLSTONE
+            && plan.audited() > 0;
     long nextAuditNanos = measured && audits ? auditFromNanos : Long.MAX_VALUE;
     boolean lags = step.faults().contains(Fault.LAG);
     boolean huge = step.faults().contains(Fault.HUGE_QUERIES);

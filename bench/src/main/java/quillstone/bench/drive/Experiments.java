@@ -49,6 +49,9 @@ public final class Experiments {
       throws IOException, InterruptedException {
     var steps = new ArrayList<Step>();
     long nextNanos = startNanos;
+    if (!driver.isAlone()) {
+      driver.deferAudits();
+    }
     for (double rate : rates) {
       Duration leadIn = steps.isEmpty() ? warmUp : LEAD_IN;
       String name = "step " + (steps.size() + 1);
@@ -59,6 +62,7 @@ public final class Experiments {
         nextNanos = Math.max(nextNanos, System.nanoTime());
       }
     }
+    driver.audit();
     return steps;
   }
 
@@ -128,6 +132,7 @@ public final class Experiments {
   public List<Step> faultTable(List<FaultTable.Slot> slots, double rate)
       throws IOException, InterruptedException {
     var steps = new ArrayList<Step>();
+    driver.deferAudits();
     for (FaultTable.Slot slot : slots) {
       FaultTable.Row row = slot.row();
       var step =

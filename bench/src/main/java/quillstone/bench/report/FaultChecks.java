@@ -48,7 +48,7 @@ final class FaultChecks {
           case PAUSES -> List.of(under("write p99", step.writes().p99Millis(), 100));
           case OVERLOAD -> List.of(recovery(step));
           case HUGE_QUERIES -> List.of(hugeOnes(step));
-          case NONE, RACK, RACK_AND_PAUSES, LAG -> List.of();
+          default -> List.of();
         });
     if (counted) {
       checks.addAll(
@@ -56,7 +56,7 @@ final class FaultChecks {
             case NONE -> List.of(hedges(step, 2));
             case SLOW_SHARDS -> List.of(hedges(step, 5));
             case RACK -> List.of(busiestSecond(step, judged));
-            case PAUSES, OVERLOAD, HUGE_QUERIES, RACK_AND_PAUSES, LAG -> List.of();
+            default -> List.of();
           });
     }
     return checks;

@@ -69,6 +69,16 @@ class LedgerTest {
   }
 
   @Test
+  void aLateAuditStillKnowsWhatWasLiveAtItsTime() {
+    ledger.keepAllHistory();
+    for (int minute = 0; minute < 20; minute++) {
+      ledger.end(ledger.begin(3, PUT), ACKNOWLEDGED, MINUTES.toNanos(minute));
+    }
+
+    assertThat(ledger.revisionsDuring(3, MINUTES.toNanos(4) + 1, 5)).containsExactly(5);
+  }
+
+  @Test
   void anotherDriversDocumentsAreNotJudged() {
     assertThat(new Ledger(10, 0, new Share(0, 2)).judge(3, 9, 100)).isNull();
   }
