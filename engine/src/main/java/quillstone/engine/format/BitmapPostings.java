@@ -3,6 +3,8 @@ package quillstone.engine.format;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.ImpactScale;
 import quillstone.engine.segment.PostingBatch;
+import quillstone.engine.segment.ScoreSums;
+import quillstone.engine.segment.Vectors;
 
 /** A bit for each document, the rank at each 64th document, and an impact for each posting. */
 final class BitmapPostings extends ImpactArrayPostings {
@@ -65,6 +67,16 @@ final class BitmapPostings extends ImpactArrayPostings {
     return minImpact <= ImpactScale.MIN
         ? readAll(from, to, batch)
         : readBest(from, to, minImpact, batch);
+  }
+
+  @Override
+  public void addTo(ScoreSums sums) {
+    if (Vectors.EXPANDS_BYTES) {
+      int first = sums.from() / Long.SIZE;
+      sums.addBitmap(section, bitmap + (long) first * Long.BYTES, impacts + rankOfWord(first));
+    } else {
+      sums.addByReading(this);
+    }
   }
 
   @Override

@@ -9,6 +9,7 @@ import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.PostingBatch;
+import quillstone.engine.segment.ScoreSums;
 
 /**
  * A list in which a document is found without searching.
@@ -120,6 +121,14 @@ final class BucketPostings extends ImpactArrayPostings {
       }
     }
     return to;
+  }
+
+  @Override
+  public void addTo(ScoreSums sums) {
+    int end = seek(sums.to());
+    for (int rank = seek(sums.from()); rank < end; rank++) {
+      sums.add(low(rank), impact(rank));
+    }
   }
 
   @Override

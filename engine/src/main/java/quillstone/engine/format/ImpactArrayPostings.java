@@ -23,7 +23,7 @@ abstract class ImpactArrayPostings implements Postings {
   final Section section;
   private final FieldData field;
   private final TermEntry term;
-  private final long impacts;
+  final long impacts;
 
   /** So many bytes tell the postings' documents. */
   ImpactArrayPostings(FieldData field, TermEntry term, long docBytes) {

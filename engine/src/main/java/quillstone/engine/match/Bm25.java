@@ -11,17 +11,37 @@ import jdk.incubator.vector.IntVector;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.FieldIndex;
 import quillstone.engine.segment.ImpactScale;
+import quillstone.engine.segment.ScoreSums;
 
 /** Lucene's BM25 for one term or phrase, and its bounds from the impacts of one segment's field. */
 final class Bm25 {
   /** The part that is the same in every segment. */
   record Weight(float weight, float k1, float b, float averageLength) {}
 
+  /** Its fields are final, so threads may share it with no lock. */
+  private static final class Curve {
+    final float densityFactor;
+    final int[] parts = new int[ImpactScale.MAX + 1];
+
+    Curve(float densityFactor) {
+      this.densityFactor = densityFactor;
+      for (int impact = ImpactScale.MIN; impact <= ImpactScale.MAX; impact++) {
+        double share = 1 - 1 / (1 + (double) ImpactScale.maxDensity(impact) * densityFactor);
+        // However small a score is, its rounding error is a share of the weight.
+        parts[impact] =
+            Math.min(ScoreSums.CURVE_PARTS, (int) (share * ScoreSums.CURVE_PARTS + 1.1));
+      }
+    }
+  }
+
+  private static final int CURVE_BITS = 8;
+  private static final @Nullable Curve[] CURVES = new Curve[1 << CURVE_BITS];
+
   /** More than rounding can move a density. */
   private static final float MARGIN = 1.000_01f;
 
   final FieldIndex field;
-  private final float weight;
+  final float weight;
   private final float k1;
   private final float b;
   private final float averageLength;
@@ -51,6 +71,18 @@ final class Bm25 {
   /** No posting with this impact scores more. */
   float boundOfImpact(int impact) {
     return weight - weight / (1 + ImpactScale.maxDensity(impact) * densityFactor);
+  }
+
+  /** For each impact, its bound in parts of the weight. The caller must not change it. */
+  int[] curve() {
+    // The terms of a field share one curve, and so do most searches of a segment.
+    int slot = (Float.floatToRawIntBits(densityFactor) * 0x9E3779B9) >>> -CURVE_BITS;
+    Curve curve = CURVES[slot];
+    if (curve == null || curve.densityFactor != densityFactor) {
+      curve = new Curve(densityFactor);
+      CURVES[slot] = curve;
+    }
+    return curve.parts;
   }
 
   /** Sets each of the batch's scores to {@link #boundOfImpact} of its impact. */

@@ -36,7 +36,8 @@ final class CandidateScorer {
     offerOnce(batch, top);
   }
 
-  private void offerOnce(DocBatch batch, TopScores top) {
+  /** Takes candidates that may be found again. */
+  void offerOnce(DocBatch batch, TopScores top) {
     score(batch, top);
     top.retainWanted(segment, batch);
     if (batch.size > 0) {

@@ -55,22 +55,22 @@ final class ConjunctionMatcher extends Matcher {
   }
 
   @Override
-  void prune(DocWindow window, double need, int segmentSize) {
+  void prune(DocWindow window, Bar bar, int segmentSize) {
     for (Matcher only : required) {
       if (only.maxScore == maxScore) {
         // The others score nothing, or less than a rounding error.
         if (narrowByRequired(window, 0, only)) {
           exclude(window, true);
-          only.prune(window, need, segmentSize);
+          only.prune(window, bar, segmentSize);
         }
         return;
       }
     }
-    narrow(window, need);
+    narrow(window, bar.need());
     if (pruner == null) {
       pruner = new SumPruner(addends());
     }
-    pruner.prune(window, need, segmentSize);
+    pruner.prune(window, bar, segmentSize);
   }
 
   @Override

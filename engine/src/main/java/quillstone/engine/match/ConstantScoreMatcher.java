@@ -17,6 +17,11 @@ final class ConstantScoreMatcher extends Matcher {
   }
 
   @Override
+  boolean isConstant() {
+    return true;
+  }
+
+  @Override
   void retainMatches(DocWindow window) {
     clause.retainMatches(window);
   }

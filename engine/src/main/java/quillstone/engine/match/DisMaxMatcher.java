@@ -14,6 +14,7 @@ final class DisMaxMatcher extends Matcher {
   private final Matcher[] clauses;
   private final float tieBreaker;
   private final double sumOfMaxScores;
+  private @Nullable SumPruner pruner;
 
   private DisMaxMatcher(List<Matcher> clauses, float tieBreaker) {
     super(
@@ -51,17 +52,21 @@ final class DisMaxMatcher extends Matcher {
   }
 
   @Override
-  void prune(DocWindow window, double need, int segmentSize) {
+  void prune(DocWindow window, Bar bar, int segmentSize) {
     if (tieBreaker > 0) {
-      narrow(window, need);
-      retainScoring(window, Precision.IMPACTS, need);
+      narrow(window, bar.need());
+      if (pruner == null) {
+        pruner = new SumPruner(addends());
+      }
+      pruner.prune(window, bar, segmentSize);
+      retainScoring(window, Precision.IMPACTS, bar.need());
       return;
     }
     DocWindow found = window.emptySpare();
     for (Matcher clause : clauses) {
-      if (clause.bound >= need) {
+      if (clause.bound >= bar.need()) {
         DocWindow left = found.spareCopyOf(window);
-        clause.prune(left, need, segmentSize);
+        clause.prune(left, bar, segmentSize);
         found.addAll(left);
       }
     }

@@ -46,13 +46,13 @@ final class DisjunctionMatcher extends Matcher {
   }
 
   @Override
-  void prune(DocWindow window, double need, int segmentSize) {
-    narrowByIndispensable(window, need);
+  void prune(DocWindow window, Bar bar, int segmentSize) {
+    narrowByIndispensable(window, bar.need());
     narrowByCount(window);
     if (pruner == null) {
       pruner = new SumPruner(addends());
     }
-    pruner.prune(window, need, segmentSize);
+    pruner.prune(window, bar, segmentSize);
   }
 
   @Override

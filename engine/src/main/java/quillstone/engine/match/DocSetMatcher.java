@@ -14,6 +14,11 @@ abstract class DocSetMatcher extends Matcher {
   abstract void mark(int[] docs, int count, int[] marks);
 
   @Override
+  final boolean isConstant() {
+    return true;
+  }
+
+  @Override
   void score(DocBatch batch, Precision precision) {
     mark(batch.docs, batch.size, batch.counts);
     double[] byMark = {maxScore, NO_MATCH};

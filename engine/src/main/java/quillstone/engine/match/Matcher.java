@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.io.Prefetcher;
 import quillstone.engine.segment.DocWindow;
+import quillstone.engine.segment.ScoreSums;
 
 /**
  * One clause of a query, in one segment. Owned by one thread at a time.
@@ -20,6 +21,10 @@ abstract class Matcher {
 
   /** A need is below the bar by this share of the highest score, which outweighs all rounding. */
   private static final double ROUNDING = 1e-4;
+
+  // See costOfAccumulating.
+  private static final double CONSTANT_COST = 1 / 16.0;
+  private static final int SCORING_COST = 16;
 
   /** No document scores more, to the last bit. */
   final float maxScore;
@@ -61,6 +66,11 @@ abstract class Matcher {
     return isSpent() || (parent != null && parent.isSpentOrWithinSpent());
   }
 
+  /** Whether all of its matches have its highest score. */
+  boolean isConstant() {
+    return false;
+  }
+
   /** Removes documents that surely do not match with the need, 64 at a time. */
   abstract void narrow(DocWindow window, double need);
 
@@ -78,11 +88,11 @@ abstract class Matcher {
   }
 
   /**
-   * Like {@link #narrow} with a need above 0, but it goes on to look at single documents' impacts.
-   * It is asked of the outermost clause that adds up scores.
+   * Like {@link #narrow}, but it goes on to look at single documents' impacts. With no need it may
+   * leave any document. It is asked of the outermost clause that adds up scores.
    */
-  void prune(DocWindow window, double need, int segmentSize) {
-    narrow(window, need);
+  void prune(DocWindow window, Bar bar, int segmentSize) {
+    narrow(window, bar.need());
   }
 
   /** Removes exactly the documents that do not match. */
@@ -98,16 +108,36 @@ abstract class Matcher {
     return List.of();
   }
 
-  /** Adds a bound on its score to the sum of each document of the window, and perhaps of others. */
-  void accumulate(DocWindow among, ScoreSums sums) {
+  /**
+   * Adds a bound on its score to the sum of each document of the window, and perhaps of others.
+   *
+   * @param scale the units in a score of 1
+   */
+  void accumulate(DocWindow among, ScoreSums sums, double scale) {
     DocWindow found = among.spareCopyOf(among);
     narrow(found, 0);
+    if (isConstant()) {
+      sums.addUnits(found, (int) Math.ceil(maxScore * scale));
+      return;
+    }
     DocBatch batch = DocBatch.ofThread();
     for (batch.start(); batch.takeNext(found); ) {
       score(batch, Precision.IMPACTS);
       batch.retainFrom(0);
-      sums.add(batch);
+      for (int i = 0; i < batch.size; i++) {
+        sums.addUnits(batch.docs[i], (int) Math.ceil(Math.min(maxScore, batch.scores[i]) * scale));
+      }
     }
+  }
+
+  /** The highest bound that {@link #accumulate} may add. */
+  double maxAccumulated() {
+    return maxScore;
+  }
+
+  /** What that costs for each document of the stretch, in postings of a list. */
+  double costOfAccumulating(double density) {
+    return isConstant() ? CONSTANT_COST : SCORING_COST * density;
   }
 
   /** Asks for the short lists that it may score from. */

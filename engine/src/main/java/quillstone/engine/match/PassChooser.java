@@ -11,6 +11,9 @@ final class PassChooser {
   /** Stands for any greater number of passes. */
   static final int MAX_REPEATS = 1 << 10;
 
+  /** If it takes more, the query has so many clauses that each candidate needs many lookups. */
+  private static final int FEW_PASSES = 6;
+
   private static final int PASS_COST = 60;
   private static final int RANGE_COST = 15;
   private static final double SCAN_COST = 0.05;
@@ -61,7 +64,7 @@ final class PassChooser {
       least = cost;
       driver = clause;
       source = list;
-      work = own * (whole ? passes : 1);
+      work = own * (whole ? passes * Math.max(1, passes / FEW_PASSES) : 1);
     }
   }
 }

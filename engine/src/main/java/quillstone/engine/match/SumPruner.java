@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.DocWindow;
+import quillstone.engine.segment.ScoreSums;
 
 /**
  * Removes the documents whose clauses cannot add up to the need, by MaxScore. It ignores how the
@@ -12,30 +13,37 @@ import quillstone.engine.segment.DocWindow;
  * the same word's long list in the body.
  *
  * <p>The <em>essential</em> clauses are those before the point from which all the rest together
- * fall short of the need. Only their documents can reach it.
+ * fall short of the need. Only their documents can reach it. A clause is either <em>summed</em>,
+ * with all its postings in the window, or <em>probed</em> for each document that is still left.
+ * Costs are in summed postings.
  */
 final class SumPruner {
-  /**
-   * With more essential clauses, adding up their postings beats probing each for every document.
-   */
-  private static final int MAX_PROBED_ESSENTIALS = 4;
+  /** With more essential clauses, their documents are too many to be worth listing. */
+  private static final int MAX_LISTED_ESSENTIALS = 4;
 
-  /** Adding up goes on until the rest can give only this share of the need, so that few pass. */
-  private static final double UNSUMMED_SHARE = 0.8;
+  /** Probing one document for one clause. */
+  private static final int PROBE_COST = 5;
 
-  /**
-   * A clause that is not essential is not added up if it is in more than one document of so many.
-   */
-  private static final int MIN_SUMMED_SPACING = 16;
+  /** Setting up and reading the sums of so many documents costs as much as one posting. */
+  private static final int DOCS_PER_POSTING = 16;
 
-  /** Probing one document costs about as much as reading so many postings. */
-  private static final int PROBE_COST = 4;
+  /** Between two counts of the documents that are left, the unsummed score falls to this share. */
+  private static final double STEP = 0.7;
+
+  /** With no bar, the clauses that are summed first leave this share of the highest score. */
+  private static final double UNSUMMED_AT_FIRST = 0.1;
 
   /** Those that can score most for the length of their lists first. */
   private final Matcher[] addends;
 
   /** For each place among those, the most that the clauses from there on can score. */
   private final double[] remaining;
+
+  /** The units of {@link ScoreSums} in a score of 1. Each clause may round up by a few. */
+  private final double scale;
+
+  /** How many clauses the last window took. The next one will take about as many. */
+  private int lastSummed;
 
   SumPruner(List<Matcher> clauses) {
     // An inner conjunction stays whole, since it is in far fewer documents than its clauses.
@@ -44,31 +52,108 @@ final class SumPruner {
     addends = list.toArray(new Matcher[0]);
     Arrays.sort(addends, Comparator.comparingDouble(clause -> clause.estimate / clause.maxScore));
     remaining = Matchers.remainingScores(addends);
+    double most = 0;
+    for (Matcher addend : addends) {
+      most += addend.maxAccumulated();
+    }
+    scale = (0.99 * ScoreSums.MAX - 2 * addends.length) / most;
   }
 
-  void prune(DocWindow window, double need, int segmentSize) {
+  void prune(DocWindow window, Bar bar, int segmentSize) {
+    double need = bar.need();
     int essentials = countUntil(need);
+    if (need > 0
+        && essentials <= MAX_LISTED_ESSENTIALS
+        && isDenserThanLists(window, essentials, segmentSize)) {
+      Matchers.retainEssential(addends, remaining, window, need);
+    }
+    double probing = (double) window.count() * PROBE_COST * Math.max(1, essentials / 2);
+    double summing = window.words() * (Long.SIZE / DOCS_PER_POSTING);
+    for (int i = 0; i < essentials; i++) {
+      summing += costOfSumming(i, window, segmentSize);
+    }
+    if (probing > summing && scale > 0 && addends.length > 0) {
+      sum(window, bar, segmentSize);
+    } else if (need > 0) {
+      probe(window, need, 0, null);
+    }
+  }
+
+  private boolean isDenserThanLists(DocWindow window, int essentials, int segmentSize) {
     double share = (window.to() - window.from()) / (double) segmentSize;
     double postings =
         share * Matchers.sumOfEstimates(Arrays.asList(addends).subList(0, essentials));
-    if (window.count() * PROBE_COST * Math.max(1, essentials / 2) < postings) {
-      probe(window, need, 0, null);
-    } else if (essentials <= MAX_PROBED_ESSENTIALS) {
-      Matchers.retainEssential(addends, remaining, window, need);
-      probe(window, need, 0, null);
-    } else {
-      int summed = countUntil(need * UNSUMMED_SHARE);
-      while (summed > essentials
-          && addends[summed - 1].estimate > segmentSize / MIN_SUMMED_SPACING) {
-        summed--;
+    return window.count() * 4 * Math.max(1, essentials / 2) >= postings;
+  }
+
+  /** Sums clauses until so few documents are left that probing the next one costs less. */
+  private void sum(DocWindow window, Bar bar, int segmentSize) {
+    var sums = ScoreSums.over(window);
+    int summed = 0;
+    int goal =
+        lastSummed > 0
+            ? lastSummed - 1
+            : countUntil(bar.need() > 0 ? bar.need() : UNSUMMED_AT_FIRST * remaining[0]);
+    while (true) {
+      for (; summed < goal; summed++) {
+        addends[summed].accumulate(window, sums, scale);
       }
-      var sums = ScoreSums.over(window);
-      for (int i = 0; i < summed; i++) {
-        addends[i].accumulate(window, sums);
+      int left = sums.select(unitsOf(bar.need() - remaining[summed]), window);
+      if (left > 4L * bar.limit() && bar.limit() > 0 && raiseBar(sums, window, bar, summed)) {
+        left = sums.select(unitsOf(bar.need() - remaining[summed]), window);
       }
-      sums.retainFrom((float) (need - remaining[summed]), window);
-      probe(window, need, summed, sums);
+      if (summed == addends.length
+          || (double) left * PROBE_COST <= costOfSumming(summed, window, segmentSize)) {
+        break;
+      }
+      goal = Math.max(summed + 1, countUntil(STEP * remaining[summed]));
     }
+    lastSummed = summed;
+    probe(window, bar.need(), summed, sums);
+  }
+
+  /**
+   * If many documents reach the need by their sums alone, the bar is far too low. The best of them
+   * are then scored first.
+   */
+  private boolean raiseBar(ScoreSums sums, DocWindow window, Bar bar, int summed) {
+    DocWindow best = window.emptySpare();
+    int low = Math.max(1, unitsOf(bar.need()));
+    int count = sums.select(low, best);
+    if (count <= 2L * bar.limit() || summed == 0) {
+      return false;
+    }
+    for (int high = unitsOf(remaining[0]) + 1; count > 1.25 * bar.limit() && high - low > 1; ) {
+      int middle = low + Math.max(1, (high - low) / 4);
+      int reached = sums.select(middle, best);
+      if (reached < bar.limit()) {
+        high = middle;
+      } else {
+        low = middle;
+        count = reached;
+      }
+    }
+    sums.select(low, best);
+    DocBatch batch = DocBatch.ofThread();
+    batch.start();
+    for (int taken = 0; taken < bar.limit() && batch.takeNext(best); ) {
+      taken += batch.size;
+      for (int i = 0; i < batch.size; i++) {
+        sums.remove(batch.docs[i]);
+      }
+      bar.offerEarly(batch);
+    }
+    return true;
+  }
+
+  private double costOfSumming(int addend, DocWindow window, int segmentSize) {
+    double density = Math.min(1, addends[addend].estimate / (double) segmentSize);
+    return addends[addend].costOfAccumulating(density) * (window.to() - window.from());
+  }
+
+  /** No document with this score has a lower sum. */
+  private int unitsOf(double score) {
+    return (int) Math.min(ScoreSums.MAX + 1, score * scale);
   }
 
   /** How many clauses come before the rest fall short of this score. */
@@ -84,18 +169,11 @@ final class SumPruner {
   private void probe(DocWindow window, double need, int first, @Nullable ScoreSums sums) {
     DocBatch batch = DocBatch.ofThread();
     for (batch.start(); batch.takeNext(window); ) {
-      if (sums == null) {
-        batch.setScores(0);
-      } else {
-        sums.copyTo(batch);
+      for (int i = 0; i < batch.size; i++) {
+        batch.scores[i] = sums == null ? 0 : sums.get(batch.docs[i]) / scale;
       }
       for (int i = first; i < addends.length && batch.size > 0; i++) {
-        DocBatch own = batch.spare();
-        addends[i].score(own, Precision.IMPACTS);
-        batch.addScores(own, 0);
-        if (need > remaining[i + 1]) {
-          batch.retainFrom(need - remaining[i + 1]);
-        }
+        addends[i].check(batch, need - remaining[i + 1], false);
       }
       batch.addTo(window);
     }

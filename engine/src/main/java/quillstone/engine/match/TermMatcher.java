@@ -5,10 +5,15 @@ import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.ImpactScale;
 import quillstone.engine.segment.Positions;
 import quillstone.engine.segment.Postings;
+import quillstone.engine.segment.ScoreSums;
+import quillstone.engine.segment.Vectors;
 import quillstone.model.schema.Mapping;
 
 /** One term. */
 final class TermMatcher extends PostingsMatcher {
+  /** Vectors add up a bitmap at the cost of a list that has this share of the documents. */
+  private static final double BITMAP_COST = 1 / 16.0;
+
   private final Postings postings;
   private @Nullable Positions positions;
 
@@ -32,14 +37,19 @@ final class TermMatcher extends PostingsMatcher {
   }
 
   @Override
-  void accumulate(DocWindow among, ScoreSums sums) {
-    DocBatch batch = DocBatch.ofThread();
-    for (int from = among.from(); from < among.to(); ) {
-      batch.size = 0;
-      from = postings.read(from, among.to(), ImpactScale.MIN, batch);
-      bm25.boundAll(batch);
-      sums.add(batch);
-    }
+  void accumulate(DocWindow among, ScoreSums sums, double scale) {
+    sums.weigh((int) Math.ceil(bm25.weight * scale), bm25.curve());
+    postings.addTo(sums);
+  }
+
+  @Override
+  double maxAccumulated() {
+    return bm25.weight;
+  }
+
+  @Override
+  double costOfAccumulating(double density) {
+    return Vectors.EXPANDS_BYTES ? Math.min(density, BITMAP_COST) : density;
   }
 
   @Override

@@ -85,7 +85,7 @@ final class TiePruner {
     window.retainAll(kept);
   }
 
-  private List<Matcher> leaves() {
+  List<Matcher> leaves() {
     if (leaves.isEmpty()) {
       leaves = Matchers.flatten(List.of(root), _ -> false);
     }

@@ -12,11 +12,17 @@ final class WindowRanker {
   /** A slice is this many times as long as all that was searched before it. */
   private static final int SLICE_GROWTH = 3;
 
+  /** With so many, summing a whole window costs less than scoring the hits of its slices. */
+  private static final int MANY_LEAVES = 8;
+
   private final Matcher root;
   private final Segment segment;
   private final ShardSet shards;
   private final CandidateScorer scorer;
   private final TiePruner ties;
+
+  /** Whether pruning finds likely hits by itself, and so needs no bar to start with. */
+  private final boolean raisesBar;
 
   WindowRanker(Matcher root, Segment segment, ShardSet shards, CandidateScorer scorer) {
     this.scorer = scorer;
@@ -24,6 +30,7 @@ final class WindowRanker {
     this.segment = segment;
     this.shards = shards;
     ties = new TiePruner(root, segment);
+    raisesBar = ties.leaves().size() >= MANY_LEAVES;
   }
 
   /** Nothing is pruned until the bar has risen, so a search with no floor starts with slices. */
@@ -31,7 +38,9 @@ final class WindowRanker {
     long firstSlice = FEW_MATCHES * (segment.size() / Math.max(1, root.estimate) + 1);
     for (int done = 0; done < window.words() && root.maxScore >= top.barScore(); ) {
       long docs =
-          top.hasFloor() ? DocWindow.MAX_DOCS : Math.max(firstSlice, SLICE_GROWTH * top.searched);
+          top.hasFloor() || raisesBar
+              ? DocWindow.MAX_DOCS
+              : Math.max(firstSlice, SLICE_GROWTH * top.searched);
       int words = (int) Math.min(window.words() - done, docs / Long.SIZE);
       rankSlice(words == window.words() ? window : window.spareSlice(done, words), top);
       top.searched += (long) words * Long.SIZE;
@@ -51,22 +60,28 @@ final class WindowRanker {
   /** Removes documents that surely do not match with this score or more. */
   void narrow(DocWindow window, float bar) {
     if (root.needOf(bar) > 0) {
-      root.prune(window, root.needOf(bar), segment.size());
+      root.prune(window, () -> root.needOf(bar), segment.size());
     } else {
       root.narrow(window, 0);
     }
   }
 
   private void rankSlice(DocWindow slice, TopScores top) {
+    segment.retainShards(slice, shards);
     if (!ties.expectsTies(top)) {
-      narrow(slice, top.barScore());
+      var bar = new RisingBar(top);
+      if (raisesBar || bar.need() > 0) {
+        root.prune(slice, bar, segment.size());
+      }
+      if (bar.need() <= 0) {
+        root.narrow(slice, 0);
+      }
       ties.pruneTermTies(slice, top);
     } else {
       // Most of the tying clause's documents reach the bar, so it is no use to add up their bounds.
       root.narrow(slice, root.needOf(top.barScore()));
       ties.prune(slice, top);
     }
-    segment.retainShards(slice, shards);
     offer(slice, top);
   }
 
@@ -74,6 +89,29 @@ final class WindowRanker {
     DocBatch batch = DocBatch.ofThread();
     for (batch.start(); batch.takeNext(window); ) {
       scorer.offer(batch, top);
+    }
+  }
+
+  private final class RisingBar implements Bar {
+    private final TopScores top;
+
+    RisingBar(TopScores top) {
+      this.top = top;
+    }
+
+    @Override
+    public double need() {
+      return root.needOf(top.barScore());
+    }
+
+    @Override
+    public int limit() {
+      return top.limit();
+    }
+
+    @Override
+    public void offerEarly(DocBatch likely) {
+      scorer.offerOnce(likely, top);
     }
   }
 }

@@ -127,6 +127,15 @@ public abstract class ListPostings implements Postings {
   }
 
   @Override
+  public final void addTo(ScoreSums sums) {
+    int rank = seek(sums.from());
+    for (int end = sums.to(); rank < size && docOf(entry(rank)) < end; rank++) {
+      sums.add(docOf(entry(rank)), impactOf(entry(rank)));
+    }
+    cursor = rank;
+  }
+
+  @Override
   public final void readDocs(int[] docs) {
     for (int rank = 0; rank < size; rank++) {
       docs[rank] = docOf(entry(rank));

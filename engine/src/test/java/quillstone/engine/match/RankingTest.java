@@ -79,6 +79,42 @@ class RankingTest {
     checkRandomQueries(Integer.getInteger("queries", 24));
   }
 
+  /** Their sums are added up in whole units, and the likeliest hits are scored first. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void longDisjunctions(int seed) {
+    start(seed, RandomCorpus.RICH_MAPPING);
+    segments.apply(corpus.add(3000));
+    segments.flush(0);
+    segments.apply(corpus.churn(200));
+    List<Change> documents = List.copyOf(corpus.documents());
+    for (int i = 0; i < 8; i++) {
+      Query first = manyAlternatives();
+      Query query =
+          switch (i % 4) {
+            case 0 -> first;
+            case 1 -> new Query.DisMax(List.of(first, manyAlternatives()), 0);
+            case 2 -> new Query.DisMax(List.of(first, manyAlternatives()), 0.3f);
+            default ->
+                new Query.Bool(List.of(first), List.of(), List.of(queries.any()), List.of(), 0);
+          };
+      check(query, segments.views(), documents);
+    }
+  }
+
+  private Query manyAlternatives() {
+    List<Query> many =
+        Stream.generate(
+                () ->
+                    random.nextInt(8) == 0
+                        ? queries.any()
+                        : queries.term(mapping.fields().get(random.nextInt(2))))
+            .<Query>map(query -> new Query.Boost(query, 1 << random.nextInt(4)))
+            .limit(random.nextInt(8, 60))
+            .toList();
+    return new Query.Bool(List.of(), many, List.of(), List.of(), 1);
+  }
+
   /** Impacts do not tell such frequencies, and the words of a phrase repeat in every way. */
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")

@@ -121,7 +121,7 @@ public final class RandomQueries {
     };
   }
 
-  private Query term(Mapping.Field field) {
+  public Query term(Mapping.Field field) {
     return new Query.Term(field.name(), text(field));
   }
 

@@ -1,0 +1,15 @@
+package quillstone.engine.match;
+
+/** What a window's documents have to reach. It may rise while the window is pruned. */
+interface Bar {
+  /** The need of the whole query. */
+  double need();
+
+  /** How many hits are wanted, or 0 if none can be offered. */
+  default int limit() {
+    return 0;
+  }
+
+  /** Scores some of the window's documents ahead of the others, so that the need may rise. */
+  default void offerEarly(DocBatch likely) {}
+}
