@@ -1,7 +1,6 @@
 package quillstone.engine.buffer;
 
 import java.util.Arrays;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -80,9 +79,8 @@ record BufferedField(
   }
 
   @Override
-  public @Nullable DocumentRows rows() {
-    IntFunction<int[]> rows = postingsByTerm.rows();
-    return rows == null ? null : new DocumentRows(table.list().size(), table::find, rows);
+  public DocumentRows rows() {
+    return new DocumentRows(table.list().size(), table::find, postingsByTerm.rows());
   }
 
   private int[] allTerms() {

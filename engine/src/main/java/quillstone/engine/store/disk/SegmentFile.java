@@ -134,8 +134,17 @@ public final class SegmentFile implements VersionSource {
 
   @Override
   public @Nullable StoredVersion find(VersionKey key) {
-    StoredVersion found = filter.mayHave(key.id()) ? all.cursor(key).next() : null;
-    return found != null && found.key().compareTo(key) == 0 ? found : null;
+    if (!filter.mayHave(key.id())) {
+      return null;
+    }
+    // The index finds an id far sooner. Its bytes are not checked at every read, so only a row can
+    // confirm what it says, and only the rows can show that an id is absent.
+    int doc = index == null ? -1 : index.find(key.shard(), key.id());
+    StoredVersion found = doc < 0 ? null : all.document(doc);
+    if (found == null || !found.key().equals(key)) {
+      found = all.cursor(key).next();
+    }
+    return found != null && found.key().equals(key) ? found : null;
   }
 
   @Override
