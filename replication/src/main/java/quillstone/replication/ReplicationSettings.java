@@ -10,7 +10,8 @@ import quillstone.model.runtime.HeapShare;
  *
  * @param batchBytes the bodies in one message, unless a single one is larger
  * @param pageSize the ids in one message
- * @param lingerNanos how long a busy coordinator gathers writes into a batch
+ * @param lingerNanos the {@link Beat} of a busy coordinator. While searches come it is twice as
+ *     long, and a log has this one.
  * @param graceNanos how long the third replica gets, beyond the time that the first two took
  * @param coordinatorBytes the calls with puts that a coordinator holds before it refuses more.
  *     Calls with only deletes and takedowns have as much again.
@@ -53,7 +54,7 @@ public record ReplicationSettings(
           /* batchBytes= */ MIB,
           /* pageSize= */ 2048,
           /* lingerNanos= */ MILLISECONDS.toNanos(4),
-          /* graceNanos= */ MILLISECONDS.toNanos(6),
+          /* graceNanos= */ MILLISECONDS.toNanos(10),
           /* coordinatorBytes= */ 256L * MIB,
           /* windowBytes= */ MIB,
           /* evidenceNanos= */ MILLISECONDS.toNanos(25),

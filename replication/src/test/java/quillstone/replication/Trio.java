@@ -194,8 +194,16 @@ final class Trio {
 
   /** The shards that the node proves fresh for a query that begins now. */
   ShardSet fresh(NodeId node) {
-    Evidence evidence =
-        world.await(new MarkReader(controllers, world::nanos, settings, meters()).gather());
+    return world.await(prove(node));
+  }
+
+  CompletableFuture<ShardSet> prove(NodeId node) {
+    return new MarkReader(controllers, world::nanos, settings, meters())
+        .gather()
+        .thenCompose(evidence -> prove(node, evidence));
+  }
+
+  private CompletableFuture<ShardSet> prove(NodeId node, Evidence evidence) {
     var result = new CompletableFuture<ShardSet>();
     var verdict =
         new Prover.Verdict() {
@@ -221,6 +229,6 @@ final class Trio {
         .boot()
         .loop()
         .execute(() -> replica(node).prove(ALL, evidence, 30 * MILLIS, verdict));
-    return world.await(result);
+    return result;
   }
 }

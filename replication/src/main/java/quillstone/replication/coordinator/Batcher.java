@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.ToIntFunction;
 import quillstone.control.shards.Group;
 import quillstone.model.cluster.ShardSet;
@@ -34,32 +33,20 @@ final class Batcher<T> {
   private final Loop loop;
   private final Placement placement;
   private final ReplicationSettings settings;
-  private final LongSupplier lingerNanos;
   private final Step<T> step;
   private List<T> waiting = new ArrayList<>();
 
-  Batcher(
-      Loop loop,
-      Placement placement,
-      ReplicationSettings settings,
-      LongSupplier lingerNanos,
-      Step<T> step) {
+  Batcher(Loop loop, Placement placement, ReplicationSettings settings, Step<T> step) {
     this.loop = loop;
     this.placement = placement;
     this.settings = settings;
-    this.lingerNanos = lingerNanos;
     this.step = step;
   }
 
   void add(T item) {
     waiting.add(item);
     if (waiting.size() == 1) {
-      long delayNanos = lingerNanos.getAsLong();
-      if (delayNanos > 0) {
-        loop.schedule(delayNanos, this::flush);
-      } else {
-        loop.execute(this::flush);
-      }
+      loop.execute(this::flush);
     }
   }
 

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import quillstone.control.Controllers;
@@ -17,15 +19,21 @@ import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 import quillstone.model.schema.Archive;
+import quillstone.replication.Beat;
 import quillstone.replication.ReplicationSettings;
 import quillstone.replication.message.Request.Intent;
 
 /** Admits clients' writes and reads, up to a limit, and hands them to the loop. */
 public final class Coordinator implements Documents {
+  /** A call with less time than this spends none of it waiting for company. */
+  private static final long LEAST_NANOS_FOR_A_BEAT = TimeUnit.MILLISECONDS.toNanos(100);
+
   private final Loop loop;
   private final Archive archive;
   private final long largeCallBytes;
   private final LoadPacer pacer;
+  private final Beat beat;
+  private final CallBatcher smallCalls;
 
   /** One for each kind of call, so that no load leaves a takedown or a read without room. */
   private final Map<Intent, Allowance> allowances = new EnumMap<>(Intent.class);
@@ -48,6 +56,8 @@ public final class Coordinator implements Documents {
               intent == Intent.READ ? settings.readBytes() : settings.coordinatorBytes()));
     }
     this.quorums = new CompletableFuture<>();
+    this.beat = new Beat(loop, settings.lingerNanos(), 2 * settings.lingerNanos());
+    this.smallCalls = new CallBatcher(loop, beat, () -> quorums.resultNow().exchanges.isIdle());
     loop.execute(() -> quorums.complete(onLoop.apply(pacer)));
   }
 
@@ -71,6 +81,7 @@ public final class Coordinator implements Documents {
   /** Hears of the end of each client's search, on any thread. Slow ones slow bulks down. */
   public void noteSearch(boolean slow) {
     pacer.noteSearch(slow, loop.nanos());
+    beat.noteSearch();
   }
 
   @Override
@@ -86,15 +97,17 @@ public final class Coordinator implements Documents {
   @Override
   public CompletableFuture<List<Outcome>> get(List<String> ids, long timeoutNanos) {
     var deadline = new Deadline(loop, timeoutNanos, /* patient= */ false);
-    return admit(Errand.toRead(ids, archive, allowance(Intent.READ), deadline), Quorums::survey);
+    var errand = Errand.toRead(ids, archive, allowance(Intent.READ), deadline);
+    return admitSmall(errand);
   }
 
   private CompletableFuture<List<Outcome>> write(List<Write> writes, Deadline deadline) {
     boolean anyPut = writes.stream().anyMatch(write -> write.action() == Action.PUT);
     var errand =
         Errand.toWrite(writes, archive, allowance(anyPut ? Intent.PUT : Intent.REMOVE), deadline);
-    return admit(
-        errand, errand.requestBytes() > largeCallBytes ? Quorums::enqueue : Quorums::survey);
+    return errand.requestBytes() > largeCallBytes
+        ? admit(errand, loop, Quorums::enqueue)
+        : admitSmall(errand);
   }
 
   private Allowance allowance(Intent intent) {
@@ -105,17 +118,22 @@ public final class Coordinator implements Documents {
     return allowances.values().stream().mapToLong(Allowance::heldBytes).sum();
   }
 
+  private CompletableFuture<List<Outcome>> admitSmall(Errand errand) {
+    boolean hurried = errand.deadline().nanosUntil(1) < LEAST_NANOS_FOR_A_BEAT;
+    return admit(errand, hurried ? loop : smallCalls::add, Quorums::survey);
+  }
+
   private CompletableFuture<List<Outcome>> admit(
-      Errand errand, BiConsumer<Quorums, Operation> begin) {
+      Errand errand, Executor onLoop, BiConsumer<Quorums, Operation> begin) {
     if (errand.admit()) {
-      loop.execute(() -> errand.start(loop, next -> begin.accept(quorums.resultNow(), next)));
+      onLoop.execute(() -> errand.start(loop, next -> begin.accept(quorums.resultNow(), next)));
       var _ =
           errand
               .outcomes()
               .whenComplete(
                   (_, abandoned) -> {
                     if (abandoned != null) {
-                      loop.execute(errand::giveUp);
+                      onLoop.execute(errand::giveUp);
                     }
                   });
     } else {

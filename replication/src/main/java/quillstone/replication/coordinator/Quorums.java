@@ -25,7 +25,6 @@ final class Quorums {
   final Grace grace;
   final Marker marker;
 
-  private final long lingerNanos;
   private final Map<Intent, Batcher<Operation>> surveys = new EnumMap<>(Intent.class);
   private final Map<Storing.Kind, Batcher<Storing.Item>> stores = new EnumMap<>(Storing.Kind.class);
   private final BulkWindows windows;
@@ -43,7 +42,6 @@ final class Quorums {
     this.exchanges = new Exchanges(loop, network, placement, Protocols.TO_COORDINATOR);
     this.grace = new Grace(loop, settings.graceNanos());
     this.marker = new Marker(loop, controllers, meters);
-    this.lingerNanos = settings.lingerNanos();
     this.windows = new BulkWindows(loop, placement, settings.windowBytes(), pacer, this::survey);
     long storeBytes = Math.min(settings.batchBytes(), settings.windowBytes() / BATCHES_PER_WINDOW);
     for (Storing.Kind kind : Storing.Kind.values()) {
@@ -53,7 +51,7 @@ final class Quorums {
               item -> Operation.OVERHEAD_BYTES + item.change().body().length,
               Math.max(1, storeBytes),
               batch -> new Storing(this, kind, batch).start());
-      stores.put(kind, new Batcher<>(loop, placement, settings, () -> 0, store));
+      stores.put(kind, new Batcher<>(loop, placement, settings, store));
     }
     var survey =
         new Step<Operation>(
@@ -62,7 +60,7 @@ final class Quorums {
             settings.batchBytes(),
             batch -> new Surveying(this, batch).start());
     for (Intent intent : List.of(Intent.values())) {
-      surveys.put(intent, new Batcher<>(loop, placement, settings, this::linger, survey));
+      surveys.put(intent, new Batcher<>(loop, placement, settings, survey));
     }
     placement.watch(exchanges::endOldViews);
   }
@@ -90,12 +88,5 @@ final class Quorums {
 
   void heardOf(long otherClock) {
     clock = Math.max(clock, otherClock);
-  }
-
-  /** A lone write leaves at once. Under load all kinds leave together, on the next beat. */
-  private long linger() {
-    return exchanges.isIdle() || lingerNanos == 0
-        ? 0
-        : lingerNanos - Math.floorMod(loop.nanos(), lingerNanos);
   }
 }

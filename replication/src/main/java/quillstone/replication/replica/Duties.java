@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.Seat;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.freshness.Evidence;
+import quillstone.model.freshness.Prover;
 import quillstone.replication.message.Scope;
 import quillstone.replication.storage.Intake;
 
@@ -57,8 +59,9 @@ final class Duties {
     doChores();
   }
 
-  Proofs proofs() {
-    return proofs;
+  void prove(ShardSet shards, Evidence evidence, long patienceNanos, Prover.Verdict verdict) {
+    local.intake.noteSearch();
+    proofs.prove(shards, evidence, patienceNanos, verdict);
   }
 
   void reconcile() {

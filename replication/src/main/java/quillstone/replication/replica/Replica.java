@@ -89,7 +89,7 @@ public final class Replica implements Prover {
     if (duties == null) {
       verdict.unproven(shards);
     } else {
-      duties.proofs().prove(shards, evidence, patienceNanos, verdict);
+      duties.prove(shards, evidence, patienceNanos, verdict);
     }
   }
 

@@ -12,6 +12,7 @@ import quillstone.model.document.Change;
 import quillstone.model.document.Head;
 import quillstone.model.freshness.LogPosition;
 import quillstone.model.runtime.Loop;
+import quillstone.replication.Beat;
 import quillstone.replication.ReplicationSettings;
 import quillstone.replication.log.Frame;
 import quillstone.replication.log.Knowledge;
@@ -19,8 +20,9 @@ import quillstone.replication.log.LogReader.Opened;
 import quillstone.replication.log.LogWriter;
 
 /**
- * Takes changes into the log and then into the index. All that arrives during one fsync shares the
- * next. Each frame has a <em>ticket</em>, and frames finish in the order of their tickets.
+ * Takes changes into the log and then into the index. All that arrives during one fsync, or one
+ * {@link Beat}, shares the next fsync. Each frame has a <em>ticket</em>, and frames finish in the
+ * order of their tickets.
  *
  * <p>A coordinator's deletes and takedowns join the first frame that is still to be written, go to
  * the index by themselves, and are confirmed without waiting for any put to be indexed. So a
@@ -41,6 +43,7 @@ public final class Intake {
   /** A frame from its first change until it is searchable. */
   private static final class Draft {
     final long ticket;
+    final long openedNanos;
     final List<Frame.Batch> batches = new ArrayList<>();
     final List<Frame.Batch> removals = new ArrayList<>();
     final List<Runnable> waiters = new ArrayList<>();
@@ -53,7 +56,8 @@ public final class Intake {
     int partsToApply;
     @Nullable Frame applied;
 
-    Draft(long ticket) {
+    Draft(long ticket, long openedNanos) {
+      this.openedNanos = openedNanos;
       this.ticket = ticket;
     }
   }
@@ -63,6 +67,7 @@ public final class Intake {
   private final Holdings holdings;
   private final History history;
   private final RecentChanges recent;
+  private final Beat beat;
   private final long boot;
   private final long frameBytes;
   private final ArrayDeque<Draft> unwritten = new ArrayDeque<>();
@@ -91,6 +96,7 @@ public final class Intake {
     this.log = opened.writer();
     this.written = opened.end();
     this.end = opened.end();
+    this.beat = new Beat(loop, 0, settings.lingerNanos());
     this.boot = boot;
     this.holdings = holdings;
     this.history = history;
@@ -101,6 +107,11 @@ public final class Intake {
   /** Names the one listener, which runs whenever changes have become searchable. */
   public void watch(Runnable listener) {
     onChanges = listener;
+  }
+
+  /** Notes that a search has come. */
+  public void noteSearch() {
+    beat.noteSearch();
   }
 
   /** The position up to which the log is both durable and searchable. */
@@ -239,28 +250,42 @@ public final class Intake {
   }
 
   private Draft openDraft() {
+    if (!unfinished.isEmpty()) {
+      beat.noteOverlap();
+    }
     if (unwritten.isEmpty() || unwritten.getLast().bytes >= frameBytes) {
       if (unfinished.isEmpty()) {
         movedNanos = loop.nanos();
       }
-      var draft = new Draft(++lastTicket);
+      var draft = new Draft(++lastTicket, loop.nanos());
       unwritten.add(draft);
       unfinished.add(draft);
     }
     if (!writing) {
       writing = true;
       writeBeganNanos = loop.nanos();
-      loop.execute(this::writeNext);
+      loop.execute(this::writeNextOnBeat);
     }
     return unwritten.getLast();
   }
 
-  private void writeNext() {
-    Draft draft = unwritten.poll();
-    if (draft == null) {
+  private void writeNextOnBeat() {
+    if (unwritten.isEmpty()) {
       writing = false;
       return;
     }
+    Draft draft = unwritten.getFirst();
+    boolean ample = unwritten.size() > 1 || draft.hasBulk;
+    long nanos = ample ? 0 : beat.nanosUntilNext(draft.openedNanos, /* overlaps= */ false);
+    if (nanos == 0) {
+      writeNext();
+    } else {
+      loop.schedule(nanos, this::writeNext);
+    }
+  }
+
+  private void writeNext() {
+    Draft draft = unwritten.removeFirst();
     if (draft.startsSegment) {
       log.roll();
     }
@@ -271,7 +296,7 @@ public final class Intake {
         () -> {
           durableTicket = draft.ticket;
           apply(draft, frame);
-          writeNext();
+          writeNextOnBeat();
         });
   }
 
