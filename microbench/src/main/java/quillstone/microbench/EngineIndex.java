@@ -3,6 +3,7 @@ package quillstone.microbench;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.match.PassRanker;
 import quillstone.engine.match.QueryPlan;
 import quillstone.engine.match.ScoredDoc;
 import quillstone.engine.match.SegmentSearch;
@@ -33,15 +34,15 @@ record EngineIndex(Archive archive, List<SegmentView> views) implements Contende
     plan.prefetch(views);
     var top = new TopScores(search.limit(), task.floor());
     long total = 0;
-    for (SegmentView view : views) {
-      if (search.countUpTo() == 0) {
-        new SegmentSearch(plan, view, shards, top.barScore()).rank(top);
-        continue;
-      }
-      var segment = new SegmentSearch(plan, view, shards);
-      while (segment.nextWindow()) {
-        total += segment.retainMatches().count();
-        segment.rankWindow(top);
+    if (search.countUpTo() == 0) {
+      new PassRanker(plan, views, shards, top).rankAll();
+    } else {
+      for (SegmentView view : views) {
+        var segment = new SegmentSearch(plan, view, shards);
+        while (segment.nextWindow()) {
+          total += segment.retainMatches().count();
+          segment.rankWindow(top);
+        }
       }
     }
     return new Answer(top.hits().stream().map(ScoredDoc::score).toList(), total);

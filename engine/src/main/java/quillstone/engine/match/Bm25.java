@@ -135,6 +135,15 @@ final class Bm25 {
         : ImpactScale.MIN;
   }
 
+  /** The lowest impact whose bound is above this score. It may be more than the highest. */
+  int firstImpactAbove(float score) {
+    int impact = minImpact(score);
+    while (impact <= ImpactScale.MAX && boundOfImpact(impact) <= score) {
+      impact++;
+    }
+    return impact;
+  }
+
   /** The order of operations matters to the last bit. */
   float score(float frequency, int norm) {
     float inverseNorm = 1 / (k1 * ((1 - b) + b * ImpactScale.length(norm) / averageLength));

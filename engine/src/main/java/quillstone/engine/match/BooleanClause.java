@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A Boolean query. It is bound to the simplest matcher for the clauses that a segment can match.
  */
-final class BooleanClause implements Clause.Binder {
+final class BooleanClause extends Clause {
   private record Part(Clause clause, boolean required) {}
 
   /** Those that can score most first, since they are the likeliest to be absent. */
@@ -15,37 +15,30 @@ final class BooleanClause implements Clause.Binder {
 
   private final int minimum;
   private final List<Clause> excluded;
-  private final double ceiling;
 
-  private BooleanClause(
-      List<Clause> required, List<Clause> should, int minimum, List<Clause> excluded) {
+  /** So many should clauses have to match: at least one if nothing else is required. */
+  BooleanClause(List<Clause> required, List<Clause> should, int minimum, List<Clause> excluded) {
+    super(sumOfCeilings(required) + sumOfCeilings(should));
     this.minimum = minimum;
     this.excluded = excluded;
-    ceiling = Clause.sumOfCeilings(required) + Clause.sumOfCeilings(should);
     parts = new Part[required.size() + should.size()];
     for (int i = 0; i < parts.length; i++) {
       boolean must = i < required.size();
       parts[i] = new Part(must ? required.get(i) : should.get(i - required.size()), must);
     }
-    var _ = FewItems.sort(parts, parts.length, part -> -part.clause.ceiling());
-  }
-
-  /** So many should clauses have to match: at least one if nothing else is required. */
-  static Clause of(List<Clause> required, List<Clause> should, int minimum, List<Clause> excluded) {
-    var bool = new BooleanClause(required, should, minimum, excluded);
-    return new Clause(bool.ceiling, bool);
+    var _ = FewItems.sort(parts, parts.length, part -> -part.clause.ceiling);
   }
 
   @Override
-  public @Nullable Matcher bind(Clause.Scope scope, double need) {
+  @Nullable Matcher bind(Binding binding, double need) {
     var musts = new ArrayList<Matcher>();
     var shoulds = new ArrayList<Matcher>();
     double others = ceiling;
     for (Part part : parts) {
-      others -= part.clause.ceiling();
+      others -= part.clause.ceiling;
       // Rounding may leave the others' sum a little below 0.
       double own = need - Math.max(0, others);
-      Matcher matcher = part.clause.bind(scope, own);
+      Matcher matcher = binding.bind(part.clause, own);
       if (matcher != null) {
         others += matcher.maxScore;
         (part.required ? musts : shoulds).add(matcher);
@@ -62,7 +55,7 @@ final class BooleanClause implements Clause.Binder {
           case 1 -> shoulds.getFirst();
           default -> new DisjunctionMatcher(shoulds, Math.max(1, minimum));
         };
-    List<Matcher> nots = scope.bindAll(excluded, 0);
+    List<Matcher> nots = binding.bindAll(excluded, 0);
     if (nots.isEmpty() && musts.size() + (any == null ? 0 : 1) == 1) {
       return any == null ? musts.getFirst() : any;
     }

@@ -19,6 +19,9 @@ final class CandidateChecks {
     final Matcher clause;
     Role role;
 
+    /** The most that it adds in the current segment, or no match. */
+    float bound;
+
     Check(Matcher clause, Role role) {
       this.clause = clause;
       this.role = role;
@@ -34,6 +37,7 @@ final class CandidateChecks {
   private Check[] checks = new Check[4];
   private int size;
   private double sumOfBounds;
+  private double sumHere;
 
   /** Gathers the checks of a pass that looks for documents with this need. */
   void prepare(Matcher driver, double need) {
@@ -64,18 +68,34 @@ final class CandidateChecks {
     return sumOfBounds;
   }
 
+  /** Turns to the group's current segment, and returns the most that they add there. */
+  double enterSegment() {
+    sumHere = 0;
+    for (int c = 0; c < size; c++) {
+      Check check = checks[c];
+      check.bound = check.clause.findBound(true);
+      if (check.role == Role.MUST || (check.role == Role.SHOULD && check.bound > 0)) {
+        sumHere += check.bound;
+      }
+    }
+    return sumHere;
+  }
+
   /** Adds their bounds to the candidates', and drops each once the rest cannot save it. */
   void apply(DocBatch batch, double need) {
-    double rest = sumOfBounds;
+    double rest = sumHere;
     for (int c = 0; c < size && batch.size > 0; c++) {
       Check check = checks[c];
+      if (check.bound == Matcher.NO_MATCH) {
+        continue;
+      }
       if (check.role == Role.MUST_NOT) {
         DocBatch unwanted = batch.spare();
         check.clause.score(unwanted, Precision.MATCHES);
         batch.ruleOut(unwanted);
         batch.retainFrom(need);
       } else {
-        rest -= check.clause.bound;
+        rest -= check.bound;
         check.clause.check(batch, need - Math.max(0, rest), check.role == Role.MUST);
       }
     }

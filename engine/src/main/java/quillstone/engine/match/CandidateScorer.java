@@ -1,7 +1,6 @@
 package quillstone.engine.match;
 
 import com.carrotsearch.hppc.IntHashSet;
-import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.Segment;
 
 /** Scores the live candidates of one segment exactly, and offers each at most once. */
@@ -9,17 +8,18 @@ final class CandidateScorer {
   private final Matcher root;
   private final Segment segment;
 
-  /** The documents that passes have offered, which a later pass or a window may find again. */
-  private @Nullable IntHashSet offered;
+  private final Scope scope;
 
-  CandidateScorer(Matcher root, Segment segment) {
+  CandidateScorer(Matcher root, Scope scope) {
     this.root = root;
-    this.segment = segment;
+    this.scope = scope;
+    segment = scope.segment();
   }
 
   /** Takes a window's candidates. */
   void offer(DocBatch batch, TopScores top) {
     score(batch, top);
+    IntHashSet offered = scope.offered;
     if (offered != null) {
       top.retainWanted(segment, batch);
       batch.removeIf(offered::contains);
@@ -41,8 +41,8 @@ final class CandidateScorer {
     score(batch, top);
     top.retainWanted(segment, batch);
     if (batch.size > 0) {
-      IntHashSet seen = offered == null ? new IntHashSet(2 * batch.size) : offered;
-      offered = seen;
+      IntHashSet seen = scope.offered == null ? new IntHashSet(2 * batch.size) : scope.offered;
+      scope.offered = seen;
       batch.removeIf(doc -> !seen.add(doc));
       top.offer(segment, batch);
     }

@@ -116,15 +116,12 @@ final class ConjunctionMatcher extends Matcher {
   }
 
   @Override
-  float refreshBound() {
-    if (!isSpent()) {
-      double sum = should != null && shouldIsOptional ? Math.max(0, should.refreshBound()) : 0;
-      for (Matcher clause : required) {
-        sum += clause.refreshBound();
-      }
-      bound = (float) sum;
+  float combineBounds(boolean here) {
+    double sum = should != null && shouldIsOptional ? Math.max(0, should.findBound(here)) : 0;
+    for (Matcher clause : required) {
+      sum += clause.findBound(here);
     }
-    return bound;
+    return (float) sum;
   }
 
   @Override

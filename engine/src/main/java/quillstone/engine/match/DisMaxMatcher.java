@@ -102,17 +102,15 @@ final class DisMaxMatcher extends Matcher {
   }
 
   @Override
-  float refreshBound() {
-    if (!isSpent()) {
-      double best = NO_MATCH;
-      double sum = 0;
-      for (Matcher clause : clauses) {
-        best = Math.max(best, clause.refreshBound());
-        sum += Math.max(0, clause.bound);
-      }
-      bound = best == NO_MATCH ? NO_MATCH : (float) (best + (sum - best) * tieBreaker);
+  float combineBounds(boolean here) {
+    double best = NO_MATCH;
+    double sum = 0;
+    for (Matcher clause : clauses) {
+      float own = clause.findBound(here);
+      best = own > best ? own : best;
+      sum += own > 0 ? own : 0;
     }
-    return bound;
+    return best == NO_MATCH ? NO_MATCH : (float) (best + (sum - best) * tieBreaker);
   }
 
   /** With a tie breaker every clause counts, and passes take their scores to add up in full. */

@@ -87,15 +87,15 @@ final class DisjunctionMatcher extends Matcher {
   }
 
   @Override
-  float refreshBound() {
-    if (!isSpent()) {
-      double sum = 0;
-      for (Matcher clause : clauses) {
-        sum += Math.max(0, clause.refreshBound());
-      }
-      bound = Matchers.countUnspent(clauses) < minimum ? NO_MATCH : (float) sum;
+  float combineBounds(boolean here) {
+    double sum = 0;
+    int unspent = 0;
+    for (Matcher clause : clauses) {
+      float own = clause.findBound(here);
+      sum += own > 0 ? own : 0;
+      unspent += own == NO_MATCH ? 0 : 1;
     }
-    return bound;
+    return unspent < minimum ? NO_MATCH : (float) sum;
   }
 
   @Override

@@ -104,6 +104,18 @@ final class DocBatch extends PostingBatch {
     size = VectorUtil.filterByScore(docs, scores, least, size);
   }
 
+  /** Keeps the documents whose score lies between these, both included. */
+  void retainBetween(double least, double most) {
+    int kept = 0;
+    for (int i = 0; i < size; i++) {
+      double score = scores[i];
+      docs[kept] = docs[i];
+      scores[kept] = score;
+      kept += oneIfAtLeast(score, least) & oneIfAtLeast(most, score);
+    }
+    size = kept;
+  }
+
   /** Impacts and scores move with their documents. */
   void removeIf(IntPredicate unwanted) {
     int kept = 0;

@@ -147,8 +147,18 @@ abstract class Matcher {
     }
   }
 
-  /** Works its bound out again from those of its clauses, and returns it. */
-  float refreshBound() {
+  /**
+   * Works its bound out from those of its clauses.
+   *
+   * @param here whether that is for the current segment alone. Otherwise it keeps the result.
+   */
+  final float findBound(boolean here) {
+    float found = isSpent() ? NO_MATCH : combineBounds(here);
+    bound = here ? bound : found;
+    return found;
+  }
+
+  float combineBounds(boolean here) {
     return bound;
   }
 

@@ -14,57 +14,60 @@ final class PassChooser {
   /** If it takes more, the query has so many clauses that each candidate needs many lookups. */
   private static final int FEW_PASSES = 6;
 
-  private static final int PASS_COST = 60;
+  private static final int PASS_COST = 50;
+  private static final int SEGMENT_COST = 10;
   private static final int RANGE_COST = 15;
   private static final double SCAN_COST = 0.05;
 
   /** A tier that leaves its list to be read as well is preferred only if it gains clearly. */
   private static final double PART_PENALTY = 1.5;
 
-  private final double share;
-  private final int ranges;
+  @Nullable GroupMatcher driver;
 
-  @Nullable PostingsMatcher driver;
-  @Nullable Postings source;
+  /** The tier of the driver's lead that the pass reads. Null if it leaves nothing of the driver. */
+  @Nullable Postings tier;
 
   /** About how many lookups the chosen pass takes. */
   double work;
 
+  private int ranges;
   private double least;
 
-  /** The searched documents are this share of the segment, and lie in so many ranges. */
-  PassChooser(double share, int ranges) {
-    this.share = share;
-    this.ranges = ranges;
-  }
-
   /** Whether reading across the gaps between the ranges costs less than seeking each range. */
-  boolean readsAcrossGaps(Postings list) {
+  static boolean readsAcrossGaps(Postings list, int ranges) {
     return list.size() / 2 < ranges * RANGE_COST;
   }
 
-  void reset() {
+  /** Begins a choice among documents that lie in about so many ranges of each segment. */
+  void reset(int rangeCount) {
+    ranges = rangeCount;
     driver = null;
     least = Double.POSITIVE_INFINITY;
   }
 
   /**
-   * Weighs a pass.
+   * The cost of a pass over so many segments.
    *
-   * @param candidates about how many of the list's postings have a high enough impact
-   * @param passes how many passes like it would take the bound below the bar
-   * @param whole whether nothing is left of the clause after it
+   * @param postings the length of the list that it reads in one of them
+   * @param candidates about how many of those have a high enough impact
+   * @param scale how many postings it reads in all for each of that list
    */
-  void consider(
-      PostingsMatcher clause, Postings list, int candidates, double passes, boolean whole) {
-    double seeks = Math.min(list.size() / 2, ranges * RANGE_COST);
-    double own = PASS_COST + seeks + share * (candidates + SCAN_COST * list.size());
-    double cost = own * passes * (whole ? 1 : PART_PENALTY);
-    if (cost < least) {
-      least = cost;
+  double cost(int postings, int candidates, double scale, int segments) {
+    double seeks = Math.min(postings / 2, ranges * RANGE_COST);
+    return PASS_COST
+        + SEGMENT_COST * segments
+        + seeks
+        + scale * (candidates + SCAN_COST * postings);
+  }
+
+  /** Weighs a pass, so many of whose like would take the bound below the bar. */
+  void consider(GroupMatcher clause, @Nullable Postings part, double cost, double passes) {
+    double total = cost * passes * (part == null ? 1 : PART_PENALTY);
+    if (total < least) {
+      least = total;
       driver = clause;
-      source = list;
-      work = own * (whole ? passes * Math.max(1, passes / FEW_PASSES) : 1);
+      tier = part;
+      work = cost * (part == null ? passes * Math.max(1, passes / FEW_PASSES) : 1);
     }
   }
 }

@@ -2,21 +2,21 @@ package quillstone.engine.match;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.io.Prefetcher;
-import quillstone.engine.segment.Deletions;
-import quillstone.engine.segment.Postings;
-import quillstone.engine.segment.Segment;
 import quillstone.engine.segment.SegmentView;
 import quillstone.model.cluster.ShardSet;
 
 /**
- * Ranks a segment by MaxScore, in passes. A pass reads the postings of one term or phrase, its
- * <em>driver</em>, and looks those candidates up in the other clauses. That lowers the driver's
- * {@link Matcher#bound}, and the segment is done once the query's is below the bar. So the cost
- * follows the shortest lists, and not the size of the segment.
+ * Ranks segments by MaxScore, in {@link Pass passes}, until the query's bound is below the bar. So
+ * the cost follows the shortest lists, and not the number of documents. Each pass covers a whole
+ * group of segments, which is mostly all of them, so a small segment costs little more than finding
+ * the words in it. Where passes would be too dear, it leaves the largest segment to windows and
+ * goes on with the others. Owned by one thread at a time.
  */
-final class PassRanker {
+public final class PassRanker {
   /** Looking up one candidate costs about as much as taking so many documents through windows. */
   private static final int DOCS_PER_LOOKUP = 32;
 
@@ -26,109 +26,150 @@ final class PassRanker {
   /** Scoring a document that ties costs so many lookups. Windows drop a term's ties unscored. */
   private static final int TIE_COST = 12;
 
-  private final Matcher root;
-  private final Segment segment;
-  private final Deletions deletions;
+  /** A step ends after so many batches, which take some tens of microseconds at most. */
+  private static final int BATCHES_PER_STEP = 16;
+
+  private final QueryPlan plan;
   private final ShardSet shards;
-  private final int[] ranges;
-  private final CandidateScorer scorer;
-  private final PassChooser chooser;
-  private final CandidateChecks checks = new CandidateChecks();
+  private final TopScores top;
+  private final List<Scope> scopes;
+  private final PassChooser chooser = new PassChooser();
+
+  /** The first scope that is in no group yet. */
+  private int nextScope;
+
+  // The group at hand. There is none if the root is null.
+  private @Nullable SegmentGroup group;
+  private @Nullable Matcher root;
+  private @Nullable Pass pass;
 
   /** The work that passes may still take before windows would have been cheaper. */
   private double budget;
 
-  // The pass at hand, if any, and where it goes on.
-  private @Nullable PostingsMatcher driver;
-  private int range;
-  private int nextDoc;
+  public PassRanker(QueryPlan plan, List<SegmentView> views, ShardSet shards, TopScores top) {
+    this(plan, shards, top, scopes(views, shards));
+  }
 
-  PassRanker(
-      Matcher root, SegmentView view, ShardSet shards, int[] ranges, CandidateScorer scorer) {
-    this.root = root;
+  PassRanker(QueryPlan plan, ShardSet shards, TopScores top, List<Scope> scopes) {
+    this.plan = plan;
     this.shards = shards;
-    this.ranges = ranges;
-    this.scorer = scorer;
-    segment = view.segment();
-    deletions = view.deletions();
-    int docs = 0;
-    for (int i = 0; i < ranges.length; i += 2) {
-      docs += ranges[i + 1] - ranges[i];
+    this.top = top;
+    this.scopes = scopes;
+  }
+
+  /** Offers all the hits. */
+  public void rankAll() {
+    while (true) {
+      if (!rankSome()) {
+        SegmentSearch windows = takeForWindows();
+        if (windows == null) {
+          return;
+        }
+        while (windows.nextWindow()) {
+          windows.rankWindow(top);
+        }
+      }
     }
-    chooser = new PassChooser(docs / (double) segment.size(), ranges.length / 2);
-    budget = WINDOWS_COST + docs / DOCS_PER_LOOKUP;
-    var prefetcher = new Prefetcher();
-    root.prefetch(prefetcher);
-    prefetcher.load();
   }
 
-  /** Whether no document that is still to be found can be a hit. */
-  boolean isDone(TopScores top) {
-    return driver == null && root.refreshBound() < root.needOf(top.barScore());
-  }
-
-  /** Ranks a batch of candidates. False, with nothing done, if the rest is left to windows. */
-  boolean rankBatch(TopScores top) {
-    double need = root.needOf(top.barScore());
-    if (driver == null && !startPass(need)) {
+  /**
+   * Offers some hits. False if it cannot go on before {@link #takeForWindows}. It may be called
+   * again after a {@link java.util.concurrent.CancellationException}.
+   */
+  public boolean rankSome() {
+    if (root == null && !bindNextGroup()) {
       return false;
     }
-    PostingsMatcher clause = requireNonNull(driver);
-    Postings source = requireNonNull(chooser.source);
-    double own = need - checks.sumOfBounds();
     DocBatch batch = DocBatch.ofThread();
-    read(source, clause.minImpact(own), batch);
-    clause.nominate(batch);
-    if (!clause.narrowsExactly) {
-      batch.retainFrom(own);
+    for (int left = BATCHES_PER_STEP; left > 0 && root != null; left--) {
+      if (pass != null) {
+        goOn(root, pass, batch);
+      } else if (root.findBound(false) < root.needOf(top.barScore())) {
+        root = null;
+      } else if (!startPass(root)) {
+        return false;
+      }
     }
-    checks.apply(batch, need);
-    if (batch.size > 0) {
-      batch.removeIf(deletions::contains);
-      budget -=
-          top.hasTied() && root.equals(clause) && root.narrowsExactly ? TIE_COST * batch.size : 0;
-      scorer.offerBestFirst(batch, top);
+    return root != null || nextScope < scopes.size();
+  }
+
+  /** A search whose windows must be ranked before passes go on. Null if all hits are found. */
+  public @Nullable SegmentSearch takeForWindows() {
+    if (root == null) {
+      return null;
     }
-    if (range == ranges.length || clause.bound < own) {
-      clause.finishPass(source, root.needOf(top.barScore()) - checks.sumOfBounds());
-      driver = null;
-    } else if (budget < 0) {
-      driver = null;
+    SegmentGroup segments = requireNonNull(group);
+    int scope = segments.largest();
+    Binding rest = segments.leave(scope);
+    root = segments.open == 0 ? null : root;
+    if (budget >= 0) {
+      // Otherwise passes have met ties, as they would in the other segments.
+      renewBudget(segments);
+    }
+    return new SegmentSearch(plan, segments.scopes[scope], rest, shards, top.barScore());
+  }
+
+  private boolean bindNextGroup() {
+    if (nextScope == scopes.size()) {
+      return false;
+    }
+    int end = nextScope + 1;
+    long docs = scopes.get(nextScope).segment().size();
+    while (end < scopes.size()
+        && plan.bindsAtOnce(end + 1 - nextScope, docs += scopes.get(end).segment().size())) {
+      end++;
+    }
+    group = new SegmentGroup(scopes.subList(nextScope, end));
+    root = plan.bind(group, top.barScore());
+    nextScope = end;
+    renewBudget(group);
+    if (root != null) {
+      var prefetcher = new Prefetcher();
+      root.prefetch(prefetcher);
+      prefetcher.load();
     }
     return true;
   }
 
-  private boolean startPass(double need) {
-    chooser.reset();
-    root.propose(chooser, need, 1);
+  private void renewBudget(SegmentGroup segments) {
+    long docs = 0;
+    for (int i = 0; i < segments.scopes.length; i++) {
+      docs += segments.isOpen(i) ? segments.scopes[i].docs : 0;
+    }
+    budget = WINDOWS_COST + (double) docs / DOCS_PER_LOOKUP;
+  }
+
+  private boolean startPass(Matcher query) {
+    SegmentGroup segments = requireNonNull(group);
+    double need = query.needOf(top.barScore());
+    chooser.reset(segments.scopes[segments.largest()].ranges.length / 2);
+    query.propose(chooser, need, 1);
     if (chooser.driver == null || chooser.work > budget) {
-      budget = 0;
       return false;
     }
     budget -= chooser.work / 2;
-    driver = chooser.driver;
-    checks.prepare(driver, need);
-    range = 0;
-    nextDoc = ranges[0];
+    pass = new Pass(query, segments, shards, chooser.driver, chooser.tier, need);
     return true;
   }
 
-  private void read(Postings source, int minImpact, DocBatch batch) {
-    batch.size = 0;
-    if (ranges.length > 2 && chooser.readsAcrossGaps(source)) {
-      int end = ranges[ranges.length - 1];
-      nextDoc = source.read(nextDoc, end, minImpact, batch);
-      range = nextDoc < end ? 0 : ranges.length;
-      batch.retainRanges(ranges);
-    } else {
-      while (range < ranges.length && batch.hasRoom()) {
-        nextDoc =
-            source.read(Math.max(nextDoc, ranges[range]), ranges[range + 1], minImpact, batch);
-        range += nextDoc < ranges[range + 1] ? 0 : 2;
+  private void goOn(Matcher query, Pass current, DocBatch batch) {
+    int survivors = current.survivors;
+    boolean more = current.rankBatch(batch, top);
+    if (top.hasTied() && current.isDrivenBy(query) && query.narrowsExactly) {
+      budget -= TIE_COST * (current.survivors - survivors);
+    }
+    pass = more && budget >= 0 ? current : null;
+  }
+
+  private static List<Scope> scopes(List<SegmentView> views, ShardSet shards) {
+    var scopes = new ArrayList<Scope>(views.size());
+    for (int i = 0; i < views.size(); i++) {
+      SegmentView view = views.get(i);
+      int[] ranges = view.segment().ranges(shards);
+      if (ranges.length > 0) {
+        scopes.add(new Scope(view, ranges));
       }
     }
-    if (!segment.hasExactRanges()) {
-      batch.removeIf(doc -> !shards.contains(segment.shard(doc)));
-    }
+    return scopes;
   }
 }

@@ -13,37 +13,13 @@ import quillstone.engine.segment.Postings;
  * its score. The rarest part can drive a pass.
  */
 abstract class PostingsMatcher extends Matcher {
-  /** Going down from a known point of a list, its postings double about every so many impacts. */
-  private static final int IMPACTS_PER_DOUBLING = 6;
-
   final Bm25 bm25;
 
   /** The rarest first. */
   private final Postings[] parts;
 
   /** Whether the parts' densities add up to the bound. Otherwise the lowest sets it. */
-  private final boolean addsParts;
-
-  private @Nullable Tier tiers;
-
-  /** Passes have found the documents whose impact in the rarest part is this or more. */
-  private int foundFrom = ImpactScale.MAX + 1;
-
-  /** The rarest part or one of its tiers, and the better tiers. */
-  private record Tier(Postings postings, @Nullable Tier better) {
-    static Tier of(Postings postings) {
-      Postings best = postings.best();
-      return new Tier(postings, best == null ? null : of(best));
-    }
-
-    /** About how many postings have this impact or more, which no better tier has all of. */
-    int estimate(int minImpact) {
-      long known = better == null ? 2 : better.postings.size();
-      int from = better == null ? postings.maxImpact() : better.postings.minImpact();
-      int doublings = Math.clamp((from - minImpact) / IMPACTS_PER_DOUBLING, 0, 30);
-      return (int) Math.min(postings.size(), known << doublings);
-    }
-  }
+  final boolean addsParts;
 
   PostingsMatcher(
       Postings[] rarestFirst, boolean addsParts, Bm25 bm25, float maxScore, boolean exact) {
@@ -82,25 +58,13 @@ abstract class PostingsMatcher extends Matcher {
     }
   }
 
-  @Override
-  final void propose(PassChooser chooser, double need, int repeats) {
-    if (tiers == null) {
-      tiers = Tier.of(parts[0]);
+  /** The rarest part, or the shortest of its tiers that has every posting with this impact. */
+  final Postings source(int minImpact) {
+    Postings source = parts[0];
+    for (Postings tier; (tier = source.best()) != null && tier.minImpact() <= minImpact; ) {
+      source = tier;
     }
-    int minImpact = minImpact(need);
-    Tier tier = tiers;
-    while (tier.better != null && tier.better.postings.minImpact() <= minImpact) {
-      tier = tier.better;
-    }
-    double gap = bound - need;
-    double passes = gap <= bound ? 1 : Math.min(repeats, gap / bound);
-    chooser.consider(this, tier.postings, tier.estimate(minImpact), passes, true);
-    for (tier = tier.better; tier != null && !addsParts; tier = tier.better) {
-      double drop = bound - bm25.boundOfImpact(tier.postings.minImpact() - 1);
-      if (drop > 0 && tier.postings.minImpact() < foundFrom) {
-        chooser.consider(this, tier.postings, tier.postings.size(), Math.max(1, gap / drop), false);
-      }
-    }
+    return source;
   }
 
   /** No document with a lower impact in any part meets the need. */
@@ -125,15 +89,6 @@ abstract class PostingsMatcher extends Matcher {
       }
     }
     bm25.boundAll(batch);
-  }
-
-  /** Notes that a pass has read a tier, or the whole list, for the documents with this need. */
-  final void finishPass(Postings read, double need) {
-    foundFrom = read.minImpact();
-    bound =
-        foundFrom <= minImpact(need)
-            ? NO_MATCH
-            : Math.min(bound, bm25.boundOfImpact(foundFrom - 1));
   }
 
   @Override

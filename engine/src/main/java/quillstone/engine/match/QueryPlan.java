@@ -19,10 +19,14 @@ import quillstone.model.schema.Mapping;
 import quillstone.model.search.Query;
 import quillstone.model.search.Statistics;
 
-/** A query with its weights, ready for any segment. Immutable and thread-safe. */
+/** A query with its weights, ready for any segment. Owned by one thread at a time. */
 public final class QueryPlan {
   /** So many terms of a list are cheaper as a disjunction than joined in a bitmap beforehand. */
   private static final int MAX_LISTED_TERMS = 8;
+
+  // Binding cannot pause, and its matchers are all held together.
+  private static final int MAX_BOUND_TERMS = 2048;
+  private static final int MAX_SET_BITS = 1 << 23;
 
   /** A field that the mapping lacks has a negative number and no type. */
   private record Field(String name, int number, Mapping.@Nullable Type type, float averageLength) {}
@@ -32,6 +36,9 @@ public final class QueryPlan {
   private final BooleanSupplier abandoned;
   private final QueryTerms lookups = new QueryTerms();
   private final Clause root;
+
+  /** How many of its clauses make a bitmap of each segment. */
+  private int sets;
 
   /** A query mostly names one field many times in a row. */
   private @Nullable Field lastField;
@@ -55,8 +62,13 @@ public final class QueryPlan {
     lookups.prefetch(views);
   }
 
-  @Nullable Matcher bind(Clause.Scope scope, float bar) {
-    return root.bind(scope, Matcher.needOf(bar, root.ceiling()));
+  @Nullable Matcher bind(Binding binding, float bar) {
+    return binding.bind(root, Matcher.needOf(bar, root.ceiling));
+  }
+
+  /** Whether it may be bound to so many segments at once, which have so many documents. */
+  boolean bindsAtOnce(int segments, long docs) {
+    return (long) lookups.count() * segments <= MAX_BOUND_TERMS && sets * docs <= MAX_SET_BITS;
   }
 
   /** As in Lucene, boosts multiply on the way down. */
@@ -76,9 +88,8 @@ public final class QueryPlan {
       case Query.Range range -> range(range, boost);
       case Query.Ids(List<String> ids) -> ids(ids, boost);
       case Query.Exists(String name) -> exists(name, boost);
-      case Query.MatchAll _ ->
-          new Clause(boost, (scope, _) -> new DocSetMatcher.All(scope.segment().size(), boost));
-      case Query.MatchNone _ -> Clause.NONE;
+      case Query.MatchAll _ -> all(boost);
+      case Query.MatchNone _ -> Clause.none();
     };
   }
 
@@ -96,21 +107,19 @@ public final class QueryPlan {
     lookups.add(known.number, text);
     Bm25.Weight weight = weight(known, boost == 0 ? 0 : boost * statistics.idf(term));
     boolean keyword = known.type == Mapping.Type.KEYWORD;
-    return onField(
-        term.field(),
-        weight.weight(),
-        (field, _) -> {
-          Postings postings = field.postings(text);
-          return postings == null
-              ? null
-              : TermMatcher.of(postings, new Bm25(weight, field), keyword);
-        });
+    return new LeafClause.OnField(known.number, weight.weight()) {
+      @Override
+      @Nullable Matcher bindIn(FieldIndex field, Scope scope) {
+        Postings postings = field.postings(text);
+        return postings == null ? null : TermMatcher.of(postings, new Bm25(weight, field), keyword);
+      }
+    };
   }
 
   private Clause phrase(Query.Phrase query, float boost) {
     Field known = field(query.field());
     if (known.type != Mapping.Type.TEXT) {
-      return Clause.NONE;
+      return Clause.none();
     }
     double idf = 0;
     for (String text : query.terms()) {
@@ -119,24 +128,24 @@ public final class QueryPlan {
     Bm25.Weight weight = weight(known, boost * (float) idf);
     var phrase = PhraseTerms.of(query);
     phrase.terms().forEach(text -> lookups.add(known.number, text));
-    return onField(
-        query.field(),
-        weight.weight(),
-        (field, _) -> {
-          Postings[] words = phrase.postings(field);
-          if (words == null) {
-            return null;
-          }
-          return phrase.slop() == 0
-              ? PhraseMatcher.of(field, phrase, words, new Bm25(weight, field))
-              : ProximityMatcher.of(field, phrase, words, weight);
-        });
+    return new LeafClause.OnField(known.number, weight.weight()) {
+      @Override
+      @Nullable Matcher bindIn(FieldIndex field, Scope scope) {
+        Postings[] words = phrase.postings(field);
+        if (words == null) {
+          return null;
+        }
+        return phrase.slop() == 0
+            ? PhraseMatcher.of(field, phrase, words, new Bm25(weight, field))
+            : ProximityMatcher.of(field, phrase, words, weight);
+      }
+    };
   }
 
   private Clause bool(Query.Bool bool, float boost) {
     List<Clause> required = compileAll(bool.must(), boost);
     required.addAll(compileAll(bool.filter(), 0));
-    return BooleanClause.of(
+    return new BooleanClause(
         required,
         compileAll(bool.should(), boost),
         Math.max(bool.minimumShouldMatch(), required.isEmpty() ? 1 : 0),
@@ -147,87 +156,95 @@ public final class QueryPlan {
     List<Clause> clauses = compileAll(disMax.clauses(), boost);
     double best = 0;
     for (Clause clause : clauses) {
-      best = Math.max(best, clause.ceiling());
+      best = Math.max(best, clause.ceiling);
     }
     double ceiling = best + disMax.tieBreaker() * (Clause.sumOfCeilings(clauses) - best);
     if (disMax.tieBreaker() > 0) {
-      return new Clause(
-          ceiling, (scope, _) -> DisMaxMatcher.of(scope.bindAll(clauses, 0), disMax.tieBreaker()));
+      return Clause.of(
+          ceiling,
+          (binding, _) -> DisMaxMatcher.of(binding.bindAll(clauses, 0), disMax.tieBreaker()));
     }
-    return new Clause(ceiling, (scope, need) -> DisMaxMatcher.of(scope.bindAll(clauses, need), 0));
+    return Clause.of(
+        ceiling, (binding, need) -> DisMaxMatcher.of(binding.bindAll(clauses, need), 0));
   }
 
   private Clause anyOf(Query.Terms terms) {
     List<Clause> each =
         terms.texts().stream().map(text -> term(new Query.Term(terms.field(), text), 0)).toList();
-    return BooleanClause.of(List.of(), each, 1, List.of());
+    return new BooleanClause(List.of(), each, 1, List.of());
   }
 
   private static Clause constant(Clause unscored, float score) {
-    return new Clause(
+    return Clause.of(
         score,
-        (scope, _) -> {
-          Matcher matcher = unscored.bind(scope, 0);
+        (binding, _) -> {
+          Matcher matcher = binding.bind(unscored, 0);
           return matcher == null || score == 0 ? matcher : new ConstantScoreMatcher(matcher, score);
         });
   }
 
   private Clause termSet(String name, TermSetClause.Expansion expansion, float score) {
-    return onField(name, score, new TermSetClause(expansion, score, abandoned));
+    sets++;
+    return new TermSetClause(field(name).number, expansion, score, abandoned);
   }
 
   private Clause range(Query.Range query, float score) {
-    return onField(
-        query.field(),
-        score,
-        (field, scope) -> {
-          NumberRange range = field.column().range(query.min(), query.max());
-          return range.estimate() == 0
-              ? null
-              : new DocSetMatcher.OfRange(range, scope.segment().size(), score);
-        });
+    return new LeafClause.OnField(field(query.field()).number, score) {
+      @Override
+      @Nullable Matcher bindIn(FieldIndex field, Scope scope) {
+        NumberRange range = field.column().range(query.min(), query.max());
+        return range.estimate() == 0
+            ? null
+            : new DocSetMatcher.OfRange(range, scope.segment().size(), score);
+      }
+
+      // Its ends take two binary searches, in which most loads wait for the one before.
+      @Override
+      boolean isDeferred() {
+        return true;
+      }
+    };
   }
 
   private Clause exists(String name, float score) {
-    return onField(
-        name,
-        score,
-        (field, scope) ->
-            new DocSetMatcher.OfSet(field.withValue(), scope.segment().size(), score));
+    return new LeafClause.OnField(field(name).number, score) {
+      @Override
+      Matcher bindIn(FieldIndex field, Scope scope) {
+        return new DocSetMatcher.OfSet(field.withValue(), scope.segment().size(), score);
+      }
+    };
+  }
+
+  private static Clause all(float score) {
+    return new LeafClause(score) {
+      @Override
+      Matcher bindIn(Scope scope) {
+        return new DocSetMatcher.All(scope.segment().size(), score);
+      }
+    };
   }
 
   private Clause ids(List<String> ids, float score) {
     List<Key> keys = ids.stream().map(archive::keyOf).toList();
-    return new Clause(
-        score,
-        (scope, _) -> {
-          var set = new DocWindow(scope.from(), scope.to());
-          for (Key key : keys) {
-            int doc = scope.segment().find(key.shard(), key.id().getBytes(UTF_8));
-            if (scope.from() <= doc && doc < scope.to()) {
-              set.add(doc);
-            }
+    sets++;
+    return new LeafClause(score) {
+      @Override
+      @Nullable Matcher bindIn(Scope scope) {
+        var set = new DocWindow(scope.from(), scope.to());
+        for (Key key : keys) {
+          int doc = scope.segment().find(key.shard(), key.id().getBytes(UTF_8));
+          if (scope.from() <= doc && doc < scope.to()) {
+            set.add(doc);
           }
-          return set.isEmpty() ? null : new DocSetMatcher.OfSet(set, keys.size(), score);
-        });
+        }
+        return set.isEmpty() ? null : new DocSetMatcher.OfSet(set, keys.size(), score);
+      }
+    };
   }
 
   private Bm25.Weight weight(Field field, float weight) {
     Mapping mapping = archive.mapping();
     return new Bm25.Weight(weight, mapping.k1(), mapping.b(), field.averageLength);
-  }
-
-  private Clause onField(String name, float ceiling, Clause.OnField clause) {
-    int number = field(name).number;
-    if (number < 0) {
-      return Clause.NONE;
-    }
-    return new Clause(
-        ceiling,
-        (scope, _) -> {
-          FieldIndex field = scope.segment().field(number);
-          return field == null ? null : clause.bind(field, scope);
-        });
   }
 
   private Field field(String name) {

@@ -19,7 +19,14 @@ final class QueryTerms {
 
   private final List<Term> terms = new ArrayList<>();
 
+  private int count;
+
+  int count() {
+    return count;
+  }
+
   void add(int field, HashedTerm text) {
+    count++;
     if (field >= 0 && terms.size() < MAX_TERMS) {
       terms.add(new Term(field, text));
     }

@@ -3,6 +3,7 @@ package quillstone.engine.match;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.DocWindow;
@@ -12,8 +13,7 @@ import quillstone.engine.segment.SegmentView;
 import quillstone.model.cluster.ShardSet;
 
 /**
- * One query over the live documents of some shards in one segment, a batch of a pass or a window at
- * a time.
+ * One query over the live documents of some shards in one segment, a window at a time.
  *
  * <p>A window belongs to the thread that called {@link #nextWindow}, until that thread next calls
  * it on any search. Between those steps the search may wait, or move to another thread.
@@ -28,6 +28,8 @@ public final class SegmentSearch {
 
   private static final DocWindow NO_WINDOW = new DocWindow(0, 0);
 
+  private final QueryPlan plan;
+  private final Scope scope;
   private final SegmentView view;
   private final Segment segment;
   private final ShardSet shards;
@@ -37,7 +39,6 @@ public final class SegmentSearch {
   private final @Nullable Matcher matcher;
   private final @Nullable CandidateScorer scorer;
 
-  private @Nullable PassRanker passes;
   private @Nullable WindowRanker ranker;
   private DocWindow window = NO_WINDOW;
   private boolean holdsOnlyMatches;
@@ -50,45 +51,31 @@ public final class SegmentSearch {
 
   /** A search that may miss, or score too low, any match whose score is below the bar. */
   public SegmentSearch(QueryPlan plan, SegmentView view, ShardSet shards, float bar) {
-    this.view = view;
+    this(plan, new Scope(view, view.segment().ranges(shards)), null, shards, bar);
+  }
+
+  /** With a binding, it finds only what the passes that gave that have not. */
+  SegmentSearch(
+      QueryPlan plan, Scope scope, @Nullable Binding afterPasses, ShardSet shards, float bar) {
+    this.plan = plan;
+    this.scope = scope;
     this.shards = shards;
+    view = scope.view;
     segment = view.segment();
-    ranges = segment.ranges(shards);
-    matcher =
-        ranges.length == 0
-            ? null
-            : plan.bind(new Clause.Scope(segment, ranges[0], ranges[ranges.length - 1]), bar);
-    scorer = matcher == null ? null : new CandidateScorer(matcher, segment);
+    ranges = scope.ranges;
+    matcher = scope.docs == 0 ? null : plan.bind(afterPasses == null ? scope : afterPasses, bar);
+    scorer = matcher == null ? null : new CandidateScorer(matcher, scope);
   }
 
-  /**
-   * Offers some hits among the documents that no window has covered yet, without any window. Once
-   * it returns false, the windows that are left, if any, have to be ranked. None may be counted.
-   */
-  public boolean rankByPass(TopScores top) {
+  /** Passes that take over the documents that no window has covered yet, if there are any. */
+  public @Nullable PassRanker turnToPasses(TopScores top) {
     if (matcher == null || range == ranges.length) {
-      return false;
+      return null;
     }
-    if (passes == null) {
-      int[] left = nextDoc == 0 ? ranges : Arrays.copyOfRange(ranges, range, ranges.length);
-      left[0] = Math.max(left[0], nextDoc);
-      passes = new PassRanker(matcher, view, shards, left, requireNonNull(scorer));
-    }
-    if (passes.isDone(top)) {
-      range = ranges.length;
-      return false;
-    }
-    return passes.rankBatch(top);
-  }
-
-  /** Offers all the hits that are left. */
-  public void rank(TopScores top) {
-    for (boolean more = true; more; ) {
-      more = rankByPass(top);
-    }
-    while (nextWindow()) {
-      rankWindow(top);
-    }
+    int[] left = Arrays.copyOfRange(ranges, range, ranges.length);
+    left[0] = Math.max(left[0], nextDoc);
+    range = ranges.length;
+    return new PassRanker(plan, shards, top, List.of(new Scope(view, left)));
   }
 
   /** Moves to the next window, which then has its live documents. False if none can match. */
@@ -182,10 +169,7 @@ public final class SegmentSearch {
     if (matcher == null || order == null) {
       return false;
     }
-    int docs = 0;
-    for (int i = 0; i < ranges.length; i += 2) {
-      docs += ranges[i + 1] - ranges[i];
-    }
+    int docs = scope.docs;
     boolean allShards = docs == segment.size();
     IntPredicate isSearched =
         doc ->

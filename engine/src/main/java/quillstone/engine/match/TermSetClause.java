@@ -22,8 +22,7 @@ import quillstone.model.search.Query;
  * Any of a set of terms: those of a list, a pattern or a range. Their postings are joined in one
  * bitmap. There is no limit on their number, so dead text cannot change an answer.
  */
-record TermSetClause(Expansion expansion, float score, BooleanSupplier abandoned)
-    implements Clause.OnField {
+final class TermSetClause extends LeafClause.OnField {
   /** Finds the postings of the terms, and calls {@code poll} now and then. */
   interface Expansion {
     void forEach(FieldIndex field, Runnable poll, Consumer<Postings> action);
@@ -33,6 +32,19 @@ record TermSetClause(Expansion expansion, float score, BooleanSupplier abandoned
 
   /** No UTF-8 text has this byte, so it sorts after every term with the prefix before it. */
   private static final byte AFTER_ALL = (byte) 0xFF;
+
+  private final Expansion expansion;
+  private final BooleanSupplier abandoned;
+
+  // A search that turns from counting to passes binds it in the same segment again.
+  private @Nullable FieldIndex lastField;
+  private @Nullable Union lastUnion;
+
+  TermSetClause(int field, Expansion expansion, float score, BooleanSupplier abandoned) {
+    super(field, score);
+    this.expansion = expansion;
+    this.abandoned = abandoned;
+  }
 
   static Expansion expand(Query.Terms query) {
     List<BytesRef> terms = query.texts().stream().distinct().map(BytesRef::new).toList();
@@ -91,10 +103,18 @@ record TermSetClause(Expansion expansion, float score, BooleanSupplier abandoned
   }
 
   @Override
-  public @Nullable Matcher bind(FieldIndex field, Clause.Scope scope) {
-    var union = new Union(scope);
-    expansion.forEach(field, this::poll, union);
-    return union.set == null ? null : new DocSetMatcher.OfSet(union.set, union.postings, score);
+  @SuppressWarnings("ReferenceEquality") // A buffer's field compares by content, which is slow.
+  @Nullable Matcher bindIn(FieldIndex field, Scope scope) {
+    Union union = lastUnion;
+    if (union == null || field != lastField || !union.covers(scope)) {
+      union = new Union(scope);
+      expansion.forEach(field, this::poll, union);
+      lastField = field;
+      lastUnion = union;
+    }
+    return union.set == null
+        ? null
+        : new DocSetMatcher.OfSet(union.set, union.postings, (float) ceiling);
   }
 
   private void poll() {
@@ -129,12 +149,16 @@ record TermSetClause(Expansion expansion, float score, BooleanSupplier abandoned
   }
 
   private static final class Union implements Consumer<Postings> {
-    private final Clause.Scope scope;
+    private final Scope scope;
     private @Nullable DocWindow set;
     private long postings;
 
-    Union(Clause.Scope scope) {
+    Union(Scope scope) {
       this.scope = scope;
+    }
+
+    boolean covers(Scope other) {
+      return scope.from() <= other.from() && other.to() <= scope.to();
     }
 
     @Override

@@ -1,7 +1,9 @@
 package quillstone.engine.search;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quillstone.engine.match.SegmentSearch;
+import quillstone.engine.match.TopScores;
 import quillstone.engine.segment.Segment;
 import quillstone.model.search.Value;
 
@@ -15,9 +17,14 @@ interface HitCollector {
     return 0;
   }
 
-  /** Takes some hits without any window. False once the windows that are left are needed. */
-  default boolean collectByPass(SegmentSearch search) {
-    return false;
+  /** The hits, if passes can find them. */
+  default @Nullable TopScores topForPasses() {
+    return null;
+  }
+
+  /** Whether {@link #startSegment} may take a segment's hits. */
+  default boolean startsEachSegment() {
+    return true;
   }
 
   /** Begins a segment. True if it has already taken the hits, and so needs none of its windows. */

@@ -4,8 +4,10 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.match.PassRanker;
 import quillstone.engine.match.QueryPlan;
 import quillstone.engine.match.SegmentSearch;
+import quillstone.engine.match.TopScores;
 import quillstone.engine.search.facet.FacetCounter;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.SegmentView;
@@ -40,8 +42,10 @@ final class HitSearch implements SteppedTask {
   private final boolean hasFloor;
 
   private int nextView;
+  private int doneViews;
   private boolean opening;
   private @Nullable SegmentSearch open;
+  private @Nullable PassRanker passes;
 
   /** Whether the open segment is only to be counted. */
   private boolean hasItsHits;
@@ -86,8 +90,8 @@ final class HitSearch implements SteppedTask {
   public @Nullable Finding step() {
     if (open != null) {
       open = searchNextWindow(open) ? open : null;
-    } else if (nextView < snapshot.views().size()) {
-      openNextView();
+    } else if (passes != null || nextView < snapshot.views().size()) {
+      advance();
     } else {
       return fetchSome();
     }
@@ -98,7 +102,9 @@ final class HitSearch implements SteppedTask {
   public boolean isWorthSplitting() {
     // Passes cover no windows, so the segments that are done count as well.
     double searched =
-        Math.max((double) searchedDocs, wantedDocs(open == null ? nextView : nextView - 1));
+        Math.max(
+            (double) searchedDocs,
+            wantedDocs(open == null && passes == null ? nextView : doneViews));
     return fetcher == null
         && searched < MAX_SHARE_THROWN_AWAY * wantedDocs(snapshot.views().size());
   }
@@ -113,29 +119,53 @@ final class HitSearch implements SteppedTask {
   }
 
   /** Expanding a pattern cannot pause. If it outlasts the turn, it starts again in a longer one. */
-  private void openNextView() {
-    SegmentView view = snapshot.views().get(nextView);
-    if (nextView == 0) {
-      plan.prefetch(snapshot.views());
-    }
+  private void advance() {
     opening = true;
     try {
-      open = new SegmentSearch(plan, view, shards, isCounting() ? 0 : collector.barScore());
+      if (passes == null) {
+        openNextViews();
+      }
+      if (passes != null && !passes.rankSome()) {
+        open = passes.takeForWindows();
+        passes = open == null ? null : passes;
+      }
     } catch (CancellationException _) {
       budget.lengthenNextTurn();
-      return;
     } finally {
       opening = false;
     }
-    nextView++;
-    hasItsHits = collector.startSegment(view.segment(), open);
+  }
+
+  private void openNextViews() {
+    List<SegmentView> views = snapshot.views();
+    if (nextView == 0) {
+      plan.prefetch(views);
+    }
+    doneViews = nextView;
+    TopScores top = collector.topForPasses();
+    if (top != null && !isCounting() && !collector.startsEachSegment()) {
+      passes = new PassRanker(plan, views.subList(nextView, views.size()), shards, top);
+      nextView = views.size();
+      countedAll = false;
+      hasItsHits = false;
+    } else {
+      SegmentView view = views.get(nextView);
+      open = new SegmentSearch(plan, view, shards, isCounting() ? 0 : collector.barScore());
+      nextView++;
+      hasItsHits = collector.startSegment(view.segment(), open);
+    }
   }
 
   private boolean searchNextWindow(SegmentSearch segment) {
     boolean counting = isCounting();
     countedAll &= counting;
-    if (!counting && (hasItsHits || collector.collectByPass(segment))) {
-      return !hasItsHits;
+    if (!counting && hasItsHits) {
+      return false;
+    }
+    TopScores top = collector.topForPasses();
+    if (!counting && top != null && passes == null) {
+      passes = segment.turnToPasses(top);
+      return false;
     }
     if (!segment.nextWindow(windows.start())) {
       return false;

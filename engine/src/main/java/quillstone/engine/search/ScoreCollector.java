@@ -56,8 +56,13 @@ record ScoreCollector(TopScores top, boolean sorted, boolean allTie) implements 
   }
 
   @Override
-  public boolean collectByPass(SegmentSearch search) {
-    return search.rankByPass(top);
+  public TopScores topForPasses() {
+    return top;
+  }
+
+  @Override
+  public boolean startsEachSegment() {
+    return allTie;
   }
 
   @Override

@@ -226,18 +226,21 @@ class RankingTest {
     var rankedAmongMatches = new TopScores(search.limit(), floor);
     var nextPage = new TopScores(search.limit() - hits.size(), ScoreFloor.NONE, floor);
     long total = 0;
+    new PassRanker(plan, views, shards, rankedByPasses).rankAll();
     for (SegmentView view : views) {
       var ranking = new SegmentSearch(plan, view, shards);
       while (ranking.nextWindow()) {
         ranking.rankWindow(ranked);
       }
-      new SegmentSearch(plan, view, shards, rankedByPasses.barScore()).rank(rankedByPasses);
       // A search that has counted enough turns to passes in the middle of a segment.
       var paging = new SegmentSearch(plan, view, shards, nextPage.barScore());
       if (random.nextBoolean() && paging.nextWindow(Long.SIZE)) {
         paging.rankWindow(nextPage);
       }
-      paging.rank(nextPage);
+      PassRanker rest = paging.turnToPasses(nextPage);
+      if (rest != null) {
+        rest.rankAll();
+      }
       var counting = new SegmentSearch(plan, view, shards);
       while (counting.nextWindow()) {
         total += counting.retainMatches().count();
