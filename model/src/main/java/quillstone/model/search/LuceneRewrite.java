@@ -2,6 +2,7 @@ package quillstone.model.search;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
@@ -28,30 +29,31 @@ public final class LuceneRewrite {
 
   /** A query that matches the same documents, in the shape that Lucene would search. */
   public static Query of(Query query) {
+    Query plain = PlainRewrite.of(query);
+    return plain == null ? byLucene(query) : plain;
+  }
+
+  static Query byLucene(Query query) {
     try {
-      return fromLucene(NO_DOCUMENTS.rewrite(embed(query)));
+      return fromLucene(NO_DOCUMENTS.rewrite(toLucene(query, Leaf::new)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  /** The query's structure as Lucene's, around leaves that {@link #fromLucene} gives back. */
+  /**
+   * The query as a clause for one of Lucene's parsers, which {@link #fromLucene} gives back. They
+   * look only at the clauses of a Boolean query, so all else is left as it is, in a leaf.
+   */
   public static org.apache.lucene.search.Query embed(Query query) {
-    return toLucene(query, Leaf::new);
+    return query instanceof Query.Bool bool ? join(bool, Leaf::new) : new Leaf(query);
   }
 
   /** The query's structure as Lucene's, around the leaves that the function builds. */
   public static org.apache.lucene.search.Query toLucene(
       Query query, Function<Query, org.apache.lucene.search.Query> leaves) {
     return switch (query) {
-      case Query.Bool bool -> {
-        var builder = new BooleanQuery.Builder();
-        bool.must().forEach(clause -> builder.add(toLucene(clause, leaves), Occur.MUST));
-        bool.should().forEach(clause -> builder.add(toLucene(clause, leaves), Occur.SHOULD));
-        bool.filter().forEach(clause -> builder.add(toLucene(clause, leaves), Occur.FILTER));
-        bool.mustNot().forEach(clause -> builder.add(toLucene(clause, leaves), Occur.MUST_NOT));
-        yield builder.setMinimumNumberShouldMatch(bool.minimumShouldMatch()).build();
-      }
+      case Query.Bool bool -> join(bool, clause -> toLucene(clause, leaves));
       case Query.DisMax(List<Query> clauses, float tieBreaker) ->
           new DisjunctionMaxQuery(
               clauses.stream().map(clause -> toLucene(clause, leaves)).toList(), tieBreaker);
@@ -61,6 +63,16 @@ public final class LuceneRewrite {
       case Query.MatchNone _ -> MatchNoDocsQuery.INSTANCE;
       default -> leaves.apply(query);
     };
+  }
+
+  private static BooleanQuery join(
+      Query.Bool bool, Function<Query, org.apache.lucene.search.Query> convert) {
+    var builder = new BooleanQuery.Builder();
+    bool.must().forEach(clause -> builder.add(convert.apply(clause), Occur.MUST));
+    bool.should().forEach(clause -> builder.add(convert.apply(clause), Occur.SHOULD));
+    bool.filter().forEach(clause -> builder.add(convert.apply(clause), Occur.FILTER));
+    bool.mustNot().forEach(clause -> builder.add(convert.apply(clause), Occur.MUST_NOT));
+    return builder.setMinimumNumberShouldMatch(bool.minimumShouldMatch()).build();
   }
 
   /** The reverse of {@link #embed}, for any structure that is built of embedded queries. */
@@ -85,7 +97,14 @@ public final class LuceneRewrite {
   }
 
   private static List<Query> fromLucene(Collection<org.apache.lucene.search.Query> clauses) {
-    return clauses.stream().map(LuceneRewrite::fromLucene).toList();
+    if (clauses.isEmpty()) {
+      return List.of();
+    }
+    var queries = new ArrayList<Query>(clauses.size());
+    for (org.apache.lucene.search.Query clause : clauses) {
+      queries.add(fromLucene(clause));
+    }
+    return queries;
   }
 
   private static IndexSearcher noDocuments() {
