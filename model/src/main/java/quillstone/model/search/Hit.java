@@ -20,6 +20,9 @@ public record Hit(
     Map<String, List<String>> highlights) {
   long textBytes() {
     long bytes = source.length;
+    if (highlights.isEmpty()) {
+      return bytes;
+    }
     for (List<String> snippets : highlights.values()) {
       for (String snippet : snippets) {
         bytes += snippet.length();

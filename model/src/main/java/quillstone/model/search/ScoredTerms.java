@@ -18,16 +18,25 @@ public final class ScoredTerms {
     return terms;
   }
 
+  private static void collect(List<Query> clauses, Set<Query.Term> terms) {
+    for (int i = 0; i < clauses.size(); i++) {
+      collect(clauses.get(i), terms);
+    }
+  }
+
   private static void collect(Query query, Set<Query.Term> terms) {
     switch (query) {
       case Query.Term term -> terms.add(term);
-      case Query.Phrase phrase ->
-          phrase.terms().forEach(text -> terms.add(new Query.Term(phrase.field(), text)));
-      case Query.Bool bool -> {
-        bool.must().forEach(clause -> collect(clause, terms));
-        bool.should().forEach(clause -> collect(clause, terms));
+      case Query.Phrase phrase -> {
+        for (String text : phrase.terms()) {
+          terms.add(new Query.Term(phrase.field(), text));
+        }
       }
-      case Query.DisMax best -> best.clauses().forEach(clause -> collect(clause, terms));
+      case Query.Bool bool -> {
+        collect(bool.must(), terms);
+        collect(bool.should(), terms);
+      }
+      case Query.DisMax best -> collect(best.clauses(), terms);
       case Query.Boost boosted -> collect(boosted.query(), terms);
       case Query.ConstantScore _,
           Query.Terms _,

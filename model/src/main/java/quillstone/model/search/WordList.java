@@ -3,6 +3,8 @@ package quillstone.model.search;
 import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.StringHelper;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.wire.Codec;
 import quillstone.model.wire.WireReader;
 import quillstone.model.wire.WireWriter;
@@ -21,6 +23,9 @@ public final class WordList {
 
   /** Where each word starts, and then where the last one ends. */
   private final int[] starts;
+
+  /** A hash table of each word's index plus one, built by the first look-up. */
+  private volatile int @Nullable [] slots;
 
   private WordList(byte[] bytes, int[] starts) {
     this.bytes = bytes;
@@ -61,18 +66,35 @@ public final class WordList {
 
   /** Negative if it is not listed. */
   public int indexOf(BytesRef word) {
-    int low = 0;
-    int high = size() - 1;
-    while (low <= high) {
-      int middle = (low + high) >>> 1;
-      int order = get(middle).compareTo(word);
-      if (order == 0) {
-        return middle;
+    int[] table = slots();
+    int end = word.offset + word.length;
+    for (int slot = hash(word.bytes, word.offset, end); ; slot++) {
+      int index = table[slot & (table.length - 1)] - 1;
+      if (index < 0
+          || Arrays.equals(bytes, starts[index], starts[index + 1], word.bytes, word.offset, end)) {
+        return index;
       }
-      low = order < 0 ? middle + 1 : low;
-      high = order < 0 ? high : middle - 1;
     }
-    return -1;
+  }
+
+  private int[] slots() {
+    int[] table = slots;
+    if (table == null) {
+      table = new int[Integer.highestOneBit(3 * size() + 1)];
+      for (int i = 0; i < size(); i++) {
+        int slot = hash(bytes, starts[i], starts[i + 1]);
+        while (table[slot & (table.length - 1)] != 0) {
+          slot++;
+        }
+        table[slot & (table.length - 1)] = i + 1;
+      }
+      slots = table;
+    }
+    return table;
+  }
+
+  private static int hash(byte[] text, int from, int to) {
+    return StringHelper.murmurhash3_x86_32(text, from, to - from, StringHelper.GOOD_FAST_HASH_SEED);
   }
 
   /** The words at these ascending places. */

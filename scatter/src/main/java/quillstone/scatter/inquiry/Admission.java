@@ -2,6 +2,7 @@ package quillstone.scatter.inquiry;
 
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -128,11 +129,15 @@ final class Admission implements Gate {
     return strain.hasJustRefused(loop.nanos());
   }
 
-  /** Calls one of the two. A query starts on the loop, and is refused there or within this call. */
-  void submit(long deadlineNanos, Consumer<Ticket> onStart, Runnable onRefusal) {
+  /**
+   * Calls one of the two. A query starts on the loop, and is refused there or within this call.
+   *
+   * @param toLoop runs its task on the loop
+   */
+  void submit(long deadlineNanos, Executor toLoop, Consumer<Ticket> onStart, Runnable onRefusal) {
     var ticket = new Ticket(deadlineNanos, onStart, onRefusal);
     if (tryAdmit(ticket)) {
-      loop.execute(() -> startOrWait(ticket));
+      toLoop.execute(() -> startOrWait(ticket));
     } else {
       onRefusal.run();
     }

@@ -59,8 +59,9 @@ final class FloorGuesser {
   private final Allowance memory;
   private final Dispatcher dispatcher;
   private final int pilotLeaves;
-  private final int[] hashes = new int[REMEMBERED];
-  private final float[] lastScores = new float[REMEMBERED];
+
+  /** Each is a hash, above the bits of a score. */
+  private final long[] remembered = new long[REMEMBERED];
 
   FloorGuesser(Loop loop, Allowance memory, Dispatcher dispatcher, int pilotLeaves) {
     this.loop = loop;
@@ -76,6 +77,7 @@ final class FloorGuesser {
 
   void guess(
       Search search,
+      int hash,
       Statistics statistics,
       Evidence evidence,
       long deadlineNanos,
@@ -84,9 +86,10 @@ final class FloorGuesser {
       then.accept(none(search));
       return;
     }
-    int hash = hash(search);
-    if (hashes[slot(hash)] == hash && lastScores[slot(hash)] > 0) {
-      then.accept(new Guess(ScoreFloor.of(lastScores[slot(hash)]), 1.5 * search.limit()));
+    long last = remembered[slot(hash)];
+    float lastScore = Float.intBitsToFloat((int) last);
+    if (last >> Integer.SIZE == hash && lastScore > 0) {
+      then.accept(new Guess(ScoreFloor.of(lastScore), 1.5 * search.limit()));
     } else if (dispatcher.leaves() >= pilotLeaves
         && search.limit() <= MAX_PILOT_LIMIT
         && deadlineNanos - loop.nanos() >= MIN_REMAINING_NANOS) {
@@ -97,13 +100,13 @@ final class FloorGuesser {
   }
 
   /** Hears the best hits of a search, in case it comes again. */
-  void remember(Search search, List<Hit> hits) {
+  void remember(Search search, int hash, List<Hit> hits) {
     if (search.sort().isEmpty() && search.limit() > 0) {
       // Only a floor with an id cuts ties, and a pilot finds one.
       boolean useful = hits.size() == search.limit() && !endsInTie(hits);
-      int hash = hash(search);
-      hashes[slot(hash)] = hash;
-      lastScores[slot(hash)] = useful ? REPEAT_MARGIN * hits.getLast().score() : 0;
+      float score = useful ? REPEAT_MARGIN * hits.getLast().score() : 0;
+      remembered[slot(hash)] =
+          (long) hash << Integer.SIZE | Integer.toUnsignedLong(Float.floatToRawIntBits(score));
     }
   }
 
@@ -173,7 +176,8 @@ final class FloorGuesser {
     return hits.size() > 1 && hits.getLast().score() == hits.get(hits.size() - 2).score();
   }
 
-  private static int hash(Search search) {
+  /** What a search is remembered by. */
+  static int hash(Search search) {
     return Objects.hash(search.query(), search.after(), search.limit());
   }
 

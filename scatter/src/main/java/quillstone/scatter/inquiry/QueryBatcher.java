@@ -32,6 +32,7 @@ public final class QueryBatcher {
   private final Dispatcher dispatcher;
   private final EvidenceSource evidenceSource;
   private final Admission admission;
+  private final ArrivalQueue arrivals;
   private final Surveyor surveyor;
   private final QueryRun.Context context;
   private List<QueryRun> batch = new ArrayList<>();
@@ -46,6 +47,7 @@ public final class QueryBatcher {
     this.loop = loop;
     this.dispatcher = dispatcher;
     this.evidenceSource = evidenceSource;
+    this.arrivals = new ArrivalQueue(loop);
     var outcomes = new Outcomes(meters);
     this.admission = new Admission(loop, dispatcher::queueNanos, dispatcher::leaves, outcomes);
     var memory = Allowance.of(HeapShare.MERGED_FINDINGS);
@@ -71,9 +73,12 @@ public final class QueryBatcher {
     var answer = new CompletableFuture<Answer>();
     admission.submit(
         deadlineNanos,
+        // A query with little time may need a tick sooner than the one that is coming.
+        deadlineNanos - loop.nanos() < HURRY_NANOS ? loop : arrivals,
         ticket -> {
           batch.add(new QueryRun(context, search, freshStatistics, ticket, answer));
           dispatcher.requestTick(deadlineNanos - loop.nanos());
+          arrivals.expectTick();
         },
         () -> answer.complete(OVERLOADED));
     return answer;
@@ -81,6 +86,7 @@ public final class QueryBatcher {
 
   /** The tick waits a little for the evidence, so that the batch need not wait for the next. */
   private void closeBatch(Runnable tick) {
+    arrivals.onTick();
     if (batch.isEmpty()) {
       tick.run();
       return;
@@ -112,6 +118,10 @@ public final class QueryBatcher {
 
   private long leastTimeLeft(List<QueryRun> queries) {
     long nowNanos = loop.nanos();
-    return queries.stream().mapToLong(query -> query.deadlineNanos() - nowNanos).min().orElse(0);
+    long leastNanos = Long.MAX_VALUE;
+    for (QueryRun query : queries) {
+      leastNanos = Math.min(leastNanos, query.deadlineNanos() - nowNanos);
+    }
+    return leastNanos;
   }
 }

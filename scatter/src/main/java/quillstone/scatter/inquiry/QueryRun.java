@@ -51,6 +51,7 @@ final class QueryRun {
 
   private final Context context;
   private final Search search;
+  private final int hash;
   private final boolean freshStatistics;
   private final Admission.Ticket ticket;
   private final CompletableFuture<Answer> answer;
@@ -75,6 +76,7 @@ final class QueryRun {
       CompletableFuture<Answer> answer) {
     this.context = context;
     this.search = search;
+    this.hash = FloorGuesser.hash(search);
     this.freshStatistics = freshStatistics;
     this.ticket = ticket;
     this.answer = answer;
@@ -116,7 +118,7 @@ final class QueryRun {
       rankWith(new Guess(ScoreFloor.NONE, MatchBound.of(search.query(), statistics)), shards);
     } else {
       context.floors.guess(
-          search, statistics, evidence, deadlineNanos(), guess -> rankWith(guess, shards));
+          search, hash, statistics, evidence, deadlineNanos(), guess -> rankWith(guess, shards));
     }
   }
 
@@ -243,7 +245,7 @@ final class QueryRun {
         switch (best.finding()) {
           case Finding.Ranked ranked -> {
             context.text.learn(search.fetch(), ranked);
-            context.floors.remember(search, ranked.hits());
+            context.floors.remember(search, hash, ranked.hits());
             int shardCount = context.dispatcher.allShards().size();
             yield new Answer.Found(ranked, new Coverage(shardCount, best.shards()), statistics);
           }

@@ -84,6 +84,10 @@ final class Surveyor {
       var toMeasure = new LinkedHashSet<Query.Term>();
       Statistics known =
           query.wantsFreshStatistics() ? Statistics.NONE : cache.lookUp(terms, toMeasure, nowNanos);
+      if (toMeasure.isEmpty() && known.documentFrequencies().size() == terms.size()) {
+        ready.add(new Waiter(query, known, List.of()));
+        continue;
+      }
       terms.removeAll(known.documentFrequencies().keySet());
       toMeasure.addAll(terms);
       var waiter = new Waiter(query, known, List.copyOf(terms));

@@ -227,7 +227,7 @@ class AdmissionTest {
 
   private void offer(int queries, long timeoutNanos) {
     for (int i = 0; i < queries; i++) {
-      admission.submit(loop.nanos() + timeoutNanos, this::start, () -> refused++);
+      admission.submit(loop.nanos() + timeoutNanos, loop, this::start, () -> refused++);
     }
   }
 
