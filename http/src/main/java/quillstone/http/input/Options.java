@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -107,7 +108,14 @@ public final class Options implements Values {
     if (node == null) {
       return List.of();
     }
-    return node.isArray() ? node.valueStream().toList() : List.of(node);
+    if (!node.isArray()) {
+      return List.of(node);
+    }
+    var elements = new ArrayList<JsonNode>(node.size());
+    for (int i = 0; i < node.size(); i++) {
+      elements.add(node.get(i));
+    }
+    return elements;
   }
 
   public List<String> texts(String key) {
@@ -139,7 +147,7 @@ public final class Options implements Values {
   /** Refuses a null under any of these keys, where taking it as absent would widen a search. */
   public void refuseNull(String... keys) {
     for (String key : keys) {
-      if (object.path(key).isNull()) {
+      if (object.get(key) instanceof NullNode) {
         throw ApiException.malformed(describe(key) + " cannot be null");
       }
     }

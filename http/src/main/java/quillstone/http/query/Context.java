@@ -1,7 +1,7 @@
 package quillstone.http.query;
 
 import java.time.ZoneOffset;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.List;
 import quillstone.http.input.Options;
 import quillstone.http.server.Values;
@@ -28,7 +28,10 @@ record Context(Mapping mapping, TextQueries text, DateMath dates) {
   /** The fields that a clause names, or all. With all of them it is lenient by default. */
   Fields fields(List<String> specs, Values options) {
     List<String> named = specs.isEmpty() ? List.of("*") : specs;
-    boolean all = named.stream().anyMatch(spec -> spec.equals("*") || spec.startsWith("*^"));
+    boolean all = false;
+    for (String spec : named) {
+      all |= spec.equals("*") || spec.startsWith("*^");
+    }
     return Fields.matching(mapping, named, options.flag("lenient", all));
   }
 
@@ -36,8 +39,9 @@ record Context(Mapping mapping, TextQueries text, DateMath dates) {
    * As {@link #fields}, for a query string: there a repeat with no boost leaves the boost alone.
    */
   Fields queryStringFields(List<String> specs, Values options) {
-    return fields(
-        specs.stream().sorted(Comparator.comparing(spec -> spec.contains("^"))).toList(), options);
+    var boostedLast = new ArrayList<>(specs);
+    boostedLast.sort((a, b) -> Boolean.compare(a.contains("^"), b.contains("^")));
+    return fields(boostedLast, options);
   }
 
   static boolean isAnd(Values options, String name) {

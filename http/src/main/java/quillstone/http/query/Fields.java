@@ -42,8 +42,10 @@ record Fields(Map<Field, Float> boosts, boolean lenient) {
   static Fields matching(Mapping mapping, List<String> specs, boolean lenient) {
     var byPattern = new LinkedHashMap<String, Float>();
     for (String spec : specs) {
-      String[] sides = spec.split("\\^", 2);
-      byPattern.put(sides[0], sides.length == 1 ? 1 : boostOf(sides[1]));
+      int sign = spec.indexOf('^');
+      byPattern.put(
+          sign < 0 ? spec : spec.substring(0, sign),
+          sign < 0 ? 1 : boostOf(spec.substring(sign + 1)));
     }
     var boosts = new LinkedHashMap<Field, Float>();
     byPattern.forEach(
@@ -54,6 +56,9 @@ record Fields(Map<Field, Float> boosts, boolean lenient) {
 
   /** Each field's sub-field with this suffix where it has one, as for quoted text. */
   Fields withSuffix(Mapping mapping, String suffix) {
+    if (suffix.isEmpty()) {
+      return this;
+    }
     var suffixed = new LinkedHashMap<Field, Float>();
     boosts.forEach(
         (field, boost) -> {
@@ -145,6 +150,9 @@ record Fields(Map<Field, Float> boosts, boolean lenient) {
   }
 
   private static float boostOf(String text) {
+    if (text.length() == 1 && text.charAt(0) >= '0' && text.charAt(0) <= '9') {
+      return (float) (text.charAt(0) - '0');
+    }
     if (!BOOST.matcher(text).matches()) {
       throw ApiException.badRequest(
           "a field's boost must be a number below " + Queries.MAX_BOOST + ", not [" + text + "]");

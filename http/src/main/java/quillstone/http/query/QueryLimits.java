@@ -47,13 +47,20 @@ final class QueryLimits {
    *     depth can be measured
    */
   static String checkedText(String text, String nestingSigns) {
-    if (text.length() > MAX_TEXT_CHARS
-        || text.chars().filter(c -> nestingSigns.indexOf(c) >= 0).count() > MAX_NESTING_SIGNS) {
+    if (text.length() > MAX_TEXT_CHARS || count(text, nestingSigns) > MAX_NESTING_SIGNS) {
       throw ApiException.badRequest(
           "a query string may have at most %d characters and %d of the signs [%s]"
               .formatted(MAX_TEXT_CHARS, MAX_NESTING_SIGNS, nestingSigns));
     }
     return text;
+  }
+
+  private static int count(String text, String signs) {
+    int count = 0;
+    for (int i = 0; i < text.length(); i++) {
+      count += signs.indexOf(text.charAt(i)) < 0 ? 0 : 1;
+    }
+    return count;
   }
 
   /** What one of Lucene's parsers built. Operators that alternate nest with no parentheses. */
@@ -79,9 +86,12 @@ final class QueryLimits {
           "a query may have at most " + MAX_WILDCARDS + " prefixes, wildcards and ranges of terms");
     }
     switch (query) {
-      case Query.Bool bool ->
-          List.of(bool.must(), bool.should(), bool.filter(), bool.mustNot())
-              .forEach(clauses -> checkAll(clauses, depth, boost));
+      case Query.Bool bool -> {
+        checkAll(bool.must(), depth, boost);
+        checkAll(bool.should(), depth, boost);
+        checkAll(bool.filter(), depth, boost);
+        checkAll(bool.mustNot(), depth, boost);
+      }
       case Query.DisMax disMax -> checkAll(disMax.clauses(), depth, boost);
       case Query.Boost(Query inner, float factor) ->
           check(inner, depth + 1, boost * Math.max(1, factor));
@@ -91,8 +101,8 @@ final class QueryLimits {
   }
 
   private void checkAll(List<Query> clauses, int depth, double boost) {
-    for (Query clause : clauses) {
-      check(clause, depth + 1, boost);
+    for (int i = 0; i < clauses.size(); i++) {
+      check(clauses.get(i), depth + 1, boost);
     }
   }
 

@@ -17,6 +17,11 @@ import quillstone.model.search.Query;
 final class TextQueries {
   private int termsLeft = IndexSearcher.getMaxClauseCount();
 
+  // The same text is as a rule searched in several fields, one after the other.
+  private Mapping.@Nullable Analysis lastAnalysis;
+  private String lastText = "";
+  private List<Token> lastTokens = List.of();
+
   /** All of the text's terms, or any of them. */
   @Nullable Query words(Field field, String text, boolean all, DateMath dates) {
     if (field.type() != Mapping.Type.TEXT) {
@@ -34,12 +39,13 @@ final class TextQueries {
     if (tokens.size() < 2) {
       return tokens.isEmpty() ? null : new Query.Term(field.name(), tokens.getFirst().term());
     }
-    int first = tokens.getFirst().position();
-    return new Query.Phrase(
-        field.name(),
-        tokens.stream().map(Token::term).toList(),
-        tokens.stream().map(token -> token.position() - first).toList(),
-        slop);
+    var terms = new ArrayList<String>(tokens.size());
+    var positions = new ArrayList<Integer>(tokens.size());
+    for (Token token : tokens) {
+      terms.add(token.term());
+      positions.add(token.position() - tokens.getFirst().position());
+    }
+    return new Query.Phrase(field.name(), terms, positions, slop);
   }
 
   /**
@@ -75,7 +81,12 @@ final class TextQueries {
   }
 
   private List<Token> tokens(Field field, String text) {
-    List<Token> tokens = Analyzers.tokens(field.analysis(), text, termsLeft + 1);
+    if (field.analysis() != lastAnalysis || !text.equals(lastText)) {
+      lastAnalysis = field.analysis();
+      lastText = text;
+      lastTokens = Analyzers.tokens(lastAnalysis, text, termsLeft + 1);
+    }
+    List<Token> tokens = lastTokens;
     if (tokens.size() > termsLeft) {
       throw new IndexSearcher.TooManyClauses();
     }

@@ -1,5 +1,6 @@
 package quillstone.http.query;
 
+import java.util.ArrayList;
 import java.util.List;
 import quillstone.http.input.Options;
 import quillstone.http.query.ValueQueries.Bound;
@@ -58,14 +59,11 @@ record ValueClauses(Context context) {
   }
 
   private static Bound bound(Options options, String strict, String plain, String includeFlag) {
-    List<Bound> given =
-        List.of(
-                new Bound(options.text(strict), false),
-                new Bound(options.text(strict + "e"), true),
-                new Bound(options.text(plain), options.flag(includeFlag, true)))
-            .stream()
-            .filter(bound -> bound.value() != null)
-            .toList();
+    var given = new ArrayList<Bound>(3);
+    given.add(new Bound(options.text(strict), false));
+    given.add(new Bound(options.text(strict + "e"), true));
+    given.add(new Bound(options.text(plain), options.flag(includeFlag, true)));
+    given.removeIf(bound -> bound.value() == null);
     if (given.size() > 1) {
       throw ApiException.malformed(
           "[range] takes only one of [%s], [%se] and [%s]".formatted(strict, strict, plain));

@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.input.Names;
 import quillstone.http.mapping.UnmappedFields;
@@ -24,6 +25,8 @@ final class ValueQueries {
 
   /** A pattern's automaton can double in size with each wildcard. */
   private static final int MAX_WILDCARDS_IN_PATTERN = 8;
+
+  private static final Pattern SPECIAL = Pattern.compile("[*?\\\\]");
 
   /** One end of a range. A null value leaves it open. */
   record Bound(@Nullable String value, boolean included) {
@@ -105,7 +108,7 @@ final class ValueQueries {
   }
 
   static Query prefix(Field field, String prefix) {
-    return wildcard(field, prefix.replaceAll("[*?\\\\]", "\\\\$0") + "*");
+    return wildcard(field, SPECIAL.matcher(prefix).replaceAll("\\\\$0") + "*");
   }
 
   static Query wildcard(Field field, String pattern) {
@@ -119,13 +122,20 @@ final class ValueQueries {
       throw ApiException.badRequest(
           "a leading wildcard, as in [" + pattern + "], is not supported: it reads every term");
     }
-    if (pattern.length() > MAX_PATTERN_CHARS
-        || pattern.replaceAll("(?s)\\\\.|[^*?]", "").length() > MAX_WILDCARDS_IN_PATTERN) {
+    if (pattern.length() > MAX_PATTERN_CHARS || wildcardsIn(pattern) > MAX_WILDCARDS_IN_PATTERN) {
       throw ApiException.badRequest(
           "a prefix or wildcard pattern may have at most %d characters and %d wildcards"
               .formatted(MAX_PATTERN_CHARS, MAX_WILDCARDS_IN_PATTERN));
     }
     return new Query.Wildcard(field.name(), pattern);
+  }
+
+  private static int wildcardsIn(String pattern) {
+    int wildcards = 0;
+    for (int i = 0; i < pattern.length(); i += pattern.charAt(i) == '\\' ? 2 : 1) {
+      wildcards += pattern.charAt(i) == '*' || pattern.charAt(i) == '?' ? 1 : 0;
+    }
+    return wildcards;
   }
 
   /** The last indexed value that is not above the text, or the first that is not below it. */

@@ -16,9 +16,6 @@ final class Call {
   private final Executor workers;
   private final Consumer<Reply> onReply;
 
-  /** Whether {@link #start} is running. Only the event loop looks at it. */
-  private boolean starting;
-
   /**
    * A response that is ready for the socket.
    *
@@ -51,9 +48,7 @@ final class Call {
     if (upload.isLarge()) {
       workers.execute(this::handle);
     } else {
-      starting = true;
       handle();
-      starting = false;
     }
   }
 
@@ -83,8 +78,8 @@ final class Call {
   /** Runs on whichever thread completed the handler, which may be a core's: it only hands over. */
   private void respond(Response response) {
     boolean small = response.expectedBytes() <= Limits.SMALL_RESPONSE_BYTES;
-    if (small && channel.eventLoop().inEventLoop() && starting) {
-      // A refusal, as a rule. As a task it would wait for all the reads of this round of the loop.
+    if (small && channel.eventLoop().inEventLoop()) {
+      // As a task it would wait for all the reads of this round of the loop.
       finish(render(response, 0));
     } else if (small) {
       channel.eventLoop().execute(() -> finish(render(response, 0)));

@@ -89,8 +89,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     closing = true;
-    unanswered.forEach(exchange -> exchange.release(resources));
-    unanswered.clear();
+    // Each leaves the queue first, since a call that hears of the hang-up may answer at once.
+    for (Exchange exchange; (exchange = unanswered.poll()) != null; ) {
+      exchange.release(resources);
+    }
   }
 
   @Override

@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -25,6 +26,9 @@ import org.slf4j.LoggerFactory;
 /** Turns a {@link Response} into bytes. */
 record Renderer(ByteBufAllocator allocator, boolean pretty) {
   private static final Logger LOG = LoggerFactory.getLogger(Renderer.class);
+
+  /** Netty checks and writes any other text one character at a time. */
+  private static final AsciiString JSON_TYPE = AsciiString.cached(Response.JSON_TYPE);
 
   private static final JsonFactory OWN_JSON =
       JsonFactory.builder()
@@ -64,9 +68,11 @@ record Renderer(ByteBufAllocator allocator, boolean pretty) {
   }
 
   /** Adds the headers that every response has. */
-  static void describe(HttpResponse head, CharSequence contentType) {
+  static void describe(HttpResponse head, String contentType) {
     head.headers()
-        .add(HttpHeaderNames.CONTENT_TYPE, contentType)
+        .add(
+            HttpHeaderNames.CONTENT_TYPE,
+            contentType.equals(Response.JSON_TYPE) ? JSON_TYPE : contentType)
         // A cache in between would go on serving a document that has been taken down.
         .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.fasterxml.jackson.core.io.SerializedString;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -42,6 +43,14 @@ public record Response(
   /** Writes some JSON. */
   public interface JsonWriter {
     void write(JsonGenerator json) throws IOException;
+  }
+
+  /** A generator of bytes copies a raw value from this field, and looks at nothing else. */
+  private static final class RawJson extends SerializedString {
+    RawJson(byte[] utf8) {
+      super("");
+      _unquotedUTF8Ref = utf8;
+    }
   }
 
   /** A response that may take any time to write. */
@@ -87,9 +96,7 @@ public record Response(
   public static void writeRawField(JsonGenerator json, String name, byte[] value)
       throws IOException {
     json.writeFieldName(name);
-    json.writeRawValue("");
-    json.flush();
-    ((OutputStream) json.getOutputTarget()).write(value);
+    json.writeRawValue(new RawJson(value));
   }
 
   /** Writes {@code took}. As a search's last field, it counts the time spent on the others. */

@@ -24,7 +24,9 @@ final class RouteTable {
           .mapToObj(Duration::ofMillis)
           .toArray(Duration[]::new);
 
-  private final List<Endpoint> endpoints = new CopyOnWriteArrayList<>();
+  /** By their numbers of segments. */
+  private final Map<Integer, List<Endpoint>> endpoints = new ConcurrentHashMap<>();
+
   private final MeterRegistry meters;
 
   /** One path of a route. */
@@ -76,9 +78,6 @@ final class RouteTable {
     }
 
     private boolean fits(List<String> segments) {
-      if (segments.size() != pattern.size()) {
-        return false;
-      }
       for (int i = 0; i < pattern.size(); i++) {
         String segment = segments.get(i);
         boolean fits =
@@ -99,16 +98,19 @@ final class RouteTable {
 
   void add(Route route) {
     for (String path : route.paths()) {
+      var endpoint = new Endpoint(route, path);
+      List<Endpoint> asLong =
+          endpoints.computeIfAbsent(endpoint.pattern.size(), _ -> new CopyOnWriteArrayList<>());
       if (path.startsWith("/{")) {
-        endpoints.addLast(new Endpoint(route, path));
+        asLong.addLast(endpoint);
       } else {
-        endpoints.addFirst(new Endpoint(route, path));
+        asLong.addFirst(endpoint);
       }
     }
   }
 
   @Nullable Endpoint find(String method, Target target) {
-    for (Endpoint endpoint : endpoints) {
+    for (Endpoint endpoint : asLongAs(target)) {
       if (endpoint.fits(target.segments()) && endpoint.route.methods().contains(method)) {
         return endpoint;
       }
@@ -116,10 +118,14 @@ final class RouteTable {
     return null;
   }
 
+  private List<Endpoint> asLongAs(Target target) {
+    return endpoints.getOrDefault(target.segments().size(), List.of());
+  }
+
   /** Explains why {@link #find} found nothing. */
   ApiException miss(String method, Target target) {
     List<String> allowed =
-        endpoints.stream()
+        asLongAs(target).stream()
             .filter(endpoint -> endpoint.fits(target.segments()))
             .flatMap(endpoint -> endpoint.route.methods().stream())
             .toList();

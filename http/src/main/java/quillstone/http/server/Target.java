@@ -24,9 +24,9 @@ record Target(String path, List<String> segments, Map<String, String> query) {
     if (path.contains("//") && EMPTY_SEGMENT.matcher(path).find()) {
       throw unescapedSlash(path);
     }
-    var segments = new ArrayList<String>();
-    for (String segment : segmentsOf(path)) {
-      segments.add(decode(segment.replace("+", "%2B")));
+    List<String> segments = segmentsOf(path);
+    if (!isPlain(path)) {
+      segments.replaceAll(segment -> decode(segment.replace("+", "%2B")));
     }
     var query = new HashMap<String, String>();
     if (mark >= 0) {
@@ -41,8 +41,14 @@ record Target(String path, List<String> segments, Map<String, String> query) {
   }
 
   static List<String> segmentsOf(String path) {
-    var segments = new ArrayList<>(List.of(path.split("/", -1)));
-    segments.removeIf(String::isEmpty);
+    var segments = new ArrayList<String>(4);
+    for (int start = 0, end; start < path.length(); start = end + 1) {
+      int slash = path.indexOf('/', start);
+      end = slash < 0 ? path.length() : slash;
+      if (end > start) {
+        segments.add(path.substring(start, end));
+      }
+    }
     return segments;
   }
 

@@ -79,7 +79,11 @@ public interface Values {
 
   /** One of the allowed words, in lower case. The first is the default. */
   default String choice(String name, String... allowed) {
-    String text = text(name, allowed[0]).toLowerCase(Locale.ROOT);
+    String given = text(name);
+    if (given == null) {
+      return allowed[0];
+    }
+    String text = given.toLowerCase(Locale.ROOT);
     for (String word : allowed) {
       if (word.equals(text)) {
         return word;

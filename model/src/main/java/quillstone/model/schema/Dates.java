@@ -2,11 +2,13 @@ package quillstone.model.schema;
 
 import java.math.RoundingMode;
 import java.time.DateTimeException;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Dates in OpenSearch's default format, {@code strict_date_optional_time||epoch_millis}, or with a
@@ -19,6 +21,8 @@ public final class Dates {
               + "(?:(?:T| (?=\\d\\d:))(?:(\\d\\d)(?::(\\d\\d)(?::(\\d\\d)(?:[.,](\\d{1,9}))?)?)?"
               + "(?: (?=[+-]|UTC$))?(Z|[+-]\\d\\d(?::?\\d\\d)?|[A-Za-z][\\w/+-]{1,40})?)?)?");
   private static final Pattern EPOCH_MILLIS = Pattern.compile("-?\\d{1,18}(?:\\.\\d{1,6})?");
+
+  private static final long DAY_MILLIS = 86_400_000;
 
   private Dates() {}
 
@@ -34,6 +38,10 @@ public final class Dates {
    * @param roundUp whether a missing part of the time takes its last value rather than its first
    */
   public static long parse(String text, ZoneId zone, boolean roundUp) {
+    LocalDate day = zone.equals(ZoneOffset.UTC) ? plainDay(text) : null;
+    if (day != null) {
+      return day.toEpochDay() * DAY_MILLIS + (roundUp ? DAY_MILLIS - 1 : 0);
+    }
     Matcher iso = ISO.matcher(text);
     if (iso.matches()) {
       return checkedMillisOf(iso, zone, roundUp);
@@ -54,6 +62,27 @@ public final class Dates {
           Numbers.quote(text) + " is not a date: use 2024-03-01 or 2024-03-01T09:30:00Z");
     }
     return checkedMillisOf(iso, zone, roundUp);
+  }
+
+  /** Reads the commonest form, {@code 2024-03-01}, without the pattern. Null for any other. */
+  private static @Nullable LocalDate plainDay(String text) {
+    if (text.length() != 10) {
+      return null;
+    }
+    int digits = 0;
+    for (int i = 0; i < 10; i++) {
+      char c = text.charAt(i);
+      boolean fits = (i == 4 || i == 7) ? c == '-' : (c >= '0' && c <= '9');
+      if (!fits) {
+        return null;
+      }
+      digits = c == '-' ? digits : 10 * digits + c - '0';
+    }
+    try {
+      return LocalDate.of(digits / 10_000, digits / 100 % 100, digits % 100);
+    } catch (DateTimeException _) {
+      return null;
+    }
   }
 
   private static long checkedMillisOf(Matcher iso, ZoneId zone, boolean roundUp) {
