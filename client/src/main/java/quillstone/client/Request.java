@@ -24,7 +24,7 @@ public record Request(Kind kind, String method, String target, byte[] body, Dura
   }
 
   public Request {
-    if (!target.startsWith("/") || !target.chars().allMatch(c -> c > ' ' && c < 127)) {
+    if (!target.startsWith("/") || !isPrintable(target)) {
       throw new IllegalArgumentException("not an escaped path: " + target);
     }
   }
@@ -57,6 +57,15 @@ public record Request(Kind kind, String method, String target, byte[] body, Dura
     String escaped = URLEncoder.encode(wellFormed(text), UTF_8).replace("+", "%20");
     // A proxy would resolve these two against the rest of the path.
     return text.equals(".") || text.equals("..") ? escaped.replace(".", "%2E") : escaped;
+  }
+
+  private static boolean isPrintable(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) <= ' ' || text.charAt(i) >= 127) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Encoding would turn half a surrogate pair into "?", and so one id into another. */

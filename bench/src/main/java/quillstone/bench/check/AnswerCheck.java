@@ -11,12 +11,23 @@ import quillstone.bench.workload.Corpus;
 import quillstone.bench.workload.TextQuery;
 import quillstone.bench.workload.TextQuery.Page;
 
-/**
- * The checks that are cheap enough for every answer. Safe for any thread.
- *
- * @param quillstone whether to require what only Quillstone promises: coverage, and ties by id
- */
-public record AnswerCheck(Corpus corpus, Ledger ledger, int shards, boolean quillstone) {
+/** The checks that are cheap enough for every answer. Safe for any thread. */
+public final class AnswerCheck {
+  private final Corpus corpus;
+  private final TitleCheck titles;
+  private final Ledger ledger;
+  private final int shards;
+  private final boolean quillstone;
+
+  /** Only Quillstone is held to its coverage, and to ties by id. */
+  public AnswerCheck(Corpus corpus, Ledger ledger, int shards, boolean quillstone) {
+    this.corpus = corpus;
+    this.titles = new TitleCheck(corpus);
+    this.ledger = ledger;
+    this.shards = shards;
+    this.quillstone = quillstone;
+  }
+
   /** What is wrong with the answer to a query that was not sent before this time. */
   public List<Violation> check(SearchAnswer answer, Page page, long sentNanos) {
     var found = new ArrayList<Violation>(0);
@@ -27,7 +38,7 @@ public record AnswerCheck(Corpus corpus, Ledger ledger, int shards, boolean quil
           hit.number() < 0 || hit.revision() < 0
               ? Kind.UNWRITTEN_HIT
               : ledger.judge(hit.number(), hit.revision(), sentNanos);
-      if (kind == null && !hit.title().equals(corpus.title(hit.number(), hit.revision()))) {
+      if (kind == null && !titles.isRight(hit.number(), hit.revision(), hit.title())) {
         kind = Kind.WRONG_TITLE;
       }
       if (kind == null && !isInPlace(hits, i, page)) {
@@ -151,10 +162,19 @@ public record AnswerCheck(Corpus corpus, Ledger ledger, int shards, boolean quil
           && answer.timedOut() == partial
           && answer.successful() == covered.cardinality()
           && answer.failed() == shards - answer.successful()
-          && answer.hits().stream().allMatch(hit -> covered.get(hit.shard()));
+          && areAllIn(covered, answer.hits());
     } catch (NumberFormatException | IndexOutOfBoundsException e) {
       return false;
     }
+  }
+
+  private static boolean areAllIn(BitSet shards, List<Hit> hits) {
+    for (Hit hit : hits) {
+      if (!shards.get(hit.shard())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Reads a list such as {@code 0-411,413}. */

@@ -64,7 +64,9 @@ final class Traffic {
           double coverage = 1;
           if (answer != null) {
             coverage = answer.successful() / (double) answer.shards();
-            answer.hits().stream().limit(1).forEach(hit -> writes.sawTopHit(hit.number()));
+            if (!answer.hits().isEmpty()) {
+              writes.sawTopHit(answer.hits().getFirst().number());
+            }
             if (audited && answer.isComplete()) {
               recorder.sample(new Audit.Sample(query, sentNanos, ledger.writesBegun(), answer));
             }
