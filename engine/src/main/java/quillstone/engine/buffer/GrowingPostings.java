@@ -76,18 +76,29 @@ final class GrowingPostings extends ListPostings {
       }
 
       @Override
-      public long mark() {
-        return position;
+      public void read(int count, int[] into, int at) {
+        if (position >= 0) {
+          into[at] = position;
+        } else {
+          System.arraycopy(repeats, ~position + 1, into, at, count);
+        }
       }
 
       @Override
-      public void reset(long mark) {
-        position = (int) mark;
+      public int retain(int[] starts, int from, int to, int offset, int target) {
+        int end = target;
+        for (int i = from; i < to; i++) {
+          starts[end] = starts[i];
+          end += has(starts[i] + offset) ? 1 : 0;
+        }
+        return end;
       }
 
-      @Override
-      public int at(int index) {
-        return position >= 0 ? position : repeats[~position + 1 + index];
+      private boolean has(int wanted) {
+        int first = ~position + 1;
+        return position >= 0
+            ? position == wanted
+            : Arrays.binarySearch(repeats, first, first + repeats[first - 1], wanted) >= 0;
       }
     };
   }

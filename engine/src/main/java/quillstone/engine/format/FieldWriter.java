@@ -73,13 +73,13 @@ final class FieldWriter {
     BytesRef term = merger.term();
     int size = merger.size();
     long occurrences = 0;
+    int maxFrequency = 1;
     for (int i = 0; i < size; i++) {
       int doc = merger.doc(i);
       int frequency = 1;
       if (type == Mapping.Type.TEXT) {
-        Positions source = merger.positions(i);
-        frequency = source.seek(merger.rank(i));
-        positions.add(source, frequency);
+        frequency = merger.positions(i).seek(merger.rank(i));
+        maxFrequency = Math.max(maxFrequency, frequency);
       } else {
         column.addKeyword(doc, terms.size());
       }
@@ -89,6 +89,11 @@ final class FieldWriter {
     }
     long positionsOffset = 0;
     if (type == Mapping.Type.TEXT) {
+      positions.startTerm(size, occurrences, maxFrequency);
+      for (int i = 0; i < size; i++) {
+        Positions source = merger.positions(i);
+        positions.add(source, source.seek(merger.rank(i)));
+      }
       positionsOffset = positions.finishTerm();
       pairs.consider(term, size, occurrences);
     }

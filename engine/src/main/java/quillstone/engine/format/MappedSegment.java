@@ -18,7 +18,7 @@ import quillstone.model.schema.Mapping;
  * of it, may throw {@link CorruptSectionException}. The memory must outlive the searches.
  */
 public final class MappedSegment implements Segment {
-  static final int VERSION = 3;
+  static final int VERSION = 4;
 
   private final Section section;
   private final int size;

@@ -168,14 +168,18 @@ final class PairWriter {
 
   private void markPositions(Reader reader, int doc) {
     int rank = reader.postings.rank(doc);
-    int frequency = rank < 0 ? 0 : reader.positions.seek(rank);
-    for (int i = 0; i < frequency; i++) {
-      int position = reader.positions.at(i);
-      if (position + 2 > codes.length) {
-        codes = ArrayUtil.grow(codes, position + 2);
-      }
-      codes[position] = (byte) (reader.code + 1);
-      codedPositions.add(position);
+    if (rank < 0) {
+      return;
+    }
+    int frequency = reader.positions.seek(rank);
+    int from = codedPositions.size();
+    codedPositions.ensureCapacity(from + frequency);
+    int[] positions = codedPositions.buffer;
+    reader.positions.read(frequency, positions, from);
+    codedPositions.elementsCount += frequency;
+    codes = ArrayUtil.grow(codes, positions[from + frequency - 1] + 2);
+    for (int i = from; i < from + frequency; i++) {
+      codes[positions[i]] = (byte) (reader.code + 1);
     }
   }
 

@@ -4,12 +4,20 @@ import com.carrotsearch.hppc.LongArrayList;
 import java.io.IOException;
 import org.apache.lucene.store.DataOutput;
 import quillstone.engine.io.BitPacker;
+import quillstone.engine.io.EliasFano;
 import quillstone.engine.io.SectionOutput;
+import org.apache.lucene.util.ArrayUtil;
 import quillstone.engine.segment.Positions;
 
 /** Writes {@link MappedPositions}, one term after another, in {@link PositionExtents}. */
 final class PositionsWriter {
   private static final int EXTENT_BYTES = 4 << 20;
+
+  /** With more in a block on average, one posting's take several cache misses to find. */
+  private static final int BLOCK_POSITIONS = 256;
+
+  /** A block is gathered on the heap. Only one of a single posting has more. */
+  private static final int MAX_BLOCK_POSITIONS = 1 << 18;
 
   private final SectionOutput out;
   private final BitPacker packer = new BitPacker();
@@ -21,28 +29,36 @@ final class PositionsWriter {
   private long drainedBytes;
   private long drainedUpTo = -1;
 
-  private final int[] repeats = new int[MappedPositions.BLOCK_POSTINGS];
+  private int shift;
 
-  // Where each posting of the block is read from. Its positions may be too many to copy.
-  private final Positions[] sources = new Positions[MappedPositions.BLOCK_POSTINGS];
-  private final long[] marks = new long[MappedPositions.BLOCK_POSTINGS];
-
+  // The block at hand: where each posting's positions end, and those.
+  private final int[] ends = new int[1 << MappedPositions.MAX_SHIFT];
+  private int[] positions = new int[BLOCK_POSITIONS];
   private int postingCount;
   private int positionCount;
-  private int maxPosition;
+
+  /** The lengths of its documents, each up to the term's last position. */
+  private long span;
 
   PositionsWriter(SectionOutput out) {
     this.out = out;
   }
 
-  /** Takes the posting that the source has turned to. It may move the source to another. */
+  void startTerm(int postings, long occurrences, int maxFrequency) {
+    long most =
+        Math.min(
+            (long) BLOCK_POSITIONS * postings / occurrences, MAX_BLOCK_POSITIONS / maxFrequency);
+    shift = Math.clamp(BitPacker.widthOf(most) - 1, 0, MappedPositions.MAX_SHIFT);
+  }
+
+  /** Takes the posting that the source has just turned to. */
   void add(Positions source, int frequency) throws IOException {
-    sources[postingCount] = source;
-    marks[postingCount] = source.mark();
+    positions = ArrayUtil.grow(positions, positionCount + frequency);
+    source.read(frequency, positions, positionCount);
     positionCount += frequency;
-    maxPosition = Math.max(maxPosition, source.at(frequency - 1));
-    repeats[postingCount] = positionCount - postingCount - 1;
-    if (++postingCount == repeats.length) {
+    span += positions[positionCount - 1] + 1L;
+    ends[postingCount] = positionCount;
+    if (++postingCount == 1 << shift) {
       writeBlock();
     }
   }
@@ -62,7 +78,7 @@ final class PositionsWriter {
     if (start < drainedBytes) {
       drain();
     }
-    return table;
+    return table << MappedPositions.SHIFT_BITS | shift;
   }
 
   void finish(DataOutput directory) throws IOException {
@@ -78,30 +94,49 @@ final class PositionsWriter {
   }
 
   private void writeBlock() throws IOException {
-    int repeatWidth = BitPacker.widthOf(repeats[postingCount - 1]);
-    int width = BitPacker.widthOf(maxPosition);
+    int width = EliasFano.lowWidth(positionCount, span - 1);
     blockStarts.add(size());
-    packer.add(repeatWidth, Byte.SIZE);
-    packer.add(width, Byte.SIZE);
-    for (int i = 0; i < postingCount; i++) {
-      packer.add(repeats[i], repeatWidth);
-    }
-    for (int i = 0; i < postingCount; i++) {
-      sources[i].reset(marks[i]);
-      copy(sources[i], repeats[i] - (i == 0 ? 0 : repeats[i - 1]) + 1, width);
-    }
+    packer.add(width, MappedPositions.WIDTH_BITS);
+    writeRepeats();
+    writeNumbers(width);
     packer.finish();
     postingCount = 0;
     positionCount = 0;
-    maxPosition = 0;
+    span = 0;
+    if (packer.size() >= EXTENT_BYTES) {
+      drain();
+    }
   }
 
-  private void copy(Positions source, int frequency, int width) throws IOException {
-    for (int i = 0; i < frequency; i++) {
-      packer.add(source.at(i), width);
-      if (packer.size() >= EXTENT_BYTES) {
-        drain();
+  private void writeRepeats() {
+    int repeats = positionCount - postingCount;
+    int width = 0;
+    while (postingCount + (repeats >> width) > MappedPositions.MAX_REPEAT_HIGHS) {
+      width++;
+    }
+    long highs = 0;
+    for (int i = 0; i < postingCount; i++) {
+      highs |= 1L << (((ends[i] - i - 1) >> width) + i);
+    }
+    packer.add(width, MappedPositions.WIDTH_BITS);
+    packer.add(highs, BitPacker.widthOf(highs));
+    for (int i = 0; i < postingCount && width > 0; i++) {
+      packer.add((ends[i] - i - 1) & ((1 << width) - 1), width);
+    }
+  }
+
+  /** Each position gives way to its number's bucket as the lows are written. */
+  private void writeNumbers(int width) {
+    long number = -1;
+    for (int posting = 0, i = 0; posting < postingCount; posting++) {
+      for (long base = number + 1; i < ends[posting]; i++) {
+        number = base + positions[i];
+        packer.add(number & ((1L << width) - 1), width);
+        positions[i] = (int) (number >> width);
       }
+    }
+    for (int i = 0, bucket = 0; i < positionCount; bucket = positions[i++]) {
+      packer.addUnary(positions[i] - bucket);
     }
   }
 

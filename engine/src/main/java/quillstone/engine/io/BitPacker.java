@@ -33,6 +33,15 @@ public final class BitPacker {
     pendingBits &= 7;
   }
 
+  /** Adds so many zeros and a one. */
+  public void addUnary(int zeros) {
+    int left = zeros;
+    for (; left >= Integer.SIZE; left -= Integer.SIZE) {
+      add(0, Integer.SIZE);
+    }
+    add(1L << left, left + 1);
+  }
+
   /** Fills the last byte. The packer can then start on other numbers. */
   public void finish() {
     add(0, -pendingBits & 7);

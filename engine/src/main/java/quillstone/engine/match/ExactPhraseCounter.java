@@ -6,9 +6,6 @@ import org.apache.lucene.util.ArrayUtil;
 
 /** Takes the starts of a phrase's rarest word, and keeps those on which each other word agrees. */
 final class ExactPhraseCounter extends PhraseCounter {
-  /** A binary search costs about as much as stepping over this many positions. */
-  private static final int SEARCH_COST = 4;
-
   /** To learn only whether a phrase occurs, so many starts are tried before the rest. */
   private static final int FIRST_STARTS = 8;
 
@@ -42,7 +39,7 @@ final class ExactPhraseCounter extends PhraseCounter {
   private void countStarts(int[] docs, int count, int from, int to, float[] frequencies) {
     int left = 0;
     for (int i = 0, end = 0; i < count; i++) {
-      int last = frequencies[i] > 0 ? 0 : Math.min(to, rarestFirst[0].turnTo(i));
+      int last = frequencies[i] > 0 ? 0 : rarestFirst[0].turnTo(i, to);
       if (from < last) {
         starts = ArrayUtil.grow(starts, end + last - from);
         for (int own = from; own < last; own++) {
@@ -66,12 +63,8 @@ final class ExactPhraseCounter extends PhraseCounter {
     word.locate(openDocs, count);
     int left = 0;
     for (int i = 0, from = 0, kept = 0; i < count; i++) {
-      int frequency = word.turnTo(i);
       int to = ends[i];
-      int end =
-          frequency > (to - from) * SEARCH_COST
-              ? retainBySearch(word, frequency, from, to, kept)
-              : retainByMerge(word, frequency, from, to, kept);
+      int end = word.retain(i, starts, from, to, kept);
       openDocs[left] = openDocs[i];
       places[left] = places[i];
       ends[left] = end;
@@ -80,36 +73,5 @@ final class ExactPhraseCounter extends PhraseCounter {
       from = to;
     }
     return left;
-  }
-
-  // Both move the starts from one index to another that the word has too, to an index no later than
-  // the first, and return where they then end. Neither branches on positions, which are random.
-
-  private int retainBySearch(PhraseWord word, int frequency, int from, int to, int target) {
-    int end = target;
-    for (int i = from; i < to; i++) {
-      int wanted = starts[i];
-      int low = 0;
-      for (int left = frequency; left > 1; left -= left / 2) {
-        low += (left / 2) & (~(wanted - word.start(low + left / 2)) >> 31);
-      }
-      starts[end] = wanted;
-      end += word.start(low) == wanted ? 1 : 0;
-    }
-    return end;
-  }
-
-  private int retainByMerge(PhraseWord word, int frequency, int from, int to, int target) {
-    int end = target;
-    for (int i = from, own = 0; i < to && own < frequency; ) {
-      int ahead = word.start(own) - starts[i];
-      int notBehind = ~ahead >>> 31;
-      int notAhead = (ahead - 1) >>> 31;
-      starts[end] = starts[i];
-      end += notBehind & notAhead;
-      i += notBehind;
-      own += notAhead;
-    }
-    return end;
   }
 }

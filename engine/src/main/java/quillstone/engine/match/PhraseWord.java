@@ -1,5 +1,6 @@
 package quillstone.engine.match;
 
+import org.apache.lucene.util.ArrayUtil;
 import quillstone.engine.segment.Positions;
 import quillstone.engine.segment.Postings;
 
@@ -14,8 +15,10 @@ final class PhraseWord {
   private final Positions positions;
   private final int offset;
   private final int[] ranks = new int[MAX_DOCS];
-  private final int[] frequencies = new int[MAX_DOCS];
-  private final long[] marks = new long[MAX_DOCS];
+  private final int[] indexes = new int[MAX_DOCS];
+
+  /** Its positions in the document that it has turned to. */
+  private int[] own = new int[0];
 
   PhraseWord(Postings postings, int offset) {
     this.postings = postings;
@@ -29,21 +32,30 @@ final class PhraseWord {
 
   /** Finds its positions in so many ascending documents, which must all hold it. */
   void locate(int[] docs, int count) {
-    var _ = postings.find(docs, count, frequencies, ranks);
+    var _ = postings.find(docs, count, indexes, ranks);
     positions.prefetch(ranks, count);
-    for (int i = 0; i < count; i++) {
-      frequencies[i] = positions.seek(ranks[i]);
-      marks[i] = positions.mark();
-    }
   }
 
   /** Turns to one of the located documents, and returns how many starts it has there. */
   int turnTo(int located) {
-    positions.reset(marks[located]);
-    return frequencies[located];
+    return turnTo(located, Integer.MAX_VALUE);
+  }
+
+  /** The same, as if it had no more than so many. */
+  int turnTo(int located, int limit) {
+    int count = Math.min(limit, positions.seek(ranks[located]));
+    own = ArrayUtil.growNoCopy(own, count);
+    positions.read(count, own, 0);
+    return count;
   }
 
   int start(int index) {
-    return positions.at(index) - offset;
+    return own[index] - offset;
+  }
+
+  /** Keeps the starts that it has too in one of the located documents: see {@link Positions}. */
+  int retain(int located, int[] starts, int from, int to, int target) {
+    var _ = positions.seek(ranks[located]);
+    return positions.retain(starts, from, to, offset, target);
   }
 }

@@ -8,12 +8,13 @@ public interface Positions {
   /** Turns to the posting of this rank, and returns its frequency. */
   int seek(int rank);
 
-  /** One of that posting's positions, which ascend. */
-  int at(int index);
+  /** Copies the first so many of that posting's positions, which ascend. Once for each seek. */
+  void read(int count, int[] into, int at);
 
-  /** Stands for the posting that it has turned to. */
-  long mark();
-
-  /** Turns back to a posting, at less cost than {@link #seek}. */
-  void reset(long mark);
+  /**
+   * Of the ascending starts from one index up to another, keeps those that the posting follows at
+   * this offset. It moves them to the target, which is no later than the first, and returns where
+   * they then end. Instead of {@link #read}.
+   */
+  int retain(int[] starts, int from, int to, int offset, int target);
 }
