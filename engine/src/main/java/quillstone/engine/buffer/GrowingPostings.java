@@ -1,5 +1,6 @@
 package quillstone.engine.buffer;
 
+import java.util.Arrays;
 import quillstone.engine.segment.ImpactScale;
 import quillstone.engine.segment.ListPostings;
 import quillstone.engine.segment.Positions;

@@ -1,102 +1,115 @@
 package quillstone.engine.format;
 
+import static jdk.incubator.vector.VectorOperators.LSHL;
+import static jdk.incubator.vector.VectorOperators.LSHR;
 import static quillstone.engine.segment.Vectors.INTS;
-import static quillstone.engine.segment.Vectors.SHORTS;
 
 import java.nio.ByteOrder;
 import jdk.incubator.vector.IntVector;
-import jdk.incubator.vector.ShortVector;
-import jdk.incubator.vector.VectorOperators;
+import quillstone.engine.io.BitPacker;
+import quillstone.engine.io.EliasFano;
 import quillstone.engine.segment.DocWindow;
+import quillstone.engine.segment.ImpactScale;
 import quillstone.engine.segment.PostingBatch;
-import quillstone.engine.segment.ScoreSums;
 
 /**
- * A list in which a document is found without searching.
- *
- * <p>The documents are cut into <em>cells</em>, three to six for each posting, and 32 cells make a
- * <em>bucket</em>. A bucket is a long: the rank of its first posting, above a bit for each cell
- * that has any. One more long ends them. So one load rules out most absent documents, and gives
- * nearly the rank of the others. The low 16 bits of each posting's document follow, and then the
- * impacts. A <em>chunk</em> is the documents that share the higher bits.
+ * A list in which a document is found without searching: the {@link EliasFano} code, with one or
+ * two postings to a bucket. An int for each <em>group</em> of 16 buckets is the rank of its first
+ * posting, so one load of the highs nearly always finds a bucket. The highs follow those, and then
+ * the lows and the impacts.
  */
 final class BucketPostings extends ImpactArrayPostings {
-  static final int BUCKET_BITS = 5;
+  static final int GROUP_BUCKETS = 16;
 
-  private static final int MIN_CELLS_PER_POSTING = 3;
-  private static final int CHUNK_BITS = Character.SIZE;
-  private static final long EACH_CHAR = 0x0001_0001_0001_0001L;
+  /** One load then holds the lows of four postings at least. */
+  private static final int MAX_WIDTH = 14;
+
+  private static final IntVector LANES = IntVector.zero(INTS).addIndex(1);
 
   private final int documents;
-  private final int cellShift;
-  private final long buckets;
+  private final int width;
+  private final long groups;
+
+  // In bits.
+  private final long highs;
   private final long lows;
 
   BucketPostings(FieldData field, TermEntry term) {
-    int shift = cellShift(term.size(), field.documents());
-    long bucketBytes = (bucketCount(shift, field.documents()) + 1L) * Long.BYTES;
-    super(field, term, bucketBytes + (long) term.size() * Character.BYTES);
+    int bits = lowWidth(term.size(), field.documents());
+    int buckets = bucketCount(bits, field.documents());
+    long groupBytes = (long) Math.ceilDiv(buckets, GROUP_BUCKETS) * Integer.BYTES;
+    long highBytes = Math.ceilDiv(buckets + term.size(), Byte.SIZE);
+    super(field, term, groupBytes + highBytes + Math.ceilDiv(term.size() * bits, Byte.SIZE));
     documents = field.documents();
-    cellShift = shift;
-    buckets = term.postingsOffset();
-    lows = buckets + bucketBytes;
+    width = bits;
+    groups = term.postingsOffset();
+    highs = (groups + groupBytes) * Byte.SIZE;
+    lows = highs + highBytes * Byte.SIZE;
   }
 
-  /** A cell has 2 to this power documents. No bucket spans two chunks. */
-  static int cellShift(int postings, int documents) {
-    int most = documents / (postings * MIN_CELLS_PER_POSTING);
-    return Math.clamp(31 - Integer.numberOfLeadingZeros(most), 0, CHUNK_BITS - BUCKET_BITS);
+  static int lowWidth(int postings, int documents) {
+    return Math.clamp(BitPacker.widthOf((documents - documents / 8) / postings), 1, MAX_WIDTH);
   }
 
-  static int bucketCount(int cellShift, int documents) {
-    return ((documents - 1) >> (cellShift + BUCKET_BITS)) + 1;
+  static int bucketCount(int lowWidth, int documents) {
+    return ((documents - 1) >> lowWidth) + 1;
   }
 
   @Override
   public int rank(int doc) {
-    int rank = seek(doc);
-    return rank < endOfBucket(doc) && low(rank) == (char) doc ? rank : -1;
+    int first = startOf(doc >> width);
+    int count = sizeOf(doc >> width, first);
+    int index = EliasFano.indexOf(section, lows + (long) first * width, width, count, lowOf(doc));
+    return (first + index) | (index >> 31);
   }
 
-  /** No branch waits for a load, so the processor overlaps the cache misses. */
+  /**
+   * No branch waits for a load, so the processor overlaps the cache misses. The few documents that
+   * one load of highs and one of lows leave in doubt are settled afterwards, since a call in the
+   * loop would make it load every field again.
+   */
   @Override
   public int find(int[] docs, int count, int[] indexes, int[] ranks) {
-    int possible = 0;
-    for (int from = 0; from < count; from += Long.SIZE) {
-      long occupied = 0;
-      for (int i = Math.min(count, from + Long.SIZE) - 1; i >= from; i--) {
-        int cell = docs[i] >> cellShift;
-        int cells = section.getInt(buckets + (long) (cell >> BUCKET_BITS) * Long.BYTES);
-        occupied = 2 * occupied + (cells >>> cell & 1);
-      }
-      possible = DocWindow.appendDocs(occupied, from / Long.SIZE, indexes, possible);
-    }
-    for (int i = 0; i < possible; i++) {
-      ranks[i] = rankInOccupiedCell(docs[indexes[i]]);
-    }
+    long lanes = EliasFano.lanes(width);
     int found = 0;
-    for (int i = 0; i < possible; i++) {
-      int rank = ranks[i];
-      indexes[found] = indexes[i];
-      ranks[found] = rank;
-      found += ~rank >>> 31;
+    int anyDoubt = 0;
+    for (int i = 0; i < count; i++) {
+      int bucket = docs[i] >> width;
+      int bit = groupBit(bucket);
+      long starts = ~section.getLong((highs >>> 3) + (bit >>> 3)) >>> (bit & 7) << 1 | 1;
+      long edges = Long.expand(3L << (bucket & (GROUP_BUCKETS - 1)), starts);
+      int start = Long.numberOfTrailingZeros(edges);
+      int end = Long.numberOfTrailingZeros(edges & (edges - 1));
+      int first = bit + start - bucket;
+      long some = section.getLong((lows >>> 3) + ((first * width) >>> 3)) >>> ((first * width) & 7);
+      int index = EliasFano.laneOf(some, width, lanes, lowOf(docs[i]));
+      int present = start + index + 1 - end;
+      int doubt = ((present & ~(index - Long.bitCount(lanes))) | (63 - end)) & Integer.MIN_VALUE;
+      indexes[found] = i;
+      ranks[found] = (first + index) | doubt;
+      anyDoubt |= doubt;
+      found += (present | doubt) >>> 31;
     }
-    return found;
+    return anyDoubt == 0 ? found : settle(docs, found, indexes, ranks);
   }
 
   @Override
   public void collect(DocWindow among, int minImpact, DocWindow found) {
     long[] bits = found.bits();
+    int firstWord = found.firstWord();
+    int end = seek(found.to());
     int rank = seek(found.from());
-    for (int from = found.from(); from < found.to(); from = nextChunk(from)) {
-      int end = seek(Math.min(found.to(), nextChunk(from)));
-      int firstWord = (chunkOf(from) >> 6) - found.firstWord();
-      for (; rank < end; rank = Math.min(end, rank + Long.SIZE)) {
-        for (long rest = atLeast(minImpact, rank, end); rest != 0; rest &= rest - 1) {
-          int low = low(rank + Long.numberOfTrailingZeros(rest));
-          bits[firstWord + (low >> 6)] |= 1L << low;
-        }
+    for (int bit = rank + (found.from() >> width); rank < end; ) {
+      long word = highsAt(bit, end - rank);
+      long passing = minImpact <= ImpactScale.MIN ? -1 : atLeast(minImpact, rank);
+      for (long rest = Long.expand(passing, word); rest != 0; rest &= rest - 1) {
+        int doc =
+            doc(rank + Long.numberOfTrailingZeros(passing), bit + Long.numberOfTrailingZeros(rest));
+        bits[(doc >> 6) - firstWord] |= 1L << doc;
+        passing &= passing - 1;
       }
+      rank += Long.bitCount(word);
+      bit = afterLoad(bit);
     }
   }
 
@@ -104,83 +117,114 @@ final class BucketPostings extends ImpactArrayPostings {
   public int read(int from, int to, int minImpact, PostingBatch batch) {
     int rank = seek(from);
     int end = seek(to);
-    for (int chunk = chunkOf(from); rank < end; chunk = nextChunk(chunk)) {
-      int endOfChunk = Math.min(end, startOfChunk(nextChunk(chunk)));
-      while (rank < endOfChunk) {
-        if (!batch.hasRoom()) {
-          return chunk | low(rank);
-        }
-        int count = Math.min(Long.SIZE, endOfChunk - rank);
-        long passing = atLeast(minImpact, rank, endOfChunk);
-        if (Long.bitCount(passing) == count) {
-          appendAll(chunk, rank, count, batch);
-        } else {
-          append(chunk, rank, passing, batch);
-        }
-        rank += count;
+    int bit = rank + (from >> width);
+    if (minImpact <= ImpactScale.MIN) {
+      int count = Math.min(end - rank, PostingBatch.CAPACITY - batch.size);
+      decode(rank, bit, count, batch.docs, batch.size);
+      copyImpacts(rank, count, batch);
+      batch.size += count;
+      return rank + count == end ? to : count == 0 ? from : batch.docs[batch.size - 1] + 1;
+    }
+    for (; rank < end && batch.hasRoom(); bit = afterLoad(bit)) {
+      long word = highsAt(bit, end - rank);
+      long passing = atLeast(minImpact, rank);
+      int filled = batch.size;
+      for (long rest = Long.expand(passing, word); rest != 0; rest &= rest - 1) {
+        int own = rank + Long.numberOfTrailingZeros(passing);
+        batch.docs[filled] = doc(own, bit + Long.numberOfTrailingZeros(rest));
+        batch.impacts[filled++] = impact(own);
+        passing &= passing - 1;
       }
+      batch.size = filled;
+      rank += Long.bitCount(word);
     }
-    return to;
-  }
-
-  @Override
-  public void addTo(ScoreSums sums) {
-    int end = seek(sums.to());
-    for (int rank = seek(sums.from()); rank < end; rank++) {
-      sums.add(low(rank), impact(rank));
-    }
+    return rank < end ? doc(rank, (int) (EliasFano.findOne(section, highs + bit, 0) - highs)) : to;
   }
 
   @Override
   public void readDocs(int[] docs) {
-    for (int chunk = 0, rank = 0; chunk < documents; chunk = nextChunk(chunk)) {
-      for (int end = startOfChunk(nextChunk(chunk)); rank < end; rank++) {
-        docs[rank] = chunk | low(rank);
+    for (int rank = 0, bit = 0; rank < size(); bit = afterLoad(bit)) {
+      for (long rest = highsAt(bit, size() - rank); rest != 0; rest &= rest - 1) {
+        docs[rank] = doc(rank++, bit + Long.numberOfTrailingZeros(rest));
       }
     }
   }
 
-  private void appendAll(int chunk, int rank, int count, PostingBatch batch) {
-    for (int i = 0; i < count; i += INTS.length()) {
-      long offset = lows + (long) (rank + i) * Character.BYTES;
-      var some =
-          ShortVector.fromMemorySegment(SHORTS, section.memory(), offset, ByteOrder.LITTLE_ENDIAN);
-      ((IntVector) some.convertShape(VectorOperators.S2I, INTS, 0))
-          .and(Character.MAX_VALUE)
-          .or(chunk)
-          .intoArray(batch.docs, batch.size + i);
+  /** Looks up again those of so many found documents whose rank is negative. */
+  private int settle(int[] docs, int count, int[] indexes, int[] ranks) {
+    int found = 0;
+    for (int i = 0; i < count; i++) {
+      int rank = ranks[i] < 0 ? rank(docs[indexes[i]]) : ranks[i];
+      indexes[found] = indexes[i];
+      ranks[found] = rank;
+      found += ~rank >>> 31;
     }
-    copyImpacts(rank, count, batch);
-    batch.size += count;
+    return found;
   }
 
-  /** Appends those of the 64 postings from this rank on that have a bit. */
-  private void append(int chunk, int rank, long passing, PostingBatch batch) {
-    int filled = batch.size;
-    for (long rest = passing; rest != 0; rest &= rest - 1) {
-      int own = rank + Long.numberOfTrailingZeros(rest);
-      batch.docs[filled] = chunk | low(own);
-      batch.impacts[filled++] = impact(own);
+  /** Writes so many documents from a rank and its bit on, and may spoil the 15 ints after them. */
+  private void decode(int rank, int firstBit, int count, int[] docs, int at) {
+    for (int done = 0, bit = firstBit; done < count; bit = afterLoad(bit)) {
+      long rest = highsAt(bit, count - done);
+      int end = done + Long.bitCount(rest);
+      for (int i = at + done; i < at + end; i += Byte.SIZE) {
+        for (int k = 0; k < Byte.SIZE; k++, rest &= rest - 1) {
+          docs[i + k] = bit + Long.numberOfTrailingZeros(rest);
+        }
+      }
+      done = end;
     }
-    batch.size = filled;
+    for (int done = 0; done < count; done += INTS.length()) {
+      IntVector.fromArray(INTS, docs, at + done)
+          .sub(LANES.add(rank + done))
+          .lanewise(LSHL, width)
+          .or(lowsFrom(rank + done))
+          .intoArray(docs, at + done);
+    }
   }
 
-  /** Like {@link #rank}. It compares the four likeliest postings at once. */
-  private int rankInOccupiedCell(int doc) {
-    int first = firstOfCell(doc);
-    long four = section.getLong(lows + (long) first * Character.BYTES);
-    long differences = four ^ ((char) doc * EACH_CHAR);
-    long equal = (differences - EACH_CHAR) & ~differences & (EACH_CHAR << 15);
-    int lane = Long.numberOfTrailingZeros(equal) >> 4;
-    int later = endOfBucket(doc) - 1 - (first + lane);
-    boolean mayComeLater = ((lane - 4) | later | ((char) doc - (int) (four >>> 48))) >= 0;
-    return mayComeLater ? rank(doc) : (first + lane) | ((later | (3 - lane)) >> 31);
+  /** Each lane's low lies in two neighbouring ints of one load. */
+  private IntVector lowsFrom(int rank) {
+    long bit = lows + (long) rank * width;
+    var ints =
+        IntVector.fromMemorySegment(INTS, section.memory(), bit >>> 3, ByteOrder.LITTLE_ENDIAN);
+    IntVector starts = LANES.mul(width).add((int) bit & 7);
+    IntVector places = starts.lanewise(LSHR, 5);
+    IntVector upper = places.add(1).selectFrom(ints).lanewise(LSHL, 1).lanewise(LSHL, starts.not());
+    return places.selectFrom(ints).lanewise(LSHR, starts).or(upper).and((1 << width) - 1);
   }
 
-  /** No posting in the document's cell or after it has a lower rank. */
-  private int firstOfCell(int doc) {
-    long bucket = bucketOf(doc);
-    return startOf(bucket) + Integer.bitCount((int) bucket & ~(-1 << (doc >> cellShift)));
+  /** The highs from this bit up to {@link #afterLoad}, with no more than so many postings. */
+  private long highsAt(int bit, int postings) {
+    long word = section.getLong((highs + bit) >>> 3) >>> (bit & 7);
+    return Long.expand(-1L >>> -Math.min(Long.SIZE, postings), word);
+  }
+
+  private static int afterLoad(int bit) {
+    return (bit & -Byte.SIZE) + Long.SIZE;
+  }
+
+  private int doc(int rank, int bit) {
+    return (bit - rank) << width | (int) section.getBits(lows + (long) rank * width, width);
+  }
+
+  /** Where in the highs a bucket's group starts. */
+  private int groupBit(int bucket) {
+    int first = bucket & -GROUP_BUCKETS;
+    return first + section.getInt(groups + (first >> 2));
+  }
+
+  /** The rank of the first posting in a bucket or after it. */
+  private int startOf(int bucket) {
+    int before = bucket % GROUP_BUCKETS;
+    long group = highs + groupBit(bucket);
+    long bit = before == 0 ? group : EliasFano.findZero(section, group, before - 1) + 1;
+    return (int) (bit - highs) - bucket;
+  }
+
+  private int sizeOf(int bucket, int start) {
+    long bit = highs + bucket + start;
+    return (int) (EliasFano.findZero(section, bit, 0) - bit);
   }
 
   /** The rank of the first posting at or after the document. */
@@ -188,43 +232,13 @@ final class BucketPostings extends ImpactArrayPostings {
     if (doc == 0 || doc >= documents) {
       return doc == 0 ? 0 : size();
     }
-    int rank = firstOfCell(doc);
-    int end = endOfBucket(doc);
-    for (int probe = rank; rank < end; probe = (rank + end) >>> 1) {
-      if (low(probe) < (char) doc) {
-        rank = probe + 1;
-      } else {
-        end = probe;
-      }
-    }
-    return rank;
+    int first = startOf(doc >> width);
+    int count = sizeOf(doc >> width, first);
+    return first
+        + EliasFano.countBelow(section, lows + (long) first * width, width, count, lowOf(doc));
   }
 
-  private int startOfChunk(int chunk) {
-    return chunk >= documents ? size() : startOf(bucketOf(chunk));
-  }
-
-  private long bucketOf(int doc) {
-    return section.getLong(buckets + (long) (doc >> (cellShift + BUCKET_BITS)) * Long.BYTES);
-  }
-
-  private int endOfBucket(int doc) {
-    return startOf(bucketOf(doc + (1 << (cellShift + BUCKET_BITS))));
-  }
-
-  private int low(int rank) {
-    return section.getChar(lows + (long) rank * Character.BYTES);
-  }
-
-  private static int startOf(long bucket) {
-    return (int) (bucket >>> Integer.SIZE);
-  }
-
-  private static int chunkOf(int doc) {
-    return doc >> CHUNK_BITS << CHUNK_BITS;
-  }
-
-  private static int nextChunk(int doc) {
-    return chunkOf(doc) + (1 << CHUNK_BITS);
+  private int lowOf(int doc) {
+    return doc & ((1 << width) - 1);
   }
 }

@@ -172,7 +172,7 @@ final class MappedPositions implements Positions {
   /** The repeats of the first so many postings of the block. */
   private int repeatsOfFirst(int postings) {
     int high = Long.numberOfTrailingZeros(Long.expand(1L << postings, repeatHighs)) - postings;
-    long low = section.getBits(repeatLows + Math.max(0, postings - 1) * repeatWidth, repeatWidth);
+    long low = section.getBits(repeatLows + Math.max(0, postings - 1L) * repeatWidth, repeatWidth);
     return high << repeatWidth | ((int) low & (-postings >> 31));
   }
 
@@ -186,7 +186,7 @@ final class MappedPositions implements Positions {
     repeatHighs = head >>> (2 * WIDTH_BITS - 1) | 1;
     int highBits = Long.numberOfTrailingZeros(Long.expand(1L << postings, repeatHighs));
     repeatLows = start * Byte.SIZE + 2 * WIDTH_BITS + highBits;
-    long count = postings + repeatsOfFirst(postings);
+    long count = (long) postings + repeatsOfFirst(postings);
     lows = repeatLows + (long) postings * repeatWidth;
     highs = lows + count * width;
     // There are at most two buckets for each position.

@@ -1,6 +1,7 @@
 package quillstone.engine.format;
 
 import java.util.Arrays;
+import quillstone.engine.io.Section;
 import quillstone.engine.io.SectionInput;
 
 /**
@@ -22,8 +23,14 @@ final class PositionExtents {
     }
   }
 
+  /** Takes what {@link PositionsWriter#finishTerm} returned for a term with so many postings. */
+  MappedPositions open(Section section, long place, int size) {
+    int shift = (int) place & ((1 << MappedPositions.SHIFT_BITS) - 1);
+    return new MappedPositions(section, locate(place >>> MappedPositions.SHIFT_BITS), size, shift);
+  }
+
   /** The offset in the section of the byte with so many bytes of positions before it. */
-  long locate(long position) {
+  private long locate(long position) {
     int found = Arrays.binarySearch(starts, position);
     int extent = found >= 0 ? found : -found - 2;
     return offsets[extent] + position - starts[extent];

@@ -3,10 +3,10 @@ package quillstone.engine.format;
 import com.carrotsearch.hppc.LongArrayList;
 import java.io.IOException;
 import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.util.ArrayUtil;
 import quillstone.engine.io.BitPacker;
 import quillstone.engine.io.EliasFano;
 import quillstone.engine.io.SectionOutput;
-import org.apache.lucene.util.ArrayUtil;
 import quillstone.engine.segment.Positions;
 
 /** Writes {@link MappedPositions}, one term after another, in {@link PositionExtents}. */

@@ -14,7 +14,7 @@ enum PostingsLayout {
   /** With more documents than this for each posting, most buckets would be empty. */
   private static final int MAX_BUCKETS_SPACING = 1 << 14;
 
-  /** At one document in 24 a bitmap takes 5.5 bytes a posting, and buckets about 4. */
+  /** At one document in 24 a bitmap takes 5.5 bytes a posting, and buckets about 2. */
   private static final int MAX_BITMAP_SPACING = 24;
 
   static PostingsLayout of(int postings, int documents) {

@@ -8,7 +8,7 @@ import com.carrotsearch.hppc.IntArrayList;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.store.DataOutput;
-import org.apache.lucene.util.BitUtil;
+import quillstone.engine.io.BitPacker;
 import quillstone.engine.io.SectionOutput;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.ImpactScale;
@@ -22,6 +22,7 @@ final class PostingsWriter {
   private final SectionOutput out;
   private final DocWindow present;
   private final byte[] bytes;
+  private final BitPacker packer = new BitPacker();
   private final int[] countsByImpact = new int[ImpactScale.MAX + 1];
   private final IntArrayList tiers = new IntArrayList();
 
@@ -68,21 +69,24 @@ final class PostingsWriter {
   }
 
   private void writeBuckets(int[] entries, int size) throws IOException {
-    int cellShift = BucketPostings.cellShift(size, documents);
-    int count = BucketPostings.bucketCount(cellShift, documents);
-    for (int bucket = 0, rank = 0; bucket <= count; bucket++) {
-      long start = rank;
-      int cells = 0;
-      int end = (bucket + 1) << (cellShift + BucketPostings.BUCKET_BITS);
-      for (; rank < size && docOf(entries[rank]) < end; rank++) {
-        cells |= 1 << (docOf(entries[rank]) >> cellShift);
+    int width = BucketPostings.lowWidth(size, documents);
+    int buckets = BucketPostings.bucketCount(width, documents);
+    for (int first = 0, rank = 0; first < buckets; first += BucketPostings.GROUP_BUCKETS) {
+      while (rank < size && docOf(entries[rank]) >> width < first) {
+        rank++;
       }
-      out.writeLong(start << Integer.SIZE | Integer.toUnsignedLong(cells));
+      out.writeInt(rank);
     }
+    int highBytes = Math.ceilDiv(buckets + size, Byte.SIZE);
+    Arrays.fill(bytes, 0, highBytes, (byte) 0);
     for (int i = 0; i < size; i++) {
-      BitUtil.VH_LE_SHORT.set(bytes, i * Character.BYTES, (short) docOf(entries[i]));
+      int bit = (docOf(entries[i]) >> width) + i;
+      bytes[bit >> 3] |= (byte) (1 << (bit & 7));
+      packer.add(docOf(entries[i]) & ((1 << width) - 1), width);
     }
-    out.writeBytes(bytes, size * Character.BYTES);
+    out.writeBytes(bytes, highBytes);
+    packer.finish();
+    packer.drainTo(out);
     writeImpacts(entries, size);
   }
 

@@ -12,7 +12,8 @@ import quillstone.engine.segment.Postings;
  * with hundreds of rare spellings reads one stretch of memory. For many, the number of tiers
  * follows, and an int for each with its size above its lowest impact.
  *
- * @param positions an offset among the field's {@link PositionExtents}, above the size of its blocks
+ * @param positions an offset among the field's {@link PositionExtents}, above the size of its
+ *     blocks
  * @param minImpact above {@link ImpactScale#MIN} only if this stands for a tier
  */
 record TermEntry(

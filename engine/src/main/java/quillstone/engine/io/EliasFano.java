@@ -8,16 +8,28 @@ package quillstone.engine.io;
  */
 public final class EliasFano {
   /** So many bits can be loaded at once from any bit on. */
-  public static final int LOADED_BITS = 57;
+  private static final int LOADED_BITS = 57;
 
-  /** By width: the lowest bit of each number that one load holds whole. */
-  private static final long[] LANES = lanes();
+  private static final long[] LANES = lanesByWidth();
 
   private EliasFano() {}
 
   /** The width of the lows that makes so many numbers up to this one shortest. At least 1. */
   public static int lowWidth(int count, long last) {
     return Math.max(1, BitPacker.widthOf(last / count) - 1);
+  }
+
+  /** The lowest bit of each low that one load holds whole. */
+  public static long lanes(int width) {
+    return LANES[width];
+  }
+
+  /** Which of the lows in one load is the first to equal this one, or how many it holds. */
+  public static int laneOf(long loaded, int width, long lanes, int low) {
+    long tops = lanes << (width - 1);
+    long differences = loaded ^ (low * lanes);
+    long equal = (differences - lanes) & ~differences & tops;
+    return Long.bitCount((equal - 1) & ~equal & tops);
   }
 
   /** Where the next one is, after so many others. */
@@ -32,12 +44,8 @@ public final class EliasFano {
 
   /** The index of a low among so many ascending ones, or a negative number. It seldom branches. */
   public static int indexOf(Section section, long lows, int width, int count, int low) {
-    long ones = LANES[width & 31];
-    long tops = ones << (width - 1);
-    long differences = (section.getLong(lows >>> 3) >>> (lows & 7)) ^ (low * ones);
-    long equal = (differences - ones) & ~differences & tops;
-    int index = Long.bitCount((equal - 1) & ~equal & tops);
-    int loaded = Long.bitCount(ones);
+    int index = laneOf(section.getLong(lows >>> 3) >>> (lows & 7), width, LANES[width], low);
+    int loaded = Long.bitCount(LANES[width]);
     if (((index - loaded) | (count - loaded - 1)) >= 0) {
       index = countBelow(section, lows, width, count, low);
       return index < count && section.getBits(lows + (long) index * width, width) == low
@@ -69,7 +77,7 @@ public final class EliasFano {
     return offset * Byte.SIZE + Long.numberOfTrailingZeros(Long.expand(1L << left, word));
   }
 
-  private static long[] lanes() {
+  private static long[] lanesByWidth() {
     long[] lanes = new long[Integer.SIZE];
     for (int width = 1; width < lanes.length; width++) {
       for (int bit = 0; bit + width <= LOADED_BITS; bit += width) {

@@ -19,8 +19,8 @@ import quillstone.engine.io.Section;
  * For each document of a window, a sum of bounds on its clauses' scores, in whole <em>units</em>.
  * Each thread has one, and reuses it.
  *
- * <p>A document's place is its low 16 bits, which are what a list stores and which no two documents
- * of a window share. One that is not in the window starts so low that its sum stays negative.
+ * <p>A document's place is its low 16 bits, which no two documents of a window share. One that is
+ * not in the window starts so low that its sum stays negative.
  */
 public final class ScoreSums {
   /** The caller chooses the unit so that no sum can be higher. */

@@ -91,7 +91,8 @@ class PostingsLayoutTest {
   /** It asks for holders, their neighbours, and documents with the same low bits. */
   private void checkFind(Postings list, int[] entries, int documents) {
     int[] held = docsOf(entries);
-    int[] offsets = {0, 0, 1, -1, 1 << 16, -1 << 16};
+    int lowSpan = 1 << BucketPostings.lowWidth(held.length, documents);
+    int[] offsets = {0, 0, 1, -1, lowSpan, -lowSpan};
     int[] asked =
         random
             .ints(1 << random.nextInt(10), 0, held.length)

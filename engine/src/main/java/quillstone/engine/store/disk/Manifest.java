@@ -19,7 +19,7 @@ import quillstone.model.wire.Codec;
 /** The commit point of all of a node's shards. A segment that it does not name is garbage. */
 public record Manifest(Archive archive, ShardSet held, List<Entry> segments) {
   public static final String NAME = "manifest";
-  public static final int VERSION = 3;
+  public static final int VERSION = 4;
 
   private static final Codec<Manifest> CODEC = Codec.of(Manifest.class);
 

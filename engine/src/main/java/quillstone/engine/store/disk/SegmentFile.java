@@ -30,7 +30,7 @@ import quillstone.model.schema.Mapping;
  * the JVM reports a mapped page that the disk cannot deliver.
  */
 public final class SegmentFile implements VersionSource {
-  static final int VERSION = 3;
+  static final int VERSION = 4;
 
   private final Path path;
   private final String name;

@@ -1,0 +1,114 @@
+package quillstone.engine.format;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.apache.lucene.store.ByteBuffersDataOutput;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quillstone.engine.io.Section;
+import quillstone.engine.io.SectionInput;
+import quillstone.engine.io.SectionOutput;
+import quillstone.engine.segment.Positions;
+
+/** A term's positions read as the arrays that were written, however unlike its documents are. */
+class MappedPositionsTest {
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @ParameterizedTest(name = "{0} postings of up to 2^{1} positions, up to 2^{2} apart")
+  @CsvSource({
+    "1, 0, 0",
+    "1, 0, 30",
+    "33, 0, 30",
+    "32, 1, 0",
+    "1000, 0, 12",
+    "1000, 3, 10",
+    "1000, 3, 27",
+    "300, 10, 0",
+    "300, 12, 16",
+    "40, 20, 3"
+  })
+  void readAndRetained(int size, int frequencyBits, int gapBits) throws IOException {
+    int[][] postings = new int[size][];
+    Arrays.setAll(postings, _ -> draw(frequencyBits, gapBits));
+    Positions positions = write(postings);
+
+    int[] ranks = IntStream.range(0, size).toArray();
+    positions.prefetch(ranks, size);
+    for (int rank : IntStream.concat(Arrays.stream(ranks), random.ints(300, 0, size)).toArray()) {
+      int[] own = postings[rank];
+      assertThat(positions.seek(rank)).isEqualTo(own.length);
+      if (random.nextBoolean()) {
+        int[] read = new int[random.nextBoolean() ? own.length : 1 + random.nextInt(own.length)];
+        positions.read(read.length, read, 0);
+        assertThat(read).isEqualTo(Arrays.copyOf(own, read.length));
+      } else {
+        checkRetain(positions, own, postings[Math.min(rank + 1, size - 1)]);
+      }
+    }
+  }
+
+  /** It asks for its positions, their neighbours, and where the next document's would follow. */
+  private void checkRetain(Positions positions, int[] own, int[] next) {
+    int offset = random.nextInt(-3, 4);
+    IntStream near = random.ints(20, 0, own.length).map(i -> own[i] + random.nextInt(-1, 2));
+    IntStream beyond = IntStream.of(-1, 0, own[own.length - 1] + (1 + next[0]) % (1 << 29));
+    int[] starts =
+        IntStream.concat(near, beyond).map(at -> at - offset).distinct().sorted().toArray();
+    int[] expected =
+        Arrays.stream(starts).filter(at -> Arrays.binarySearch(own, at + offset) >= 0).toArray();
+    int end = positions.retain(starts, 0, starts.length, offset, 0);
+    assertThat(Arrays.copyOf(starts, end)).isEqualTo(expected);
+  }
+
+  private int[] draw(int frequencyBits, int gapBits) {
+    int[] own = new int[1 + random.nextInt(1 << random.nextInt(frequencyBits + 1))];
+    int maxGap = 1 << random.nextInt(gapBits + 1);
+    Arrays.setAll(own, i -> (i == 0 ? 0 : own[i - 1] + 1) + random.nextInt(maxGap));
+    return own;
+  }
+
+  private static Positions write(int[][] postings) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    var out = new SectionOutput(bytes);
+    var writer = new PositionsWriter(out);
+    var frequencies = Arrays.stream(postings).mapToInt(own -> own.length).summaryStatistics();
+    writer.startTerm(postings.length, frequencies.getSum(), frequencies.getMax());
+    for (int[] own : postings) {
+      writer.add(new Source(own), own.length);
+    }
+    long place = writer.finishTerm();
+    var directory = new ByteBuffersDataOutput();
+    writer.finish(directory);
+    long root = out.position();
+    directory.copyTo(out);
+    out.finish(root);
+    var section =
+        new Section(Arena.ofAuto().allocateFrom(ValueLayout.JAVA_BYTE, bytes.toByteArray()));
+    var extents = new PositionExtents(new SectionInput(section, root));
+    return extents.open(section, place, postings.length);
+  }
+
+  private record Source(int[] own) implements Positions {
+    @Override
+    public int seek(int rank) {
+      return own.length;
+    }
+
+    @Override
+    public void read(int count, int[] into, int at) {
+      System.arraycopy(own, 0, into, at, count);
+    }
+
+    @Override
+    public int retain(int[] starts, int from, int to, int offset, int target) {
+      throw new UnsupportedOperationException();
+    }
+  }
+}
