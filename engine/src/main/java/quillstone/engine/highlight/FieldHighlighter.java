@@ -5,7 +5,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
 import quillstone.engine.highlight.Matches.Word;
 import quillstone.engine.highlight.SnippetCutter.Span;
 import quillstone.model.search.Fetch.Highlight;
@@ -30,12 +29,11 @@ record FieldHighlighter(
   /** How far beyond a snippet the rest of a phrase is looked for. */
   private static final int MARGIN_CHARS = 100;
 
-  /** The text is the field's values, with {@link MatchFinder#BETWEEN_VALUES} between them. */
-  List<String> snippets(String text) {
+  List<String> snippets(FieldText text) {
     int fragments = highlight.fragments();
     int perSnippet = Math.max(MATCHES_PER_SNIPPET, highlight.fragmentChars() / CHARS_PER_MATCH);
     int enough = fragments == 0 ? Integer.MAX_VALUE : perSnippet * fragments;
-    Matches matches = MatchFinder.find(sought, text, enough, poll);
+    Matches matches = MatchFinder.find(sought, text, new Span(0, text.length()), enough, poll);
     List<Word> words = matches.marked();
     if (words.isEmpty()) {
       return List.of();
@@ -45,7 +43,6 @@ record FieldHighlighter(
         fragments == 0
             ? wholeValues(cutter, words)
             : new SnippetChooser(text, cutter, matches, words).choose(fragments);
-    boolean foundAll = IntStream.range(0, sought.clauses()).noneMatch(matches::hasEnough);
     var snippets = new ArrayList<String>();
     int next = 0;
     for (Span span : spans) {
@@ -55,7 +52,7 @@ record FieldHighlighter(
           marks.add(new Span(words.get(next).start, words.get(next).end));
         }
       }
-      snippets.add(tag(text, span, foundAll ? marks : withAllOthers(text, span, marks)));
+      snippets.add(tag(text, span, matches.areAll() ? marks : withAllOthers(text, span, marks)));
     }
     return snippets;
   }
@@ -72,20 +69,22 @@ record FieldHighlighter(
   }
 
   /** Adds the matches of clauses that were no longer looked for when the snippet was reached. */
-  private Collection<Span> withAllOthers(String text, Span snippet, List<Span> marks) {
+  private Collection<Span> withAllOthers(FieldText text, Span snippet, List<Span> marks) {
     var all = new TreeMap<Integer, Span>();
     marks.forEach(mark -> all.put(mark.start(), mark));
-    int from = Math.max(0, snippet.start() - MARGIN_CHARS);
-    String near = text.substring(from, Math.min(text.length(), snippet.end() + MARGIN_CHARS));
-    for (Word word : MatchFinder.find(sought, near, Integer.MAX_VALUE, poll).marked()) {
-      if (from + word.start >= snippet.start() && from + word.end <= snippet.end()) {
-        all.putIfAbsent(from + word.start, new Span(from + word.start, from + word.end));
+    var near =
+        new Span(
+            Math.max(0, snippet.start() - MARGIN_CHARS),
+            Math.min(text.length(), snippet.end() + MARGIN_CHARS));
+    for (Word word : MatchFinder.find(sought, text, near, Integer.MAX_VALUE, poll).marked()) {
+      if (word.start >= snippet.start() && word.end <= snippet.end()) {
+        all.putIfAbsent(word.start, new Span(word.start, word.end));
       }
     }
     return all.values();
   }
 
-  private String tag(String text, Span span, Collection<Span> marks) {
+  private String tag(FieldText text, Span span, Collection<Span> marks) {
     long tagChars = (long) highlight.preTag().length() + highlight.postTag().length();
     reserve.accept(span.end() - span.start() + marks.size() * tagChars);
     var snippet = new StringBuilder(span.end() - span.start() + (int) (marks.size() * tagChars));
@@ -100,9 +99,9 @@ record FieldHighlighter(
     return append(text, done, span.end(), snippet).toString().trim();
   }
 
-  private StringBuilder append(String text, int from, int to, StringBuilder snippet) {
+  private StringBuilder append(FieldText text, int from, int to, StringBuilder snippet) {
     if (!highlight.escapeHtml()) {
-      return snippet.append(text, from, to);
+      return snippet.append(text.substring(from, to));
     }
     for (int i = from; i < to; i++) {
       switch (text.charAt(i)) {

@@ -3,20 +3,24 @@ package quillstone.engine.highlight;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import quillstone.model.schema.Mapping;
-import quillstone.model.schema.SourceParser;
 import quillstone.model.search.Fetch.Highlight;
 import quillstone.model.search.Query;
 
 /** Finds the snippets of a search's hits in their sources. One search owns it. */
 public final class Highlighter {
-  private final List<FieldHighlighter> fields = new ArrayList<>();
-  private final SourceParser parser;
+  /** A longer source gets a text of its own, so that no thread holds on to much. */
+  private static final int MAX_REUSED_BYTES = 128 << 10;
+
+  private static final ThreadLocal<FieldText> TEXTS = ThreadLocal.withInitial(FieldText::new);
+
+  private record Field(FieldReader reader, FieldHighlighter highlighter) {}
+
+  private final List<Field> fields = new ArrayList<>();
 
   /**
    * Prepares for one search.
@@ -33,43 +37,30 @@ public final class Highlighter {
     for (Highlight highlight : highlights) {
       var sought = new SoughtTerms(requireNonNull(mapping.field(highlight.field())), query);
       if (sought.clauses() > 0) {
-        fields.add(new FieldHighlighter(highlight, sought, reserve, poll));
+        fields.add(
+            new Field(
+                new FieldReader(mapping, sought.field()),
+                new FieldHighlighter(highlight, sought, reserve, poll)));
       }
     }
-    List<Mapping.Field> read =
-        fields.stream().map(each -> each.sought().field()).distinct().toList();
-    parser = new SourceParser(new Mapping(read, mapping.k1(), mapping.b()));
+  }
+
+  /** Whether the query has no words of the fields, so that no source has any snippet. */
+  public boolean marksNothing() {
+    return fields.isEmpty();
   }
 
   /** The snippets of each field that has any, in the order of its text. */
   public Map<String, List<String>> snippets(byte[] source) {
-    Map<String, List<String>> values = values(source);
-    var snippets = new LinkedHashMap<String, List<String>>();
-    for (FieldHighlighter field : fields) {
-      List<String> texts = values.getOrDefault(field.highlight().field(), List.of());
-      String between = String.valueOf(MatchFinder.BETWEEN_VALUES);
-      List<String> found =
-          field.snippets(texts.size() == 1 ? texts.getFirst() : String.join(between, texts));
+    FieldText text = source.length > MAX_REUSED_BYTES ? new FieldText() : TEXTS.get();
+    var snippets = LinkedHashMap.<String, List<String>>newLinkedHashMap(fields.size());
+    for (Field field : fields) {
+      field.reader.read(source, text);
+      List<String> found = field.highlighter.snippets(text);
       if (!found.isEmpty()) {
-        snippets.put(field.highlight().field(), found);
+        snippets.put(field.highlighter.highlight().field(), found);
       }
     }
     return snippets;
-  }
-
-  private Map<String, List<String>> values(byte[] source) {
-    var values = new HashMap<String, List<String>>();
-    parser.parse(
-        source,
-        new SourceParser.Sink() {
-          @Override
-          public void text(Mapping.Field field, String value) {
-            values.computeIfAbsent(field.name(), _ -> new ArrayList<>()).add(value);
-          }
-
-          @Override
-          public void number(Mapping.Field field, long value) {}
-        });
-    return values;
   }
 }

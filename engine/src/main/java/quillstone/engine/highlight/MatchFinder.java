@@ -1,77 +1,56 @@
 package quillstone.engine.highlight;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static quillstone.engine.highlight.FieldText.BETWEEN_VALUES;
+import static quillstone.engine.highlight.FieldText.isPlain;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Locale;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
-import quillstone.engine.highlight.SoughtTerms.Prefix;
+import org.jspecify.annotations.Nullable;
+import quillstone.engine.highlight.SnippetCutter.Span;
 import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.Mapping;
 
 /**
  * Finds the matches in one text. No term spans a space, so each <em>stretch</em> between spaces can
- * be analyzed alone. Plain string search finds those in which a word starts like a wanted one, and
- * only they are analyzed, with as many after them as a phrase may reach.
+ * be analyzed alone. Only those that the {@link Skimmer} names are analyzed, with as many after
+ * them as a phrase may reach.
  */
 final class MatchFinder {
-  /** Stands between two values of a field. */
-  static final char BETWEEN_VALUES = '\0';
-
-  /** With more, searching the text for each would cost as much as analyzing it. */
-  private static final int MAX_PREFIXES = 64;
-
   private static final int STRETCHES_PER_POLL = 4096;
 
-  private final String text;
+  private final FieldText text;
+  private final int limit;
   private final Mapping.Field field;
   private final Matches matches;
 
-  /** Empty if every stretch must be analyzed. */
-  private final List<Prefix> prefixes;
-
-  private final String folded;
-
-  /** Where each prefix was last found. */
-  private final int[] found;
+  /** Null if every stretch must be analyzed. */
+  private final @Nullable Skimmer skimmer;
 
   private int nextPosition;
 
-  private MatchFinder(SoughtTerms sought, String text, int enough) {
+  private MatchFinder(SoughtTerms sought, FieldText text, int limit, int enough) {
     this.text = text;
+    this.limit = limit;
     field = sought.field();
     matches = new Matches(sought, enough);
-    boolean skims =
-        field.type() == Mapping.Type.TEXT
-            && sought.prefixes().size() <= MAX_PREFIXES
-            && sought.prefixes().stream().noneMatch(prefix -> prefix.text().isEmpty());
-    prefixes =
-        skims
-            ? sought.prefixes().stream()
-                .map(prefix -> new Prefix(fold(prefix.text()), prefix.clause()))
-                .toList()
-            : List.of();
-    folded = skims ? fold(text) : "";
-    found = new int[prefixes.size()];
-    Arrays.fill(found, -1);
+    skimmer = sought.skimmer();
   }
 
   /**
-   * Searches the text.
+   * Searches a part of the text, whose ends count as spaces.
    *
    * @param enough a clause that has matched so often need not be looked for any more
    * @param poll is called now and then, and throws to stop the work
    */
-  static Matches find(SoughtTerms sought, String text, int enough, Runnable poll) {
-    var finder = new MatchFinder(sought, text, enough);
-    for (int at = finder.skip(0), done = 1; at < text.length(); done++) {
+  static Matches find(SoughtTerms sought, FieldText text, Span part, int enough, Runnable poll) {
+    var finder = new MatchFinder(sought, text, part.end(), enough);
+    for (int at = finder.skip(part.start()), done = 1; at < part.end(); done++) {
       at = finder.skip(finder.analyzeStretch(at));
       if (done % STRETCHES_PER_POLL == 0) {
         poll.run();
@@ -80,52 +59,40 @@ final class MatchFinder {
     return finder.matches;
   }
 
-  static boolean endsStretch(char each) {
+  static boolean endsStretch(int each) {
     return each == ' ' || each == '\n' || each == BETWEEN_VALUES;
   }
 
   /** The start of the next stretch that must be analyzed. */
   private int skip(int from) {
-    if (prefixes.isEmpty() || matches.awaits(nextPosition)) {
+    if (matches.awaits(nextPosition)) {
       return from;
     }
-    int nearest = text.length();
-    for (int i = 0; i < found.length; i++) {
-      if (!matches.hasEnough(prefixes.get(i).clause())) {
-        found[i] = found[i] < from ? nextWordWith(prefixes.get(i).text(), from) : found[i];
-        nearest = Math.min(nearest, found[i]);
-      }
+    if (matches.haveEnough()) {
+      return limit;
     }
-    while (from < nearest && nearest < text.length() && !endsStretch(text.charAt(nearest - 1))) {
-      nearest--;
+    int next = skimmer == null ? from : skimmer.next(text, from, limit, matches);
+    while (from < next && next < limit && !endsStretch(text.bytes()[next - 1])) {
+      next--;
     }
-    return nearest;
-  }
-
-  private int nextWordWith(String prefix, int from) {
-    int at = folded.indexOf(prefix, from);
-    while (at > 0 && isPlain(text.charAt(at - 1)) && isPlain(text.charAt(at))) {
-      at = folded.indexOf(prefix, at + 1);
-    }
-    return at < 0 ? text.length() : at;
+    return next;
   }
 
   /** Returns the start of the next stretch. */
   private int analyzeStretch(int start) {
     int end = start;
     if (field.type() == Mapping.Type.KEYWORD) {
-      end = text.indexOf(BETWEEN_VALUES, start);
-      end = end < 0 ? text.length() : end;
+      end = Math.min(text.valueEnd(start), limit);
       matches.add(text.substring(start, end), start, end, nextPosition++);
     } else {
-      while (end < text.length() && !endsStretch(text.charAt(end))) {
+      while (end < limit && !endsStretch(text.bytes()[end])) {
         end++;
       }
       if (field.analysis() != Mapping.Analysis.STANDARD || !addIfOnePlainWord(start, end)) {
         analyzeWithLucene(start, end);
       }
     }
-    if (end < text.length() && text.charAt(end) == BETWEEN_VALUES) {
+    if (end < limit && text.charAt(end) == BETWEEN_VALUES) {
       nextPosition += Analyzers.POSITION_GAP;
     }
     return end + 1;
@@ -134,7 +101,7 @@ final class MatchFinder {
   private boolean addIfOnePlainWord(int from, int to) {
     int start = afterPunctuation(from, to);
     int end = start;
-    while (end < to && isPlain(text.charAt(end))) {
+    while (end < to && isPlain(text.bytes()[end])) {
       end++;
     }
     if (afterPunctuation(end, to) < to || end - start > StandardAnalyzer.DEFAULT_MAX_TOKEN_LENGTH) {
@@ -177,23 +144,5 @@ final class MatchFinder {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-  }
-
-  private static boolean isPlain(char each) {
-    return (char) ((each | 0x20) - 'a') < 26 || (char) (each - '0') < 10;
-  }
-
-  /** In lower case, a byte for each char. Characters beyond ASCII may share a byte. */
-  private static String fold(String text) {
-    byte[] bytes = new byte[text.length()];
-    for (int i = 0; i < bytes.length; i++) {
-      char each = text.charAt(i);
-      if (each >= 0x80) {
-        each = Character.isSurrogate(each) ? 0x80 : Character.toLowerCase(each);
-      }
-      // The bit that tells upper from lower case is set in all of ASCII, which is quicker.
-      bytes[i] = (byte) (each < 0x80 ? each | 0x20 : each | 0x80);
-    }
-    return new String(bytes, ISO_8859_1);
   }
 }

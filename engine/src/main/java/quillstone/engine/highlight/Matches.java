@@ -32,6 +32,7 @@ final class Matches {
   private final Map<String, List<Word>> phraseWords = new HashMap<>();
   private final int[] counts;
   private final int enough;
+  private int fullClauses;
 
   /** Up to here, a word may complete a phrase. */
   private long lastOpenPosition = -1;
@@ -45,6 +46,9 @@ final class Matches {
 
   /** The marked words, in the order of the text. */
   List<Word> marked() {
+    if (phraseWords.isEmpty()) {
+      return words;
+    }
     var marked = new ArrayList<>(words);
     marked.removeIf(word -> word.clause == SoughtTerms.NO_CLAUSE);
     return marked;
@@ -57,6 +61,16 @@ final class Matches {
 
   boolean hasEnough(int clause) {
     return counts[clause] >= enough;
+  }
+
+  /** Whether every clause has enough. */
+  boolean haveEnough() {
+    return fullClauses == counts.length;
+  }
+
+  /** Whether no clause has enough, so that every match is marked. */
+  boolean areAll() {
+    return fullClauses == 0;
   }
 
   /** Whether a phrase may have begun that reaches this far, so that no word may be left out. */
@@ -74,7 +88,7 @@ final class Matches {
     words.add(word);
     if (clause != SoughtTerms.NO_CLAUSE) {
       word.clause = clause;
-      counts[clause]++;
+      countMatch(clause);
     }
     if (!phrases.isEmpty()) {
       phraseWords.computeIfAbsent(term, _ -> new ArrayList<>()).add(word);
@@ -85,9 +99,15 @@ final class Matches {
           phrase.query().slop() == 0
               ? exactlyUpTo(position, phrase.query())
               : looselyUpTo(position, phrase);
-      counts[phrase.clause()] += match.isEmpty() ? 0 : 1;
-      match.forEach(each -> each.clause = phrase.clause());
+      if (!match.isEmpty()) {
+        countMatch(phrase.clause());
+        match.forEach(each -> each.clause = phrase.clause());
+      }
     }
+  }
+
+  private void countMatch(int clause) {
+    fullClauses += ++counts[clause] == enough ? 1 : 0;
   }
 
   private List<Word> exactlyUpTo(int last, Query.Phrase phrase) {

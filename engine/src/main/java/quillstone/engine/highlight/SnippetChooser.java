@@ -36,7 +36,7 @@ final class SnippetChooser {
   private final boolean[] shown;
   private final TreeMap<Integer, Span> chosen = new TreeMap<>();
 
-  SnippetChooser(String text, SnippetCutter cutter, Matches matches, List<Word> words) {
+  SnippetChooser(FieldText text, SnippetCutter cutter, Matches matches, List<Word> words) {
     this.cutter = cutter;
     this.words = words;
     textLength = text.length();

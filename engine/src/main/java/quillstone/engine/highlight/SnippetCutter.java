@@ -1,6 +1,6 @@
 package quillstone.engine.highlight;
 
-import static quillstone.engine.highlight.MatchFinder.BETWEEN_VALUES;
+import static quillstone.engine.highlight.FieldText.BETWEEN_VALUES;
 
 import quillstone.model.search.Fetch.Highlight;
 
@@ -19,12 +19,12 @@ final class SnippetCutter {
 
   private static final String CLOSERS = "\"')]\u2019\u201D";
 
-  private final String text;
+  private final FieldText text;
   private final int maxChars;
   private final boolean oneSentence;
 
   /** A length of 0 asks for one sentence. */
-  SnippetCutter(String text, int wantedChars) {
+  SnippetCutter(FieldText text, int wantedChars) {
     this.text = text;
     oneSentence = wantedChars == 0;
     maxChars = oneSentence ? Highlight.MAX_FRAGMENT_CHARS : wantedChars;
@@ -62,8 +62,7 @@ final class SnippetCutter {
 
   /** The value of the field that holds this place. */
   Span valueAround(int offset) {
-    int end = text.indexOf(BETWEEN_VALUES, offset);
-    return new Span(text.lastIndexOf(BETWEEN_VALUES, offset) + 1, end < 0 ? text.length() : end);
+    return new Span(text.valueStart(offset), text.valueEnd(offset));
   }
 
   private int sentenceStart(int before, int earliest, Span room) {
@@ -77,7 +76,7 @@ final class SnippetCutter {
   }
 
   private int firstSentenceEnd(int from, int limit) {
-    for (int at = from; at < limit; at++) {
+    for (int at = text.nextStop(from, limit); at < limit; at = text.nextStop(at + 1, limit)) {
       int end = sentenceEndAt(at);
       if (end != NONE) {
         return Math.min(end, limit);

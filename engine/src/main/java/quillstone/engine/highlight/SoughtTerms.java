@@ -5,11 +5,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.WildcardQuery;
 import org.apache.lucene.util.automaton.CharacterRunAutomaton;
 import org.apache.lucene.util.automaton.Operations;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.highlight.Skimmer.Opening;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.HitOrder;
 import quillstone.model.search.Query;
@@ -24,8 +26,7 @@ final class SoughtTerms {
   /** A stem starts like its word, but for its last letters: "possibility" becomes "possibl". */
   private static final int STEM_CHANGED_LETTERS = 2;
 
-  /** How the words start at which a match of a clause may begin. */
-  record Prefix(String text, int clause) {}
+  private static final int MAX_OPENING_TERMS = 4;
 
   record Phrase(Query.Phrase query, int clause) {
     /** The most positions from the first word of a match to its last. */
@@ -40,12 +41,14 @@ final class SoughtTerms {
   private final Map<String, Integer> terms = new HashMap<>();
   private final List<Pattern> patterns = new ArrayList<>();
   private final Map<String, List<Phrase>> phrasesByTerm = new HashMap<>();
-  private final List<Prefix> prefixes = new ArrayList<>();
+  private final List<Opening> openings = new ArrayList<>();
+  private final @Nullable Skimmer skimmer;
   private int clauses;
 
   SoughtTerms(Mapping.Field field, Query query) {
     this.field = field;
     add(query);
+    skimmer = field.type() == Mapping.Type.TEXT ? Skimmer.of(openings) : null;
   }
 
   Mapping.Field field() {
@@ -56,8 +59,9 @@ final class SoughtTerms {
     return clauses;
   }
 
-  List<Prefix> prefixes() {
-    return prefixes;
+  /** Null if all of a text must be analyzed. */
+  @Nullable Skimmer skimmer() {
+    return skimmer;
   }
 
   /** The clause that marks this term wherever it stands, or {@link #NO_CLAUSE}. */
@@ -99,7 +103,7 @@ final class SoughtTerms {
 
   private void addTerm(String term) {
     if (terms.putIfAbsent(term, clauses) == null) {
-      addPrefix(term, clauses++);
+      openings.add(opening(term, true, null, clauses++));
     }
   }
 
@@ -107,10 +111,23 @@ final class SoughtTerms {
     var phrase = new Phrase(query, clauses++);
     for (String term : query.terms().stream().distinct().toList()) {
       phrasesByTerm.computeIfAbsent(term, _ -> new ArrayList<>()).add(phrase);
-      if (query.slop() > 0 || term.equals(query.terms().getFirst())) {
-        addPrefix(term, phrase.clause);
+      if (query.slop() > 0) {
+        openings.add(opening(term, true, null, phrase.clause));
       }
     }
+    if (query.slop() == 0) {
+      openings.add(openingOf(phrase, 0));
+    }
+  }
+
+  /** An exact phrase, from this term on. */
+  private Opening openingOf(Phrase phrase, int term) {
+    List<Integer> positions = phrase.query.positions();
+    boolean followed =
+        term + 1 < Math.min(positions.size(), MAX_OPENING_TERMS)
+            && positions.get(term + 1) == positions.get(term) + 1;
+    Opening next = followed ? openingOf(phrase, term + 1) : null;
+    return opening(phrase.query.terms().get(term), true, next, phrase.clause);
   }
 
   private void addWildcard(String pattern) {
@@ -131,13 +148,16 @@ final class SoughtTerms {
 
   private void addPattern(String prefix, Predicate<String> fits) {
     patterns.add(new Pattern(fits, clauses));
-    addPrefix(prefix, clauses++);
+    openings.add(opening(prefix, false, null, clauses++));
   }
 
-  private void addPrefix(String start, int clause) {
-    int changed = field.analysis() == Mapping.Analysis.ENGLISH ? STEM_CHANGED_LETTERS : 0;
-    int length = Math.max(start.length() - changed, Math.min(1, start.length()));
-    prefixes.add(new Prefix(start.substring(0, length), clause));
+  private Opening opening(String start, boolean whole, @Nullable Opening next, int clause) {
+    if (field.analysis() == Mapping.Analysis.STANDARD) {
+      boolean cutOff = start.length() >= StandardAnalyzer.DEFAULT_MAX_TOKEN_LENGTH - 1;
+      return new Opening(start, whole && !cutOff, next, clause);
+    }
+    int length = Math.max(start.length() - STEM_CHANGED_LETTERS, Math.min(1, start.length()));
+    return new Opening(start.substring(0, length), false, null, clause);
   }
 
   private boolean isOfField(String name) {

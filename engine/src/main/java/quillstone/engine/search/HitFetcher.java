@@ -52,8 +52,8 @@ final class HitFetcher {
     Fetch fetch = search.fetch();
     filter = new SourceFilter(fetch.includes(), fetch.excludes());
     summaries = fetch.source() ? new Summary(filter) : null;
-    highlighter =
-        fetch.highlights().isEmpty()
+    Highlighter wanted =
+        fetch.highlights().isEmpty() || candidates.isEmpty()
             ? null
             : new Highlighter(
                 mapping,
@@ -65,6 +65,7 @@ final class HitFetcher {
                     throw new CancellationException();
                   }
                 });
+    highlighter = wanted == null || wanted.marksNothing() ? null : wanted;
   }
 
   /**

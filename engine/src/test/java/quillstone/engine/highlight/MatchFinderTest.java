@@ -15,6 +15,7 @@ import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import quillstone.engine.highlight.SnippetCutter.Span;
 import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.Analyzers.Token;
 import quillstone.model.schema.Mapping;
@@ -46,6 +47,14 @@ class MatchFinderTest {
           "filing",
           "(seal),",
           "under_seal",
+          "_seal",
+          "unconstitutional",
+          "unconstitutionally",
+          "\u212Aelvin",
+          "istanbul",
+          "court’s",
+          "#\uFE0F\u20E3",
+          "3.14",
           "<&>");
   private static final List<String> GAPS = List.of(" ", " ", " ", ". ", "-", "", "\n", "\0", " — ");
 
@@ -57,15 +66,27 @@ class MatchFinderTest {
     var random = new SplittableRandom(1);
     var field = new Mapping.Field("body", "body", Mapping.Type.TEXT, analysis, Integer.MAX_VALUE);
     int marked = 0;
-    for (int i = 0; i < 3000; i++) {
+    for (int i = 0; i < 20_000; i++) {
       String text = text(random, 1 + random.nextInt(80));
-      List<Token> tokens = Analyzers.tokens(analysis, text(random, 1 + random.nextInt(2)), 3);
+      String words =
+          random.nextBoolean()
+              ? text(random, 2)
+              : text.substring(text.lastIndexOf(' ', i % 200) + 1);
+      List<Token> tokens = Analyzers.tokens(analysis, words, 1 + random.nextInt(5));
       if (!tokens.isEmpty()) {
         Query query = query(tokens, random);
         var sought = new SoughtTerms(field, query);
         List<String> expected = marks(analyzeAll(sought, text), text);
 
-        assertThat(marks(MatchFinder.find(sought, text, Integer.MAX_VALUE, () -> {}), text))
+        assertThat(
+                marks(
+                    MatchFinder.find(
+                        sought,
+                        textOf(text),
+                        new Span(0, text.length()),
+                        Integer.MAX_VALUE,
+                        () -> {}),
+                    text))
             .as("%s in %s", query, text)
             .isEqualTo(expected);
         checkSnippets(sought, text, random.nextInt(120), expected);
@@ -81,7 +102,7 @@ class MatchFinderTest {
     var shown = new ArrayList<String>();
     int at = 0;
     for (String snippet :
-        new FieldHighlighter(highlight, sought, _ -> {}, () -> {}).snippets(text)) {
+        new FieldHighlighter(highlight, sought, _ -> {}, () -> {}).snippets(textOf(text))) {
       String plain = snippet.replace("[", "").replace("]", "");
       at = text.indexOf(plain, at);
       assertThat(at).as("%s in %s", snippet, text).isNotNegative();
@@ -93,12 +114,18 @@ class MatchFinderTest {
     assertThat(shown).isEqualTo(all.stream().map(mark -> mark.split(" at ", -1)[0]).toList());
   }
 
+  private static FieldText textOf(String value) {
+    var text = new FieldText();
+    text.addValue(value);
+    return text;
+  }
+
   private static Query query(List<Token> tokens, SplittableRandom random) {
     String first = tokens.getFirst().term();
     if (tokens.size() > 1) {
       List<String> terms = tokens.stream().map(Token::term).toList();
       List<Integer> positions = tokens.stream().map(Token::position).toList();
-      return new Query.Phrase("body", terms, positions, random.nextInt(6));
+      return new Query.Phrase("body", terms, positions, random.nextInt(2) * random.nextInt(6));
     }
     return switch (random.nextInt(4)) {
       case 0 -> new Query.Wildcard("body", first + "*");
