@@ -1,5 +1,8 @@
 package quillstone.engine;
 
+import static java.lang.Integer.parseInt;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.engine.TestIndex.ROOMY;
 import static quillstone.engine.TestIndex.await;
@@ -8,8 +11,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
@@ -20,7 +26,9 @@ import quillstone.model.document.Change;
 import quillstone.model.document.Version;
 import quillstone.model.runtime.Disk.Space;
 import quillstone.model.runtime.DiskGate;
+import quillstone.model.search.Fetch;
 import quillstone.model.search.Query;
+import quillstone.model.search.Search;
 import quillstone.model.store.ShardExport;
 
 class ErasureTest {
@@ -42,6 +50,38 @@ class ErasureTest {
 
       assertThat(DecodedFiles.text(folder)).contains("public").doesNotContain("secret");
       assertThat(index.ids(new Query.Term("body", "public"))).hasSize(600);
+    }
+  }
+
+  @Test
+  void aTextThatManyDocumentsHeldIsLeftInNoDictionary() throws IOException {
+    String secret = "the informant lives at the old mill on the river road";
+    var random = new Random(1);
+    IntFunction<String> noise =
+        count -> random.ints(count, 0, 500).mapToObj(n -> "w" + n).collect(joining(" "));
+    List<Change> puts =
+        IntStream.range(0, 4000)
+            .mapToObj(i -> changes.put("d" + i, noise.apply(700) + (i % 4 == 0 ? secret : "")))
+            .toList();
+    try (var index = new TestIndex(folder, changes.archive, ROOMY)) {
+      index.checkpointApart(puts);
+      await(index.node.tidy());
+      String files = "";
+      for (Path file : index.segmentFiles()) {
+        files += Files.readString(file, ISO_8859_1);
+      }
+      assertThat(files.split("old mill on the", -1))
+          .as("uncompressed copies")
+          .hasSizeBetween(2, 99);
+
+      index.apply(IntStream.range(0, 1000).mapToObj(i -> changes.takedown("d" + 4 * i)).toList());
+      await(index.store().erase(index.all, 0));
+
+      assertThat(DecodedFiles.text(folder)).doesNotContain("old mill");
+      assertThat(index.search(Search.top(new Query.MatchAll(), 4000, Fetch.SOURCE)).hits())
+          .hasSize(3000)
+          .allMatch(
+              hit -> Arrays.equals(hit.source(), puts.get(parseInt(hit.id().substring(1))).body()));
     }
   }
 

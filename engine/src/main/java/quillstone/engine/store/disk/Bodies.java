@@ -3,9 +3,8 @@ package quillstone.engine.store.disk;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
-import java.util.Arrays;
 
-/** Compresses blocks of sources. */
+/** Compresses sources without a dictionary. */
 public final class Bodies {
   private static final ThreadLocal<ZstdCompressCtx> PACKER =
       ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(1));
@@ -19,17 +18,13 @@ public final class Bodies {
     com.github.luben.zstd.util.Native.load();
   }
 
-  static byte[] pack(byte[] bytes, int from, int length) {
-    byte[] packed = new byte[Math.toIntExact(Zstd.compressBound(length))];
-    int size = PACKER.get().compressByteArray(packed, 0, packed.length, bytes, from, length);
-    return Arrays.copyOf(packed, size);
-  }
-
-  static int unpackedBytes(byte[] packed) {
-    return Math.toIntExact(Zstd.getFrameContentSize(packed));
+  static byte[] pack(byte[] source) {
+    return PACKER.get().compress(source);
   }
 
   public static byte[] unpack(byte[] packed) {
-    return packed.length == 0 ? packed : UNPACKER.get().decompress(packed, unpackedBytes(packed));
+    return packed.length == 0
+        ? packed
+        : UNPACKER.get().decompress(packed, Math.toIntExact(Zstd.getFrameContentSize(packed)));
   }
 }

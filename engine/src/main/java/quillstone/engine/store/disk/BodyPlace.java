@@ -1,26 +1,29 @@
 package quillstone.engine.store.disk;
 
 import java.io.IOException;
-import java.util.Arrays;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.DataOutput;
 import quillstone.engine.io.Section;
 
 /**
- * Where a body is in its section. A source is a stretch of a compressed <em>block</em>, which short
- * ones share. A receipt is too short to gain from that, and is stored as it is.
+ * Where a body is in its section. A long source is compressed alone, and a short one with its
+ * segment's dictionary, if that has one. A receipt is stored as it is.
  *
- * @param packedBytes the length of the block in the file, or 0 for a body that is not compressed
- * @param start where the body starts in the block, once that is unpacked
+ * @param packedBytes its length in the file, or 0 for a body that is not compressed
  */
-record BodyPlace(long offset, int packedBytes, int start, int length) {
-  static final BodyPlace NONE = new BodyPlace(0, 0, 0, 0);
+record BodyPlace(long offset, int packedBytes, int length) {
+  static final BodyPlace NONE = new BodyPlace(0, 0, 0);
+
+  /** From here on a dictionary saves under a tenth, which is not worth packing again in merges. */
+  private static final int LONG_BYTES = 4 << 10;
+
+  static boolean isLong(int length) {
+    return length >= LONG_BYTES;
+  }
 
   static BodyPlace read(ByteArrayDataInput row) {
     int length = row.readVInt();
-    return length == 0
-        ? NONE
-        : new BodyPlace(row.readVLong(), row.readVInt(), row.readVInt(), length);
+    return length == 0 ? NONE : new BodyPlace(row.readVLong(), row.readVInt(), length);
   }
 
   void write(DataOutput row) throws IOException {
@@ -28,20 +31,18 @@ record BodyPlace(long offset, int packedBytes, int start, int length) {
     if (length > 0) {
       row.writeVLong(offset);
       row.writeVInt(packedBytes);
-      row.writeVInt(start);
     }
   }
 
-  byte[] readBody(Section section) {
+  byte[] readBody(Section section, SourceDictionary dictionary) {
     if (packedBytes == 0) {
       return length == 0 ? new byte[0] : CheckedBytes.read(section, offset, length, offset);
     }
-    byte[] block = Bodies.unpack(readBlock(section));
-    return length == block.length ? block : Arrays.copyOfRange(block, start, start + length);
+    byte[] packed = readPacked(section);
+    return isLong(length) ? Bodies.unpack(packed) : dictionary.unpack(packed, length);
   }
 
-  /** The block, still compressed. */
-  byte[] readBlock(Section section) {
+  byte[] readPacked(Section section) {
     return CheckedBytes.read(section, offset, packedBytes, offset);
   }
 }

@@ -42,6 +42,7 @@ public final class SegmentFile implements VersionSource {
   private final Section versions;
   private final Map<Listing, VersionTable> tables = new EnumMap<>(Listing.class);
   private final VersionTable all;
+  private final SourceDictionary dictionary;
   private final long rowsOffset;
   private final IdFilter filter;
   private final ShardSet shards;
@@ -79,8 +80,10 @@ public final class SegmentFile implements VersionSource {
     }
     identity = directory.readVLong();
     var summaries = SummaryPacker.read(directory);
+    dictionary = new SourceDictionary(directory.readBytes());
     for (Listing listing : Listing.values()) {
-      tables.put(listing, new VersionTable(versions, directory, summaries, indexBytes > 0));
+      tables.put(
+          listing, new VersionTable(versions, directory, summaries, dictionary, indexBytes > 0));
     }
     all = requireNonNull(tables.get(Listing.ALL));
     // Its table is not verified yet, and a wrong offset only spoils advice.
@@ -260,6 +263,7 @@ public final class SegmentFile implements VersionSource {
   synchronized void unmap() {
     if (arena.scope().isAlive()) {
       arena.close();
+      dictionary.close();
     }
   }
 }

@@ -31,7 +31,8 @@ public final class SegmentFileWriter {
   private SegmentFileWriter() {}
 
   /** The bodies that are at the start of a section, and what the rows need to know of them. */
-  private record Written(int count, VersionTable.Places places, SummaryPacker summaries) {}
+  private record Written(
+      int count, VersionTable.Places places, SummaryPacker summaries, byte[] dictionary) {}
 
   /** Writes a whole file, which carries this number. */
   public interface Content {
@@ -51,11 +52,9 @@ public final class SegmentFileWriter {
           IntStream.range(0, sampled)
               .mapToObj(i -> document.apply(i * (order.size() / sampled)).summary())
               .toList();
+      var bodies = SourceWriter.write(order, sources, out);
       var written =
-          new Written(
-              order.size(),
-              SourceWriter.write(order, sources, out)::placeOf,
-              SummaryPacker.of(sample));
+          new Written(order.size(), bodies::placeOf, SummaryPacker.of(sample), bodies.dictionary());
       VersionCursor all =
           VersionCursor.of(IntStream.range(0, order.size()).mapToObj(document).iterator());
       writeTables(
@@ -91,8 +90,8 @@ public final class SegmentFileWriter {
         (_, length) ->
             length == 0
                 ? BodyPlace.NONE
-                : new BodyPlace(end.getAndAdd(length + CheckedBytes.SUM_BYTES), 0, 0, length);
-    return new Written(count, places, SummaryPacker.of(List.of()));
+                : new BodyPlace(end.getAndAdd(length + CheckedBytes.SUM_BYTES), 0, length);
+    return new Written(count, places, SummaryPacker.of(List.of()), new byte[0]);
   }
 
   private static void writeTables(
@@ -106,6 +105,8 @@ public final class SegmentFileWriter {
     directory.writeVInt(SegmentFile.VERSION);
     directory.writeVLong(identity);
     written.summaries.write(directory);
+    directory.writeVInt(written.dictionary.length);
+    directory.writeBytes(written.dictionary);
     var filter = new IdFilter.Builder(written.count);
     var shards = new BitSet();
     VersionCursor all = versions.apply(Listing.ALL);

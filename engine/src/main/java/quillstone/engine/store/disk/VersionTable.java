@@ -50,7 +50,7 @@ final class VersionTable {
 
     @Override
     public byte[] body() {
-      return place.readBody(table.section);
+      return place.readBody(table.section, table.dictionary);
     }
 
     @Override
@@ -58,14 +58,14 @@ final class VersionTable {
       return place.length();
     }
 
-    /** Starts to read so much of the file, from its block on. */
+    /** Starts to read so much of the file, from its body on. */
     void readAhead(int bytes) {
       MemorySegment rest = table.section.memory().asSlice(place.offset());
       PageAdvice.readAhead(rest.asSlice(0, Math.min(bytes, rest.byteSize())));
     }
 
-    byte[] readBlock() {
-      return place.readBlock(table.section);
+    byte[] readPacked() {
+      return place.readPacked(table.section);
     }
   }
 
@@ -76,13 +76,19 @@ final class VersionTable {
 
   private final Section section;
   private final SummaryPacker summaries;
+  private final SourceDictionary dictionary;
   private final boolean hasDocuments;
   private final int stride;
   private final int size;
   private final PackedArray offsets;
 
   VersionTable(
-      Section section, SectionInput directory, SummaryPacker summaries, boolean hasDocuments) {
+      Section section,
+      SectionInput directory,
+      SummaryPacker summaries,
+      SourceDictionary dictionary,
+      boolean hasDocuments) {
+    this.dictionary = dictionary;
     this.summaries = summaries;
     this.section = section;
     this.hasDocuments = hasDocuments;

@@ -11,7 +11,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.HashSet;
 import java.util.StringJoiner;
 import quillstone.engine.io.CorruptSectionException;
 import quillstone.engine.segment.TermCursor;
@@ -71,16 +70,9 @@ public final class DecodedFiles {
       // A file that is still being written cannot be decoded yet.
       return;
     }
-    var blocks = new HashSet<Long>();
     for (StoredVersion version :
         file.cursor(Listing.ALL, new VersionKey(0, new byte[0])).take(Integer.MAX_VALUE)) {
-      // The whole block, which must not keep a dropped neighbour either.
-      var content = (VersionTable.InFile) version.content();
-      if (!version.isDocument()) {
-        text.add(new String(version.body(), UTF_8));
-      } else if (blocks.add(content.place().offset())) {
-        text.add(new String(Bodies.unpack(content.readBlock()), UTF_8));
-      }
+      text.add(new String(version.body(), UTF_8));
     }
     for (int field = 0; file.index() != null && field < mapping.fields().size(); field++) {
       if (mapping.fields().get(field).type().isTextual()) {

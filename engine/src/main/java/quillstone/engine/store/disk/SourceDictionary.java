@@ -1,0 +1,101 @@
+package quillstone.engine.store.disk;
+
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.ZstdDictCompress;
+import com.github.luben.zstd.ZstdDictDecompress;
+import com.github.luben.zstd.ZstdDictTrainer;
+import com.github.luben.zstd.ZstdException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the short sources of one segment have in common, so that each can be compressed alone and
+ * yet well. Thread-safe, and it holds native memory until it is closed.
+ *
+ * <p>Invariant: a dictionary holds scraps of documents. So it is made only of those that its own
+ * segment keeps, and is never copied to another, or erased text would outlive its erasure.
+ */
+final class SourceDictionary implements AutoCloseable {
+  private static final int SAMPLE_BYTES_PER_BYTE = 16;
+
+  private static final ThreadLocal<ZstdDecompressCtx> UNPACKER =
+      ThreadLocal.withInitial(ZstdDecompressCtx::new);
+
+  /** Compresses with a dictionary, for one thread. A row has the lengths, so a frame has none. */
+  static final class Packer implements AutoCloseable {
+    private final @Nullable ZstdDictCompress dictionary;
+    private final ZstdCompressCtx context =
+        new ZstdCompressCtx().setMagicless(true).setContentSize(false).setDictID(false);
+
+    Packer(byte[] bytes, int level) {
+      dictionary = bytes.length == 0 ? null : new ZstdDictCompress(bytes, level);
+      if (dictionary != null) {
+        context.setLevel(level).loadDict(dictionary);
+      }
+    }
+
+    /** Null if there is no dictionary. */
+    byte @Nullable [] pack(byte[] source) {
+      return dictionary == null ? null : context.compress(source);
+    }
+
+    @Override
+    public void close() {
+      context.close();
+      if (dictionary != null) {
+        dictionary.close();
+      }
+    }
+  }
+
+  private final byte[] bytes;
+
+  /** Made at the first use, since a file that fails to open is not closed. */
+  private volatile @Nullable ZstdDictDecompress digested;
+
+  SourceDictionary(byte[] bytes) {
+    this.bytes = bytes;
+  }
+
+  /** The bytes of a dictionary for sources like these. None if zstd finds them too few. */
+  static byte[] train(List<byte[]> sample, int level) {
+    int sampleBytes = sample.stream().mapToInt(source -> source.length).sum();
+    var trainer = new ZstdDictTrainer(sampleBytes, sampleBytes / SAMPLE_BYTES_PER_BYTE, level);
+    sample.forEach(trainer::addSample);
+    try {
+      return trainer.trainSamples();
+    } catch (ZstdException _) {
+      return new byte[0];
+    }
+  }
+
+  byte[] unpack(byte[] packed, int length) {
+    ZstdDictDecompress known = digested;
+    ZstdDecompressCtx context = UNPACKER.get();
+    try {
+      context.setMagicless(true).loadDict(known == null ? digest() : known);
+      return context.decompress(packed, length);
+    } finally {
+      // A dictionary cannot be closed while a context has it.
+      context.reset();
+    }
+  }
+
+  private synchronized ZstdDictDecompress digest() {
+    ZstdDictDecompress known = digested;
+    if (known == null) {
+      known = new ZstdDictDecompress(bytes);
+      digested = known;
+    }
+    return known;
+  }
+
+  @Override
+  public void close() {
+    ZstdDictDecompress known = digested;
+    if (known != null) {
+      known.close();
+    }
+  }
+}
