@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
+import quillstone.model.document.Key;
 import quillstone.model.runtime.Disk.FileInfo;
 import quillstone.model.schema.Archive;
 import quillstone.model.search.Finding;
@@ -139,6 +140,8 @@ class AgainstBruteForceTest {
               : new Task.Rank(RandomQueries.after(search, hit), statistics, 0);
       check(index, next, shards, documents);
     }
+    List<Key> keys = truth.stream().skip(first.total()).limit(12).map(Change::key).toList();
+    check(index, new Task.Read(keys, search.fetch(), search.query()), shards, documents);
   }
 
   /** The twenty rounds go through all the slices. */

@@ -64,15 +64,18 @@ class ErasureTest {
             .mapToObj(i -> changes.put("d" + i, noise.apply(700) + (i % 4 == 0 ? secret : "")))
             .toList();
     try (var index = new TestIndex(folder, changes.archive, ROOMY)) {
-      index.checkpointApart(puts);
+      for (List<Change> half : List.of(puts.subList(0, 2000), puts.subList(2000, 4000))) {
+        index.apply(half);
+        index.checkpoint();
+      }
       await(index.node.tidy());
       String files = "";
       for (Path file : index.segmentFiles()) {
         files += Files.readString(file, ISO_8859_1);
       }
-      assertThat(files.split("old mill on the", -1))
+      assertThat(files.split("old mill on the", -1).length)
           .as("uncompressed copies")
-          .hasSizeBetween(2, 99);
+          .isBetween(2, 99);
 
       index.apply(IntStream.range(0, 1000).mapToObj(i -> changes.takedown("d" + 4 * i)).toList());
       await(index.store().erase(index.all, 0));

@@ -26,6 +26,7 @@ import quillstone.engine.search.ResultPages;
 import quillstone.engine.store.StoreSettings;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
+import quillstone.model.document.Key;
 import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
 import quillstone.model.runtime.DiskGate;
@@ -154,10 +155,8 @@ public final class SearcherBenchmark implements Callable<Integer> {
     time("titles of a few shards", searcher, top, few);
     time("page of a few shards", searcher, page, few);
     if (hits.size() == ResultPages.HITS) {
-      List<Query> ids = List.of(new Query.Ids(hits.stream().map(Hit::id).toList()));
-      var again = new Query.Bool(List.of(query), List.of(), ids, List.of(), 0);
-      var snippets =
-          new Task.Rank(Search.top(again, hits.size(), ResultPages.SNIPPETS), statistics, 0);
+      List<Key> keys = hits.stream().map(hit -> new Key(hit.shard(), hit.id())).toList();
+      var snippets = new Task.Read(keys, ResultPages.SNIPPETS, query);
       time("snippets of 20 hits", searcher, snippets, ShardSet.of(hits, Hit::shard));
     }
   }

@@ -95,11 +95,15 @@ public final class SearchLeaf implements RequestServer.Worker {
     for (ShardJob job : jobs) {
       ShardSet shards = job.shards().intersect(fresh);
       if (!shards.isEmpty() && !job.isCancelled()) {
-        (job.task().task() instanceof Task.Rank ? ranked : measured).increment(shards.size());
+        counterOf(job.task().task()).increment(shards.size());
         proven.add(new ProvenJob(job, shards));
       }
     }
     return proven;
+  }
+
+  private Counter counterOf(Task task) {
+    return task instanceof Task.Rank || task instanceof Task.Read ? ranked : measured;
   }
 
   /**

@@ -182,9 +182,9 @@ class ExactAnswersTest {
     }
     int best = documents.getFirst().key().shard();
     Set<NodeId> late = Set.copyOf(cluster.replicasOf(best));
-    Predicate<Search> delayed = search -> lateness != Lateness.WITH_TEXT || search.fetch().source();
-    Fabric.Rule first =
-        cluster.world.fabric().hold(e -> late.contains(e.to()) && asksToRank(e, delayed));
+    Predicate<Fabric.Envelope> delayed =
+        e -> asksForText(e) || (lateness != Lateness.WITH_TEXT && asksToRank(e, _ -> true));
+    Fabric.Rule first = cluster.world.fabric().hold(e -> late.contains(e.to()) && delayed.test(e));
     var answer = cluster.start(page);
     assertThat(cluster.world.runUntil(() -> first.count() > 0, 50 * MILLIS)).isTrue();
     late.forEach(node -> cluster.searchers.get(node).setLatency(Delay.fixed(1_000 * MILLIS)));
@@ -298,8 +298,7 @@ class ExactAnswersTest {
     var cluster = new SearchCluster(2, 60, 100);
     cluster.write(cluster.corpus.add(300));
     List<Hit> before = cluster.bruteForce.search(ALL_WITH_TEXT, cluster.corpus.documents()).hits();
-    Fabric.Rule secondRound =
-        cluster.world.fabric().hold(e -> asksToRank(e, search -> search.fetch().source()));
+    Fabric.Rule secondRound = cluster.world.fabric().hold(ExactAnswersTest::asksForText);
 
     var answer = cluster.start(ALL_WITH_TEXT);
     assertThat(cluster.world.runUntil(() -> secondRound.count() > 0, 50 * MILLIS)).isTrue();
@@ -310,7 +309,27 @@ class ExactAnswersTest {
     secondRound.lift();
 
     cluster.assertExact(ALL_WITH_TEXT, cluster.world.await(answer));
-    assertThat(cluster.count("repeats")).isEqualTo(changed > 8 ? 1 : 0);
+    assertThat(cluster.count("repeats")).isEqualTo(changed > 0 ? 1 : 0);
+  }
+
+  @Test
+  void aHitThatChangesButKeepsItsVersionNumberIsRankedAgain() {
+    var cluster = new SearchCluster(2, 60, 100);
+    List<Change> documents = ofFallingScore(100, 300);
+    cluster.write(documents);
+    Search search = Search.top(new Query.ConstantScore(WRIT.query()), 20, Fetch.SOURCE);
+    Fabric.Rule secondRound = cluster.world.fabric().hold(ExactAnswersTest::asksForText);
+
+    var answer = cluster.start(search);
+    assertThat(cluster.world.runUntil(() -> secondRound.count() > 0, 50 * MILLIS)).isTrue();
+    Change old = documents.getFirst();
+    var sameNumber = new Version(false, 0, new Stamp(1, 1, 2));
+    cluster.write(List.of(new Change(old.key(), sameNumber, "{}".getBytes(UTF_8))));
+    secondRound.lift();
+
+    assertThat(((Answer.Found) cluster.world.await(answer)).ranked().hits())
+        .extracting(Hit::id)
+        .isEqualTo(documents.subList(1, 21).stream().map(each -> each.key().id()).toList());
   }
 
   static IntStream fewAndMany() {
@@ -386,13 +405,20 @@ class ExactAnswersTest {
     return rankings(envelope).anyMatch(task -> which.test(task.search()));
   }
 
+  private static boolean asksForText(Fabric.Envelope envelope) {
+    return asksToRank(envelope, search -> search.fetch().source())
+        || tasks(envelope).anyMatch(Task.Read.class::isInstance);
+  }
+
   private static Stream<Task.Rank> rankings(Fabric.Envelope envelope) {
+    return tasks(envelope).filter(Task.Rank.class::isInstance).map(Task.Rank.class::cast);
+  }
+
+  private static Stream<Task> tasks(Fabric.Envelope envelope) {
     return envelope.message() instanceof ShardRequest request
         ? request.batches().stream()
             .flatMap(batch -> batch.items().stream())
             .map(item -> item.task().task())
-            .filter(Task.Rank.class::isInstance)
-            .map(Task.Rank.class::cast)
         : Stream.empty();
   }
 }

@@ -19,7 +19,7 @@ import quillstone.model.schema.Mapping;
 import quillstone.model.schema.SourceFilter;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Hit;
-import quillstone.model.search.Search;
+import quillstone.model.search.Query;
 
 /** Makes hits of the very versions that were ranked. One search owns it. */
 final class HitFetcher {
@@ -28,6 +28,7 @@ final class HitFetcher {
 
   private final Snapshot snapshot;
   private final SearchMemory memory;
+  private final boolean stamped;
   private final SourceFilter filter;
   private final @Nullable Summary summaries;
   private final @Nullable Highlighter highlighter;
@@ -38,9 +39,12 @@ final class HitFetcher {
   private int loaded;
   private boolean readBody;
 
+  /** The candidates may be added to until the first call of {@link #fetchSome}. */
   HitFetcher(
       Mapping mapping,
-      Search search,
+      Query query,
+      Fetch fetch,
+      boolean stamped,
       List<Candidate> candidates,
       Snapshot snapshot,
       SearchMemory memory,
@@ -49,15 +53,15 @@ final class HitFetcher {
     this.memory = memory;
     this.candidates = candidates;
     hits = new ArrayList<>(candidates.size());
-    Fetch fetch = search.fetch();
+    this.stamped = stamped;
     filter = new SourceFilter(fetch.includes(), fetch.excludes());
     summaries = fetch.source() ? new Summary(filter) : null;
     Highlighter wanted =
-        fetch.highlights().isEmpty() || candidates.isEmpty()
+        fetch.highlights().isEmpty()
             ? null
             : new Highlighter(
                 mapping,
-                search.query(),
+                query,
                 fetch.highlights(),
                 memory::addText,
                 () -> {
@@ -127,6 +131,7 @@ final class HitFetcher {
         candidate.score(),
         candidate.sortValues(),
         source,
-        highlighter == null ? Map.of() : highlighter.snippets(body));
+        highlighter == null ? Map.of() : highlighter.snippets(body),
+        stamped ? stored.version().stamp() : null);
   }
 }

@@ -14,6 +14,7 @@ import quillstone.engine.segment.SegmentView;
 import quillstone.engine.store.Snapshot;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Mapping;
+import quillstone.model.search.Fetch;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Hit;
 import quillstone.model.search.Search;
@@ -200,7 +201,18 @@ final class HitSearch implements SteppedTask {
 
   private @Nullable Finding fetchSome() {
     if (fetcher == null) {
-      fetcher = new HitFetcher(mapping, search, collector.hits(), snapshot, memory, abandoned);
+      Fetch fetch = search.fetch();
+      List<HitCollector.Candidate> candidates = collector.hits();
+      fetcher =
+          new HitFetcher(
+              mapping,
+              search.query(),
+              candidates.isEmpty() ? Fetch.NOTHING : fetch,
+              !fetch.wantsText(),
+              candidates,
+              snapshot,
+              memory,
+              abandoned);
     }
     return fetcher.fetchSome() ? null : finding(fetcher.hits());
   }

@@ -139,6 +139,8 @@ final class JobExecution implements ScheduledWork {
           switch (job.task()) {
             case Task.Rank rank ->
                 new HitSearch(context, rank, snapshot, shards, memory, budget, this::isUnwanted);
+            case Task.Read read ->
+                new TextReader(mapping, read, snapshot, shards, memory, this::isUnwanted);
             case Task.Measure measure -> new TermSurvey(mapping, measure.terms(), snapshot, shards);
             case Task.ListWords list -> new WordLister(mapping, list.slice(), snapshot, shards);
             case Task.CountWords count -> new WordCounter(mapping, count.words(), snapshot, shards);

@@ -33,6 +33,7 @@ record SearchKind(int features, int terms, int shards, int patience) {
     switch (task) {
       case Task.Measure(List<Query.Term> terms) -> census.add(terms.size(), MEASURES);
       case Task.Rank rank -> census.count(rank.search());
+      case Task.Read read -> census.add(read.keys().size(), READS_BODIES);
       case Task.ListWords _ -> census.add(0, TALLIES | EXPANDS);
       case Task.CountWords _ -> census.add(0, TALLIES);
     }

@@ -29,6 +29,10 @@ public record Fetch(
     public static final int MAX_FRAGMENT_CHARS = 10_000;
   }
 
+  public boolean wantsText() {
+    return source || !highlights.isEmpty();
+  }
+
   public static Fetch only(String... paths) {
     return new Fetch(true, List.of(paths), List.of(), List.of());
   }

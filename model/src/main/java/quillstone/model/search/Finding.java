@@ -30,6 +30,11 @@ public sealed interface Finding {
   @Tag(1)
   record Ranked(List<Hit> hits, long total, boolean totalExact, List<FacetCounts> facets)
       implements Finding {
+    /** The answer to a {@link Task.Read}. */
+    public static Ranked of(List<Hit> hits) {
+      return new Ranked(hits, hits.size(), true, List.of());
+    }
+
     public Ranked withHits(List<Hit> others) {
       return new Ranked(others, total, totalExact, facets);
     }
@@ -152,6 +157,7 @@ public sealed interface Finding {
               0,
               true,
               rank.search().facets().stream().map(_ -> FacetCounts.EMPTY).toList());
+      case Task.Read _ -> Ranked.of(List.of());
       case Task.Measure _ -> new Measured(Statistics.NONE);
       case Task.ListWords _ -> new Listed(Vocabulary.EMPTY);
       case Task.CountWords _ -> new Counted(Map.of());
@@ -165,6 +171,11 @@ public sealed interface Finding {
     }
     return switch (task) {
       case Task.Rank rank -> ((Ranked) a).plus((Ranked) b, rank.search());
+      case Task.Read _ -> {
+        var hits = new ArrayList<>(((Ranked) a).hits);
+        hits.addAll(((Ranked) b).hits);
+        yield Ranked.of(hits);
+      }
       case Task.Measure _ ->
           new Measured(((Measured) a).statistics.plus(((Measured) b).statistics));
       case Task.ListWords _ -> new Listed(((Listed) a).vocabulary.plus(((Listed) b).vocabulary));

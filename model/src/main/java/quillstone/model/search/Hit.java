@@ -2,6 +2,8 @@ package quillstone.model.search;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.document.Stamp;
 
 /**
  * One document found.
@@ -9,6 +11,7 @@ import java.util.Map;
  * @param version the {@code _version} that clients see
  * @param score NaN when the sort does not need it
  * @param source the wanted part of the source as a JSON object, or empty if none was wanted
+ * @param stamp that of its version, where a hit and its text are sent apart, and otherwise null
  */
 public record Hit(
     int shard,
@@ -17,7 +20,28 @@ public record Hit(
     float score,
     List<Value> sortValues,
     byte[] source,
-    Map<String, List<String>> highlights) {
+    Map<String, List<String>> highlights,
+    @Nullable Stamp stamp) {
+  public Hit(
+      int shard,
+      String id,
+      long version,
+      float score,
+      List<Value> sortValues,
+      byte[] source,
+      Map<String, List<String>> highlights) {
+    this(shard, id, version, score, sortValues, source, highlights, null);
+  }
+
+  /** Whether both are known to be of one write. Several writes may have one {@code version}. */
+  public boolean isSameVersion(Hit other) {
+    return stamp != null && stamp.equals(other.stamp) && version == other.version;
+  }
+
+  public Hit withTextOf(Hit other) {
+    return new Hit(shard, id, version, score, sortValues, other.source, other.highlights);
+  }
+
   long textBytes() {
     long bytes = source.length;
     if (highlights.isEmpty()) {

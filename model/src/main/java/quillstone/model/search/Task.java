@@ -1,6 +1,7 @@
 package quillstone.model.search;
 
 import java.util.List;
+import quillstone.model.document.Key;
 import quillstone.model.wire.Tag;
 
 /** Work that is scattered over shards. */
@@ -29,4 +30,13 @@ public sealed interface Task {
   /** Counts these words in each text field, and answers with {@link Finding.Counted}. */
   @Tag(4)
   record CountWords(WordList words) implements Task {}
+
+  /**
+   * Fetches the text of those of these documents that are live. It answers with {@link
+   * Finding.Ranked}, whose hits are in any order, and have stamps but no scores.
+   *
+   * @param query whose words the snippets mark
+   */
+  @Tag(5)
+  record Read(List<Key> keys, Fetch fetch, Query query) implements Task {}
 }

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Stamp;
 import quillstone.model.freshness.Evidence;
 import quillstone.model.freshness.Prover;
 import quillstone.model.search.FacetCounts;
@@ -67,6 +68,7 @@ final class StandInShards implements Prover, ShardSearcher {
     return switch (task) {
       case Task.Measure(List<Query.Term> terms) -> measure(terms, shards.size());
       case Task.Rank rank -> rank(rank, shards);
+      case Task.Read read -> read(read, shards);
       case Task.ListWords _, Task.CountWords _ -> Finding.empty(task);
     };
   }
@@ -95,6 +97,15 @@ final class StandInShards implements Prover, ShardSearcher {
         hits, shards.size(), true, Collections.nCopies(search.facets().size(), buckets));
   }
 
+  private static Finding read(Task.Read read, ShardSet shards) {
+    Search search = Search.top(read.query(), read.keys().size(), read.fetch());
+    return Finding.Ranked.of(
+        read.keys().stream()
+            .filter(key -> shards.contains(key.shard()))
+            .map(key -> hit(search, key.shard()))
+            .toList());
+  }
+
   /** Hits are in the order of their shards, by score and by id alike. */
   private static Hit hit(Search search, int shard) {
     return new Hit(
@@ -106,6 +117,7 @@ final class StandInShards implements Prover, ShardSearcher {
         SOURCE.getBytes(UTF_8),
         search.fetch().highlights().isEmpty()
             ? Map.of()
-            : Map.of("body", List.of("a <em>sealed</em> record")));
+            : Map.of("body", List.of("a <em>sealed</em> record")),
+        new Stamp(1, 1, shard));
   }
 }

@@ -127,7 +127,7 @@ final class QueryRun {
   }
 
   private void rankWith(Guess guess, ShardSet over) {
-    boolean textLater = context.text.needsOwnRound(search, guess.hits());
+    boolean textLater = context.text.needsOwnRound(search, statistics, guess.hits());
     if (!textLater && guess.floor().equals(ScoreFloor.NONE)) {
       rankPlainly(over);
       return;
@@ -178,7 +178,7 @@ final class QueryRun {
     }
     var text = new TextRound(search, ranked);
     scatter(
-        task(text.search(), ScoreFloor.NONE),
+        text.task(),
         text.shards(),
         late -> rankPlainly(ranked.shards().minus(late.gather().missing())),
         ended -> {

@@ -2,6 +2,7 @@ package quillstone.testkit.search;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,7 @@ public final class BruteForce {
   public Finding run(Task task, Collection<Change> documents) {
     return switch (task) {
       case Task.Rank rank -> rank(rank, documents);
+      case Task.Read read -> read(read, documents);
       case Task.Measure measure -> new Finding.Measured(measure(measure.terms(), documents));
       case Task.ListWords list -> new Finding.Listed(list(list.slice(), documents));
       case Task.CountWords count -> new Finding.Counted(count(count.words(), documents));
@@ -127,7 +129,7 @@ public final class BruteForce {
           new Scoring(mapping, task.statistics(), document).score(search.query(), 1);
       if (score.isPresent()) {
         matches.add(document);
-        hits.add(hit(search, document, (float) score.getAsDouble()));
+        hits.add(hit(search, document, (float) score.getAsDouble(), !search.fetch().wantsText()));
       }
     }
     List<Value> after = search.after();
@@ -143,6 +145,18 @@ public final class BruteForce {
         search.facets().stream().map(facet -> Buckets.count(facet, matches)).toList());
   }
 
+  /** The hits are in the order of the keys. */
+  private Finding read(Task.Read task, Collection<Change> documents) {
+    Search search = Search.top(task.query(), task.keys().size(), task.fetch());
+    return Finding.Ranked.of(
+        live(documents).stream()
+            .filter(document -> task.keys().contains(document.change().key()))
+            .sorted(
+                Comparator.comparingInt(document -> task.keys().indexOf(document.change().key())))
+            .map(document -> hit(search, document, Float.NaN, true))
+            .toList());
+  }
+
   private List<ParsedDocument> live(Collection<Change> documents) {
     return documents.stream()
         .filter(change -> change.action() == Action.PUT)
@@ -150,7 +164,7 @@ public final class BruteForce {
         .toList();
   }
 
-  private static Hit hit(Search search, ParsedDocument document, float score) {
+  private static Hit hit(Search search, ParsedDocument document, float score, boolean stamped) {
     Change change = document.change();
     Fetch fetch = search.fetch();
     boolean scored =
@@ -165,7 +179,8 @@ public final class BruteForce {
         fetch.source()
             ? new SourceFilter(fetch.includes(), fetch.excludes()).apply(change.body())
             : new byte[0],
-        Map.of());
+        Map.of(),
+        stamped ? change.version().stamp() : null);
   }
 
   private static Value sortValue(SortKey key, ParsedDocument document, float score) {

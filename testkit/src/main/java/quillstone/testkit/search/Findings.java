@@ -22,7 +22,10 @@ public final class Findings {
       case Finding.Ranked want when actual instanceof Finding.Ranked got -> {
         same(task, "hits", describe(want.hits()), describe(got.hits()));
         same(task, "facets", want.facets(), got.facets());
-        long least = Math.min(want.total(), ((Task.Rank) task).search().countUpTo());
+        long least =
+            task instanceof Task.Rank rank
+                ? Math.min(want.total(), rank.search().countUpTo())
+                : want.total();
         if (got.totalExact() || got.total() < least || got.total() > want.total()) {
           same(task, "totals", want.total(), got.total());
         }
@@ -40,11 +43,12 @@ public final class Findings {
     return hits.stream()
         .map(
             hit ->
-                "%n%s in %d at version %d scores %s %s %s"
+                "%n%s in %d at version %d (%s) scores %s %s %s"
                     .formatted(
                         hit.id(),
                         hit.shard(),
                         hit.version(),
+                        hit.stamp(),
                         hit.score(),
                         hit.sortValues(),
                         new String(hit.source(), UTF_8)))
