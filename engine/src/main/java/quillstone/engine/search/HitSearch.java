@@ -84,7 +84,8 @@ final class HitSearch implements SteppedTask {
     facets =
         search.facets().isEmpty()
             ? null
-            : new FacetCounter(mapping, search.facets(), context.bucketTables(), memory);
+            : new FacetCounter(
+                mapping, search.facets(), snapshot.views(), context.bucketTables(), memory);
   }
 
   @Override

@@ -2,7 +2,10 @@ package quillstone.model.search;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -23,6 +26,9 @@ public record FacetCounts(boolean numeric, byte[] keys, int[] keyEnds, long[] co
 
   /** The heap that a bucket takes beside its key. */
   public static final int BUCKET_BYTES = Integer.BYTES + Long.BYTES;
+
+  private static final VarHandle HEAD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   /** Takes buckets in the order of their keys. */
   public static final class Builder {
@@ -127,17 +133,37 @@ public record FacetCounts(boolean numeric, byte[] keys, int[] keyEnds, long[] co
     if (size() < other.size()) {
       return other.plus(this);
     }
-    var sum = new Builder(numeric, size() + other.size(), keys.length + other.keys.length);
-    int mine = 0;
-    for (int theirs = 0; theirs < other.size(); theirs++) {
+    int[] places = new int[other.size()];
+    int newBuckets = 0;
+    int newKeyBytes = 0;
+    for (int mine = 0, theirs = 0; theirs < places.length; theirs++) {
       int found = search(mine, other, theirs);
-      int end = found < 0 ? ~found : found + 1;
-      sum.addAll(this, mine, end);
-      mine = end;
+      places[theirs] = found;
+      mine = found < 0 ? ~found : found + 1;
       if (found < 0) {
+        newBuckets++;
+        newKeyBytes += other.keyEnds[theirs] - other.keyStart(theirs);
+      }
+    }
+    long[] sums = counts.clone();
+    for (int theirs = 0; theirs < places.length; theirs++) {
+      if (places[theirs] >= 0) {
+        sums[places[theirs]] += other.counts[theirs];
+      }
+    }
+    var shared = new FacetCounts(numeric, keys, keyEnds, sums);
+    return newBuckets == 0 ? shared : shared.withNew(other, places, newBuckets, newKeyBytes);
+  }
+
+  /** Inserts those of the other's buckets whose places are the complement of where they belong. */
+  private FacetCounts withNew(FacetCounts other, int[] places, int buckets, int keyBytes) {
+    var sum = new Builder(numeric, size() + buckets, keys.length + keyBytes);
+    int mine = 0;
+    for (int theirs = 0; theirs < places.length; theirs++) {
+      if (places[theirs] < 0) {
+        sum.addAll(this, mine, ~places[theirs]);
+        mine = ~places[theirs];
         sum.addAll(other, theirs, theirs + 1);
-      } else {
-        sum.counts[sum.size - 1] += other.counts[theirs];
       }
     }
     sum.addAll(this, mine, size());
@@ -146,15 +172,21 @@ public record FacetCounts(boolean numeric, byte[] keys, int[] keyEnds, long[] co
 
   /** The buckets whose index passes a test. */
   public FacetCounts filter(IntPredicate keep) {
-    var indexes = new BitSet();
+    var indexes = new BitSet(size());
+    int keyBytes = 0;
     for (int i = 0; i < size(); i++) {
       if (keep.test(i)) {
         indexes.set(i);
+        keyBytes += keyEnds[i] - keyStart(i);
       }
     }
-    var kept = new Builder(numeric, indexes.cardinality());
-    for (int i = indexes.nextSetBit(0); i >= 0; i = indexes.nextSetBit(i + 1)) {
-      kept.add(keys, keyStart(i), keyEnds[i], counts[i]);
+    if (indexes.cardinality() == size()) {
+      return this;
+    }
+    var kept = new Builder(numeric, indexes.cardinality(), keyBytes);
+    for (int from = indexes.nextSetBit(0), to; from >= 0; from = indexes.nextSetBit(to)) {
+      to = indexes.nextClearBit(from);
+      kept.addAll(this, from, to);
     }
     return kept.build();
   }
@@ -207,13 +239,26 @@ public record FacetCounts(boolean numeric, byte[] keys, int[] keyEnds, long[] co
     return ~low;
   }
 
+  /** Most keys are short, or differ within their first eight bytes. */
   private int compareKey(int mine, FacetCounts other, int theirs) {
+    int start = keyStart(mine);
+    int otherStart = other.keyStart(theirs);
+    int length = keyEnds[mine] - start;
+    int otherLength = other.keyEnds[theirs] - otherStart;
+    int common = Math.min(length, otherLength);
+    if (common > 0
+        && start + Long.BYTES <= keys.length
+        && otherStart + Long.BYTES <= other.keys.length) {
+      int unused = Byte.SIZE * Math.max(0, Long.BYTES - common);
+      long head = (long) HEAD.get(keys, start) >>> unused;
+      long otherHead = (long) HEAD.get(other.keys, otherStart) >>> unused;
+      if (head != otherHead) {
+        return Long.compareUnsigned(head, otherHead);
+      } else if (common <= Long.BYTES) {
+        return length - otherLength;
+      }
+    }
     return Arrays.compareUnsigned(
-        keys,
-        keyStart(mine),
-        keyEnds[mine],
-        other.keys,
-        other.keyStart(theirs),
-        other.keyEnds[theirs]);
+        keys, start, start + length, other.keys, otherStart, otherStart + otherLength);
   }
 }

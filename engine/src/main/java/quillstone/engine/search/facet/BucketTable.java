@@ -5,8 +5,9 @@ import static quillstone.engine.search.facet.SegmentCounter.BLOCK_DOCS;
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.LongConsumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.Column;
 import quillstone.model.search.Facet;
@@ -23,62 +24,86 @@ final class BucketTable {
   private static final char UNKNOWN = 0;
 
   private static final char NO_VALUE = 1;
-  private static final int FIRST_BUCKET = 2;
-  private static final int MAX_BUCKETS = Character.MAX_VALUE - FIRST_BUCKET;
 
   /** The counts of blocks then take at most a byte for each document. */
   private static final int MAX_BLOCK_BUCKETS = BLOCK_DOCS / Integer.BYTES;
 
-  private static final int MAX_KEPT_KEY_BYTES = 100;
-
-  private final Facet facet;
   private final Column column;
 
   /** The first ordinal of each bucket of a histogram. Otherwise a bucket is an ordinal. */
   private final int @Nullable [] firstOrdinals;
 
+  private final char[] bucketCodes;
+  private final int codeLimit;
   private final char[] codes;
-  private final AtomicReferenceArray<byte @Nullable []> keys;
 
   /** The counts by code of each whole block, if there are few enough buckets to keep them. */
   private final AtomicReferenceArray<int @Nullable []> blocks;
 
-  private BucketTable(Facet facet, Column column, int documents, int @Nullable [] firstOrdinals) {
-    this.facet = facet;
+  private BucketTable(
+      Column column,
+      int documents,
+      int @Nullable [] firstOrdinals,
+      char[] bucketCodes,
+      int codeLimit) {
     this.column = column;
     this.firstOrdinals = firstOrdinals;
+    this.bucketCodes = bucketCodes;
+    this.codeLimit = codeLimit;
     codes = new char[documents];
-    keys =
-        new AtomicReferenceArray<>(
-            firstOrdinals == null ? column.valueCount() : firstOrdinals.length);
-    blocks =
-        new AtomicReferenceArray<>(keys.length() > MAX_BLOCK_BUCKETS ? 0 : documents / BLOCK_DOCS);
+    blocks = new AtomicReferenceArray<>(codeLimit > MAX_BLOCK_BUCKETS ? 0 : documents / BLOCK_DOCS);
   }
 
-  /** Null if the column, which must be ordered, has too many buckets. */
-  static @Nullable BucketTable of(Facet facet, Column column, int documents) {
-    if (facet instanceof Facet.ByValue) {
-      return column.valueCount() > MAX_BUCKETS
-          ? null
-          : new BucketTable(facet, column, documents, null);
+  /** Null if there are too many buckets. The column must be ordered. */
+  static @Nullable BucketTable of(Facet facet, Column column, int documents, BucketCodes all) {
+    int[] firsts = facet instanceof Facet.ByValue ? null : firstOrdinals(facet, column);
+    int buckets = firsts == null ? column.valueCount() : firsts.length;
+    if (buckets > BucketCodes.MAX_BUCKETS) {
+      return null;
     }
-    var firsts = new IntArrayList();
-    for (int first = 0; first < column.valueCount(); first = endOfBucket(facet, column, first)) {
-      if (firsts.size() == MAX_BUCKETS) {
+    IntFunction<BytesRef> keys =
+        all.isNumeric()
+            ? bucket -> keyOf(facet, column.number(firsts == null ? bucket : firsts[bucket]))
+            : column.keywordReader();
+    char[] bucketCodes = new char[buckets];
+    for (int bucket = 0; bucket < buckets; bucket++) {
+      int code = all.codeOf(keys.apply(bucket));
+      if (code == BucketCodes.FULL) {
         return null;
       }
+      bucketCodes[bucket] = (char) code;
+    }
+    return new BucketTable(column, documents, firsts, bucketCodes, all.publish());
+  }
+
+  long heapBytes() {
+    return (long) codes.length * Character.BYTES
+        + (long) (bucketCodes.length * 2 + codeLimit * blocks.length()) * Integer.BYTES;
+  }
+
+  /** A number above all of its codes. */
+  int codeLimit() {
+    return codeLimit;
+  }
+
+  /** A counter that adds to these counts by code, and has none of its own. */
+  SegmentCounter newCounter(int[] byCode) {
+    return new Counter(byCode);
+  }
+
+  private static BytesRef keyOf(Facet facet, long number) {
+    return new BytesRef(FacetCounts.keyOf(new Value.Numeric(Histograms.bucketOf(facet, number))));
+  }
+
+  /** It stops once there are too many. */
+  private static int[] firstOrdinals(Facet facet, Column column) {
+    var firsts = new IntArrayList();
+    for (int first = 0;
+        first < column.valueCount() && firsts.size() <= BucketCodes.MAX_BUCKETS;
+        first = endOfBucket(facet, column, first)) {
       firsts.add(first);
     }
-    return new BucketTable(facet, column, documents, firsts.toArray());
-  }
-
-  int heapBytes() {
-    return codes.length * Character.BYTES
-        + keys.length() * (MAX_KEPT_KEY_BYTES + blocks.length() * Integer.BYTES);
-  }
-
-  SegmentCounter newCounter(boolean numeric, LongConsumer reserve) {
-    return new Counter(numeric, reserve);
+    return firsts.toArray();
   }
 
   /** Gallops, since a bucket may have one ordinal or a million. */
@@ -98,7 +123,7 @@ final class BucketTable {
   private int[] countsOfBlock(int block) {
     int[] counts = blocks.get(block);
     if (counts == null) {
-      counts = new int[FIRST_BUCKET + keys.length()];
+      counts = new int[codeLimit];
       int[] docs = IntStream.range(block * BLOCK_DOCS, (block + 1) * BLOCK_DOCS).toArray();
       add(docs, docs.length, 1, counts);
       blocks.set(block, counts);
@@ -138,31 +163,14 @@ final class BucketTable {
 
   private int codeOf(int ordinal) {
     int found = firstOrdinals == null ? ordinal : Arrays.binarySearch(firstOrdinals, ordinal);
-    return FIRST_BUCKET + (found >= 0 ? found : -found - 2);
-  }
-
-  private byte[] key(int bucket) {
-    byte[] key = keys.get(bucket);
-    if (key == null) {
-      key =
-          FacetCounts.keyOf(
-              firstOrdinals == null
-                  ? column.value(bucket)
-                  : new Value.Numeric(
-                      Histograms.bucketOf(facet, column.number(firstOrdinals[bucket]))));
-      keys.set(bucket, key.length <= MAX_KEPT_KEY_BYTES ? key : null);
-    }
-    return key;
+    return bucketCodes[found >= 0 ? found : -found - 2];
   }
 
   private final class Counter implements SegmentCounter {
-    private final boolean numeric;
-    private final LongConsumer reserve;
-    private final int[] byCode = new int[FIRST_BUCKET + keys.length()];
+    private final int[] byCode;
 
-    Counter(boolean numeric, LongConsumer reserve) {
-      this.reserve = reserve;
-      this.numeric = numeric;
+    Counter(int[] byCode) {
+      this.byCode = byCode;
     }
 
     @Override
@@ -178,7 +186,7 @@ final class BucketTable {
     @Override
     public void countAllBut(int block, int[] docs, int size) {
       int[] whole = countsOfBlock(block);
-      for (int code = 0; code < byCode.length; code++) {
+      for (int code = 0; code < whole.length; code++) {
         byCode[code] += whole[code];
       }
       add(docs, size, -1, byCode);
@@ -186,24 +194,12 @@ final class BucketTable {
 
     @Override
     public long heapBytes() {
-      return (long) byCode.length * Integer.BYTES;
+      return 0;
     }
 
     @Override
     public FacetCounts finish() {
-      int filled = 0;
-      for (int code = FIRST_BUCKET; code < byCode.length; code++) {
-        filled += Integer.signum(byCode[code]);
-      }
-      var builder = new FacetCounts.Builder(numeric, filled);
-      for (int code = FIRST_BUCKET; code < byCode.length; code++) {
-        if (byCode[code] > 0) {
-          byte[] key = key(code - FIRST_BUCKET);
-          reserve.accept(key.length + FacetCounts.BUCKET_BYTES);
-          builder.add(key, byCode[code]);
-        }
-      }
-      return builder.build();
+      return FacetCounts.EMPTY;
     }
   }
 }

@@ -6,8 +6,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.DocWindow;
-import quillstone.engine.segment.FieldIndex;
 import quillstone.engine.segment.Segment;
+import quillstone.engine.segment.SegmentView;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Facet;
 import quillstone.model.search.FacetCounts;
@@ -23,33 +23,28 @@ public final class FacetCounter {
     void resultOf(long bytes);
   }
 
-  private static final int SMALL_SHARE = 4;
   private static final int BLOCK_WORDS = BLOCK_DOCS / Long.SIZE;
   private static final ThreadLocal<int[]> BATCHES =
       ThreadLocal.withInitial(() -> new int[BLOCK_DOCS + Long.SIZE]);
 
-  private final Mapping mapping;
-  private final List<Facet> facets;
-  private final BucketTables tables;
+  private final List<SegmentView> views;
   private final Memory memory;
-  private final FacetCounts[] totals;
-
-  /** The counts of small segments, which meet a much larger total only once, at the end. */
-  private final FacetCounts[] small;
-
+  private final FacetTally[] tallies;
   private final @Nullable SegmentCounter[] counters;
   private @Nullable Segment segment;
   private boolean knowBlocks;
   private long segmentBytes;
 
-  public FacetCounter(Mapping mapping, List<Facet> facets, BucketTables tables, Memory memory) {
-    this.mapping = mapping;
-    this.facets = facets;
-    this.tables = tables;
+  public FacetCounter(
+      Mapping mapping,
+      List<Facet> facets,
+      List<SegmentView> views,
+      BucketTables tables,
+      Memory memory) {
+    this.views = views;
     this.memory = memory;
-    totals = new FacetCounts[facets.size()];
-    Arrays.fill(totals, FacetCounts.EMPTY);
-    small = totals.clone();
+    tallies = new FacetTally[facets.size()];
+    Arrays.setAll(tallies, i -> new FacetTally(mapping, facets.get(i), tables));
     counters = new SegmentCounter[facets.size()];
   }
 
@@ -57,8 +52,9 @@ public final class FacetCounter {
    * Counts a window's documents. The windows of a segment come one after another. Where most of a
    * block match, it takes the others away from the block's own counts.
    */
+  @SuppressWarnings("ReferenceEquality") // A buffer compares by content, which is slow.
   public void count(Segment of, DocWindow matches) {
-    if (!of.equals(segment)) {
+    if (of != segment) {
       finishSegment();
       startSegment(of);
     }
@@ -82,7 +78,10 @@ public final class FacetCounter {
 
   /** Accounts for what is held, and for so much more. */
   private void hold(long more) {
-    long held = more + bytesOf(totals) + bytesOf(small);
+    long held = more;
+    for (FacetTally tally : tallies) {
+      held += tally.heapBytes();
+    }
     for (SegmentCounter counter : counters) {
       held += counter == null ? 0 : counter.heapBytes();
     }
@@ -91,10 +90,11 @@ public final class FacetCounter {
 
   public List<FacetCounts> finish() {
     finishSegment();
+    var totals = new FacetCounts[tallies.length];
     for (int i = 0; i < totals.length; i++) {
-      addToTotal(i);
+      totals[i] = tallies[i].finish();
+      account();
     }
-    account();
     return List.of(totals);
   }
 
@@ -133,16 +133,9 @@ public final class FacetCounter {
     segmentBytes = 0;
     knowBlocks = true;
     for (int i = 0; i < counters.length; i++) {
-      int number = mapping.numberOf(facets.get(i).field());
-      FieldIndex field = number < 0 ? null : next.field(number);
-      if (field != null) {
-        boolean numeric = !mapping.fields().get(number).type().isTextual();
-        SegmentCounter counter =
-            tables.newCounter(
-                facets.get(i), field.column(), next.size(), numeric, this::reserve, this::hold);
-        counters[i] = counter;
-        knowBlocks &= counter.knowsBlocks();
-      }
+      SegmentCounter counter = tallies[i].counterOf(next, views, this::reserve, this::hold);
+      counters[i] = counter;
+      knowBlocks &= counter == null || counter.knowsBlocks();
     }
   }
 
@@ -151,37 +144,24 @@ public final class FacetCounter {
       SegmentCounter counter = counters[i];
       counters[i] = null;
       if (counter != null) {
-        small[i] = small[i].plus(counter.finish());
-        if (small[i].heapBytes() > totals[i].heapBytes() / SMALL_SHARE) {
-          addToTotal(i);
-        }
+        tallies[i].add(counter.finish());
         // Facet by facet, or every search thread could build all of its counts unaccounted.
         account();
       }
     }
-    account();
-  }
-
-  private void addToTotal(int facet) {
-    totals[facet] = totals[facet].plus(small[facet]);
-    small[facet] = FacetCounts.EMPTY;
   }
 
   private void account() {
-    memory.resultOf(bytesOf(totals));
+    long bytes = 0;
+    for (FacetTally tally : tallies) {
+      bytes += tally.resultBytes();
+    }
+    memory.resultOf(bytes);
     hold(0);
   }
 
   private void reserve(long bytes) {
     segmentBytes += bytes;
     memory.resultOf(segmentBytes);
-  }
-
-  private static long bytesOf(FacetCounts[] facets) {
-    long bytes = 0;
-    for (FacetCounts counts : facets) {
-      bytes += counts.heapBytes();
-    }
-    return bytes;
   }
 }

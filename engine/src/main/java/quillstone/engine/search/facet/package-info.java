@@ -1,6 +1,6 @@
 /**
- * Counts matches by bucket. A {@link FacetCounter} counts each segment by itself and merges the
- * results. It uses a cached {@link BucketTable} where the segment has few enough buckets, and
- * otherwise counts by ordinal. A write buffer is counted in a hash table.
+ * Counts matches by bucket. A {@link FacetCounter} takes one segment after another. Those with a
+ * cached {@link BucketTable} share one array of counts. One with too many buckets is counted by
+ * ordinal, a write buffer in a hash table, and their results are merged by key.
  */
 package quillstone.engine.search.facet;

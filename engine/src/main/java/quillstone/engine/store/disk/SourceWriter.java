@@ -10,8 +10,8 @@ import quillstone.engine.io.SectionOutput;
 /**
  * Writes the sources of a segment's documents, each by itself, so that a fetch unpacks no other. A
  * long one is compressed once, and then copied. Short ones are compressed with the segment's {@link
- * SourceDictionary}, which every merge makes anew. A small segment will soon be merged
- * again, so it has none, and leaves them as they are.
+ * SourceDictionary}, which every merge makes anew. A small segment will soon be merged again, so it
+ * has none, and leaves them as they are.
  */
 final class SourceWriter {
   /** Training then takes a third as long as packing. */
@@ -80,7 +80,9 @@ final class SourceWriter {
     double allBytes = meanBytes * order.size();
     // A merge must not need more room than its sources took, or a full disk could not be erased.
     boolean werePacked =
-        measured.stream().anyMatch(each -> each instanceof VersionTable.InFile old && old.place().packedBytes() > 0);
+        measured.stream()
+            .anyMatch(
+                each -> each instanceof VersionTable.InFile old && old.place().packedBytes() > 0);
     if (allBytes < MIN_BYTES_FOR_DICTIONARY && !werePacked) {
       return new byte[0];
     }
