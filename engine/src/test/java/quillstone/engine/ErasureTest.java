@@ -69,11 +69,8 @@ class ErasureTest {
         index.checkpoint();
       }
       await(index.node.tidy());
-      String files = "";
-      for (Path file : index.segmentFiles()) {
-        files += Files.readString(file, ISO_8859_1);
-      }
-      assertThat(files.split("old mill on the", -1).length)
+      String merged = Files.readString(index.segmentFiles().getLast(), ISO_8859_1);
+      assertThat(merged.split("old mill on the", -1).length)
           .as("uncompressed copies")
           .isBetween(2, 99);
 
