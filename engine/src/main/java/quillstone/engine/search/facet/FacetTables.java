@@ -34,7 +34,7 @@ final class FacetTables {
   }
 
   int heapBytes() {
-    long bytes = ENTRY_BYTES + codes.heapBytes();
+    long bytes = (long) ENTRY_BYTES + codes.heapBytes();
     for (Entry entry : entries) {
       bytes += ENTRY_BYTES + (entry.table == null ? 0 : entry.table.heapBytes());
     }
