@@ -46,6 +46,7 @@ public final class Node {
     http.serve(StatusApi.routes(config.self().id(), new StatusView(control, config.archive())));
     http.serve(MembershipApi.beforeJoining(control));
     log.info("{} is waiting to join through {}", config.self().id(), config.controllers());
+    Priorities.keep();
     var warmUp = warmUp(config.self(), machine.cores());
     Archive archive = Membership.awaitJoined(control, machine).archive();
 
@@ -78,7 +79,6 @@ public final class Node {
       serveRackPauses(machine, control, http);
     }
     warmUp.join();
-    Priorities.keep();
     http.ready();
     log.info("{} is ready at {}", config.self().id(), config.self().http());
     new CountDownLatch(1).await();

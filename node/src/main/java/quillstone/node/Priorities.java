@@ -13,6 +13,7 @@ import java.lang.invoke.MethodHandle;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +28,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Has Linux run clients' writes first, then loops, sockets and searches, and last the threads that
  * compute for long stretches. On a busy node of few cores a deadline would otherwise wait behind a
- * load and merges. The compiler is left alone: a cold node that is full would starve it, and so
- * stay cold. It goes by the threads' names, since Java's priorities do nothing.
+ * load and merges. Each compiler gets what its {@link CompilerShare} asks for. It goes by the
+ * threads' names, since Java's priorities do nothing.
  */
 @SuppressWarnings("restricted") // Only to call getpriority, setpriority and sched_setattr.
 final class Priorities {
@@ -76,6 +77,7 @@ final class Priorities {
       function("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
   private final MethodHandle set =
       function("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+  private final Map<Path, CompilerShare> compilers = new HashMap<>();
   private Set<Path> known = Set.of();
 
   /** Looks for new threads once a second. It does nothing on other systems. */
@@ -97,6 +99,10 @@ final class Priorities {
         }
       }
       known = seen;
+      compilers.keySet().retainAll(seen);
+      for (var compiler : compilers.entrySet()) {
+        adjust(compiler.getKey(), compiler.getValue());
+      }
     } catch (Throwable failure) {
       log.debug("The threads' priorities stay as they are", failure);
     }
@@ -110,12 +116,32 @@ final class Priorities {
     } catch (IOException _) {
       return false; // It has ended.
     }
-    int nice = (int) get.invokeExact(BY_ID, (int) ProcessHandle.current().pid()) + nicenessOf(name);
-    int id = Integer.parseInt(thread.getFileName().toString());
+    if (name.startsWith("C2 Compiler")) {
+      compilers.put(thread, new CompilerShare());
+    }
     // A new thread starts with its parent's, so even the usual one must be set.
-    var _ = (int) set.invokeExact(BY_ID, id, nice);
-    setTurn(id, (int) get.invokeExact(BY_ID, id), SHORT_TURN_NANOS);
+    setNiceness(thread, nicenessOf(name));
+    setTurn(idOf(thread), (int) get.invokeExact(BY_ID, idOf(thread)), SHORT_TURN_NANOS);
     return true;
+  }
+
+  private void adjust(Path compiler, CompilerShare share) throws Throwable {
+    String[] times;
+    try {
+      times = Files.readString(compiler.resolve("schedstat")).split(" ", -1);
+    } catch (IOException _) {
+      return; // It has ended, or this kernel keeps no such times.
+    }
+    setNiceness(compiler, share.niceness(Long.parseLong(times[0]), Long.parseLong(times[1])));
+  }
+
+  private void setNiceness(Path thread, int added) throws Throwable {
+    int usual = (int) get.invokeExact(BY_ID, (int) ProcessHandle.current().pid());
+    var _ = (int) set.invokeExact(BY_ID, idOf(thread), usual + added);
+  }
+
+  private static int idOf(Path thread) {
+    return Integer.parseInt(thread.getFileName().toString());
   }
 
   private static int nicenessOf(String name) {
