@@ -27,7 +27,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   /** Where the other frames go. It throws to refuse one. */
   interface Sink {
-    void deliver(NodeId from, WireReader frame);
+    void deliver(NodeId from, WireReader frame, Channel channel);
   }
 
   private final FirstFrame firstFrame;
@@ -66,7 +66,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
     var in = new WireReader(frame.nioBuffer());
     if (peer != null) {
-      sink.deliver(peer.name(), in);
+      sink.deliver(peer.name(), in, context.channel());
     } else if (context.channel().isActive()) {
       peer = firstFrame.read(in, context.channel());
       if (peer == null) {

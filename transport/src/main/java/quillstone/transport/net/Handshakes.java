@@ -48,7 +48,7 @@ final class Handshakes {
     return cluster.getAndSet(joined) != joined;
   }
 
-  void sendHello(Channel channel, NodeId to, Lane lane) {
+  void sendHello(Channel channel, NodeId to, @Nullable Lane lane) {
     if (!security.vouchesFor(channel, to)) {
       var refusal = new MalformedException("the listener lacks the certificate of " + to);
       channel.pipeline().fireExceptionCaught(refusal);

@@ -11,10 +11,11 @@ import quillstone.model.wire.WireReader;
  * The caller's first frame. It sends no other until it has the {@link Answer}.
  *
  * @param to guards against an address that has passed to another node
+ * @param lane null for a connection between {@linkplain LoopPairing two loops}
  */
-record Hello(Introduction from, NodeId to, Lane lane) {
+record Hello(Introduction from, NodeId to, @Nullable Lane lane) {
   /** The version of everything that nodes send each other. It comes first, in every version. */
-  static final int WIRE_VERSION = 4;
+  static final int WIRE_VERSION = 5;
 
   private static final Codec<Hello> CODEC = Codec.of(Hello.class);
 

@@ -4,7 +4,7 @@ import quillstone.model.runtime.HeapShare;
 import quillstone.model.runtime.Protocol;
 import quillstone.model.wire.Tag;
 
-/** One of the connections between two nodes. A large message delays only its own lane. */
+/** A class of traffic, which shares no connection or budget with the larger messages of another. */
 enum Lane {
   @Tag(0)
   CONTROL(8 << 20, HeapShare.CONTROL_LINKS),

@@ -11,12 +11,12 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The way to one peer on one lane. Any thread may queue a frame. The event loop owns the rest, and
- * writes all that has gathered with one system call.
+ * One way to one peer. Any thread may queue a frame. The event loop owns the rest, and writes all
+ * that has gathered with one system call.
  */
 final class Link {
   private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -24,7 +24,7 @@ final class Link {
 
   private final EventLoop loop;
   private final SendBudget budget;
-  private final Function<EventLoop, CompletableFuture<Channel>> dialer;
+  private final Supplier<CompletableFuture<Channel>> dialer;
   private final Runnable onDrop;
   private final Queue<ByteBuffer> queue = new ConcurrentLinkedQueue<>();
   private final AtomicLong unsentBytes = new AtomicLong();
@@ -37,7 +37,7 @@ final class Link {
   Link(
       EventLoop loop,
       SendBudget budget,
-      Function<EventLoop, CompletableFuture<Channel>> dialer,
+      Supplier<CompletableFuture<Channel>> dialer,
       Runnable onDrop) {
     this.loop = loop;
     this.budget = budget;
@@ -83,7 +83,7 @@ final class Link {
   private void dial() {
     var _ =
         dialer
-            .apply(loop)
+            .get()
             .whenComplete(
                 (opened, failure) ->
                     onLoop(

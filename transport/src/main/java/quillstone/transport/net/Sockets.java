@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.NodeId;
 import quillstone.transport.thread.SocketThreads;
 
@@ -62,7 +63,8 @@ final class Sockets {
     open.add(bound.channel());
   }
 
-  CompletableFuture<Channel> dial(Address address, NodeId peer, Lane lane, EventLoop loop) {
+  CompletableFuture<Channel> dial(
+      Address address, NodeId peer, @Nullable Lane lane, EventLoop loop) {
     if (resolver.isShutdown()) {
       return CompletableFuture.failedFuture(new IOException("the network is closed"));
     }
@@ -82,7 +84,7 @@ final class Sockets {
   }
 
   private CompletableFuture<Channel> connect(
-      InetSocketAddress address, NodeId peer, Lane lane, EventLoop loop) {
+      InetSocketAddress address, NodeId peer, @Nullable Lane lane, EventLoop loop) {
     if (address.isUnresolved()) {
       return CompletableFuture.failedFuture(new IOException("unknown host " + address));
     }

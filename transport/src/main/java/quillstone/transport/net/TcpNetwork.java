@@ -15,28 +15,38 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 import quillstone.model.runtime.Protocol;
 import quillstone.model.wire.WireReader;
 import quillstone.transport.thread.SocketThreads;
+import quillstone.transport.thread.ThreadLoop;
 
 /**
  * Sends messages to nodes by name, and hands arriving ones to their protocol's loop. Thread-safe.
  */
 public final class TcpNetwork implements Network, AutoCloseable {
-  private record Route(NodeId peer, Lane lane) {}
+  /** Which connection a message takes. */
+  private sealed interface Route {}
+
+  /** The way of large messages, and of those that no loop sends. A socket thread serves it. */
+  private record Shared(NodeId peer, Lane lane) implements Route {}
+
+  /** The way from a loop here to the peer's loop that takes the protocol. */
+  private record Paired(NodeId peer, ThreadLoop from, int protocol, Lane lane) implements Route {}
 
   private record Listener<M>(Protocol<M> protocol, Loop loop, Receiver<M> receiver) {
-    void read(NodeId from, WireReader frame) {
+    Runnable read(NodeId from, WireReader frame) {
       M message = protocol.codec().read(frame);
       frame.expectEnd();
-      hand(from, message);
+      return delivery(from, message);
     }
 
-    void hand(NodeId from, M message) {
-      loop.execute(() -> receiver.receive(from, message));
+    Runnable delivery(NodeId from, M message) {
+      return () -> receiver.receive(from, message);
     }
   }
 
@@ -124,7 +134,9 @@ public final class TcpNetwork implements Network, AutoCloseable {
       ByteBuffer frame = Frames.encode(protocol.id(), protocol.codec(), message);
       messages.increment();
       bytes.increment(frame.remaining());
-      link(new Route(to, lane)).send(frame);
+      ThreadLoop sender = lane == Lane.BULK ? null : ThreadLoop.current();
+      link(sender == null ? new Shared(to, lane) : new Paired(to, sender, protocol.id(), lane))
+          .send(frame);
     };
   }
 
@@ -144,46 +156,92 @@ public final class TcpNetwork implements Network, AutoCloseable {
   private <M> void sendToSelf(Protocol<M> protocol, M message) {
     var listener = (Listener<M>) listeners.get(protocol.id());
     if (listener != null) {
-      listener.hand(self, message);
+      listener.loop.execute(listener.delivery(self, message));
     }
   }
 
   private Link link(Route route) {
-    return links.computeIfAbsent(
-        route,
-        _ ->
-            new Link(
-                threads.group().next(),
-                requireNonNull(budgets.get(route.lane)),
-                loop -> dial(route, loop),
-                dropped::increment));
+    return links.computeIfAbsent(route, this::newLink);
   }
 
-  private CompletableFuture<Channel> dial(Route route, EventLoop loop) {
-    Address address = addresses.of(route.peer);
+  private Link newLink(Route route) {
+    EventLoop sockets = threads.group().next();
+    return switch (route) {
+      case Shared(NodeId peer, Lane lane) ->
+          new Link(sockets, budget(lane), () -> dial(peer, lane, sockets), dropped::increment);
+      case Paired(NodeId peer, ThreadLoop from, int _, Lane lane) ->
+          new Link(
+              from.eventLoop(),
+              budget(lane),
+              () -> dialFrom(from, peer, sockets),
+              dropped::increment);
+    };
+  }
+
+  private SendBudget budget(Lane lane) {
+    return requireNonNull(budgets.get(lane));
+  }
+
+  private CompletableFuture<Channel> dialFrom(ThreadLoop loop, NodeId peer, EventLoop sockets) {
+    return dial(peer, null, sockets)
+        .thenComposeAsync(channel -> pairing(peer, channel).moveTo(loop), sockets);
+  }
+
+  private CompletableFuture<Channel> dial(NodeId peer, @Nullable Lane lane, EventLoop loop) {
+    Address address = addresses.of(peer);
     if (address == null) {
-      return CompletableFuture.failedFuture(new IOException("no address for " + route.peer));
+      return CompletableFuture.failedFuture(new IOException("no address for " + peer));
     }
     return sockets
-        .dial(address, route.peer, route.lane, loop)
+        .dial(address, peer, lane, loop)
         .whenComplete(
             (_, failure) -> {
               if (failure != null) {
-                addresses.failed(route.peer, address);
+                addresses.failed(peer, address);
               }
             });
   }
 
   private void accepted(Hello hello, Channel channel) {
-    link(new Route(hello.from().name(), hello.lane())).use(channel);
+    if (hello.lane() == null) {
+      var _ = pairing(hello.from().name(), channel);
+    } else {
+      link(new Shared(hello.from().name(), hello.lane())).use(channel);
+    }
   }
 
-  private void deliver(NodeId from, WireReader frame) {
-    Listener<?> listener = listeners.get(frame.intNumber());
-    if (listener == null) {
+  private LoopPairing pairing(NodeId peer, Channel channel) {
+    return new LoopPairing(
+        channel,
+        new LoopPairing.Routes() {
+          @Override
+          public Map<Integer, Lane> protocolsOf(ThreadLoop loop) {
+            return listeners.values().stream()
+                .filter(listener -> listener.loop.equals(loop))
+                .map(Listener::protocol)
+                .filter(protocol -> Lane.of(protocol) != Lane.BULK)
+                .collect(Collectors.toMap(Protocol::id, Lane::of));
+          }
+
+          @Override
+          public void open(ThreadLoop loop, int protocol, Lane lane) {
+            link(new Paired(peer, loop, protocol, lane)).use(channel);
+          }
+        });
+  }
+
+  private void deliver(NodeId from, WireReader frame, Channel channel) {
+    int id = frame.intNumber();
+    LoopPairing pairing = LoopPairing.of(channel);
+    Listener<?> listener = listeners.get(id);
+    if (id == LoopPairing.ANNOUNCEMENT && pairing != null) {
+      pairing.readAnnouncement(frame);
+    } else if (listener == null) {
       dropped.increment(); // This node lacks the role, or is still starting it.
+    } else if (pairing != null && listener.loop instanceof ThreadLoop loop) {
+      pairing.deliver(loop, listener.read(from, frame));
     } else {
-      listener.read(from, frame);
+      listener.loop.execute(listener.read(from, frame));
     }
   }
 }

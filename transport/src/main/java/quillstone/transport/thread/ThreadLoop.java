@@ -1,26 +1,55 @@
 package quillstone.transport.thread;
 
-import io.netty.util.concurrent.DefaultEventExecutor;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.FastThreadLocal;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.security.SecureRandom;
 import java.util.SplittableRandom;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.runtime.Loop;
 
-/** A loop on a thread of its own. Tasks given to it after {@link #close} are dropped. */
+/**
+ * A loop on a thread of its own, which can serve sockets between its tasks. Tasks given to it after
+ * {@link #close} are dropped.
+ */
 public final class ThreadLoop implements Loop, AutoCloseable {
-  private final EventExecutor executor;
+  private static final FastThreadLocal<ThreadLoop> CURRENT = new FastThreadLocal<>();
+
+  /** Tasks that keep coming may put off sockets and timers for this long. */
+  private static final long TASKS_MILLIS = 1;
+
+  private final EventLoop executor;
   private final Consumer<Throwable> onFailure;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
 
   /** Whatever a task throws goes to {@code onFailure}, which must stop the node. */
   public ThreadLoop(String name, Consumer<Throwable> onFailure) {
-    this.executor = new DefaultEventExecutor(new DefaultThreadFactory(name, true));
+    this.executor =
+        new SingleThreadIoEventLoop(
+            null,
+            new DefaultThreadFactory(name, true),
+            SocketThreads.handlerFactory(),
+            Integer.MAX_VALUE,
+            RejectedExecutionHandlers.reject(),
+            TASKS_MILLIS);
     this.onFailure = onFailure;
+    executor.execute(() -> CURRENT.set(this));
+  }
+
+  /** The loop whose thread calls, if any. */
+  public static @Nullable ThreadLoop current() {
+    return CURRENT.getIfExists();
+  }
+
+  /** For registering sockets. */
+  public EventLoop eventLoop() {
+    return executor;
   }
 
   @Override

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,11 @@ class TcpNetworkTest {
 
   private static final Protocol<Note> NOTES =
       new Protocol<>(99, Protocol.Traffic.CHANGES, Codec.of(Note.class));
+
+  private static final Protocol<Note> CALLS =
+      new Protocol<>(97, Protocol.Traffic.SEARCH, Codec.of(Note.class));
+  private static final Protocol<Note> ECHOES =
+      new Protocol<>(98, Protocol.Traffic.SEARCH, Codec.of(Note.class));
 
   private static final long OURS = 1;
   private static final long THEIRS = 2;
@@ -137,6 +143,69 @@ class TcpNetworkTest {
     }
     b.send(a, -1);
     assertThat(a.next()).isEqualTo(-1);
+  }
+
+  @Test
+  void twoLoopsTalkInOrderOnTheCallersConnectionAndNeedNoSocketThread() throws Exception {
+    try (var asking = new ThreadLoop("asking", failures::add)) {
+      Peer b = new Peer("b", freeAddress());
+      echo(b);
+      // It listens nowhere, so it cannot be called back.
+      var a =
+          new TcpNetwork(
+              new NodeIdentity(new NodeId("a"), freeAddress(), OURS, Map.of()),
+              new LinkSecurity.None(),
+              threads,
+              new SimpleMeterRegistry());
+      a.learn(b.id, b.address);
+      var echoes = new LinkedBlockingQueue<Note>();
+      a.listen(ECHOES, asking, (_, note) -> echoes.add(note));
+      var stuck = new CompletableFuture<Void>();
+      try {
+        for (int round = 0; round < 2; round++) {
+          for (int i = 0; i < 1000; i++) {
+            var note = new Note(i, new byte[i == 500 ? 4 << 20 : i]);
+            asking.execute(() -> a.port(CALLS).send(b.id, note));
+          }
+          for (int i = 0; i < 1000; i++) {
+            assertThat(echoes.take().number()).isEqualTo(i);
+          }
+          threads.group().forEach(thread -> thread.execute(stuck::join));
+        }
+      } finally {
+        stuck.complete(null);
+        a.close();
+      }
+    }
+  }
+
+  @Test
+  void aLoopReachesOneThatListensLateOrHasRestarted() throws Exception {
+    Peer b = new Peer("b", freeAddress());
+    Peer a = knowing(b);
+    a.network.listen(ECHOES, loop, (_, note) -> a.received.add(note));
+    for (int life = 0; life < 3; life++) {
+      var call = new Note(life, new byte[0]);
+      NodeId callee = b.id;
+      Runnable ask = () -> a.network.port(CALLS).send(callee, call);
+      while (b.meters.counter("quillstone.network.dropped").count() == 0) {
+        loop.execute(ask);
+        var _ = a.received.poll(20, MILLISECONDS);
+      }
+      echo(b);
+      Note note;
+      do {
+        loop.execute(ask);
+        note = a.received.poll(20, MILLISECONDS);
+      } while (note == null || note.number() != life);
+      b.tcp.close();
+      b = new Peer("b", b.address);
+    }
+  }
+
+  private void echo(Peer peer) {
+    var port = peer.network.port(ECHOES);
+    peer.network.listen(CALLS, loop, port::send);
   }
 
   @Test
