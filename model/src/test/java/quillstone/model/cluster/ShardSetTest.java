@@ -2,8 +2,10 @@ package quillstone.model.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -47,6 +49,47 @@ class ShardSetTest {
         assertThat(ShardSet.unionOf(List.of(a, a, b, a), set -> set)).isEqualTo(a.union(b));
       }
     }
+  }
+
+  @Test
+  void agreesWithABitSet() {
+    var random = new Random(1);
+    for (int round = 0; round < 5000; round++) {
+      BitSet a = runs(random);
+      BitSet b = runs(random);
+      ShardSet set = ShardSet.copyOf(a);
+      ShardSet other = ShardSet.copyOf(b);
+      int from = random.nextInt(300);
+
+      assertSame(set.union(other), a, bits -> bits.or(b));
+      assertSame(set.intersect(other), a, bits -> bits.and(b));
+      assertSame(set.minus(other), a, bits -> bits.andNot(b));
+      assertSame(set.filter(b::get), a, bits -> bits.and(b));
+      assertThat(set.equals(other)).isEqualTo(a.equals(b));
+      assertThat(set.contains(from)).isEqualTo(a.get(from));
+      assertThat(set.next(from)).isEqualTo(a.nextSetBit(from));
+      assertThat(set.nextAbsent(from)).isEqualTo(a.nextClearBit(from));
+    }
+  }
+
+  /** They mostly start and end at the edge of a word. */
+  private static BitSet runs(Random random) {
+    var bits = new BitSet();
+    for (int left = random.nextInt(4); left > 0; left--) {
+      int from = 64 * random.nextInt(3) + random.nextInt(3) / 2;
+      bits.flip(from, from + (random.nextBoolean() ? 64 : random.nextInt(130)));
+    }
+    return bits;
+  }
+
+  private static void assertSame(ShardSet actual, BitSet start, Consumer<BitSet> edit) {
+    var expected = (BitSet) start.clone();
+    edit.accept(expected);
+    assertThat(actual.stream().toArray()).isEqualTo(expected.stream().toArray());
+    assertThat(actual.size()).isEqualTo(expected.cardinality());
+    assertThat(actual.next(0)).isEqualTo(expected.nextSetBit(0));
+    assertThat(actual).isEqualTo(ShardSet.copyOf(expected));
+    assertThat(actual).hasSameHashCodeAs(ShardSet.copyOf(expected));
   }
 
   private static IntPredicate pickedBy(int mask) {
