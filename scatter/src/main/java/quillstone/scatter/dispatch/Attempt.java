@@ -54,7 +54,7 @@ final class Attempt {
   }
 
   boolean isWanted() {
-    return !pending.isEmpty() && gather.wants(pending);
+    return gather.wants(pending);
   }
 
   /** Whether it is still in the peer's queue, as far as is known. */

@@ -9,7 +9,6 @@ final class Call {
   private final long sentNanos;
   private final List<Attempt> attempts;
   private final List<Attempt> open;
-  private int unfinished;
 
   /**
    * Numbers the attempts as the request's items.
@@ -21,8 +20,8 @@ final class Call {
     this.sentNanos = sentNanos;
     this.attempts = attempts;
     open = new ArrayList<>(attempts);
-    for (Attempt attempt : attempts) {
-      attempt.item = unfinished++;
+    for (int i = 0; i < attempts.size(); i++) {
+      attempts.get(i).item = i;
     }
   }
 
@@ -49,13 +48,13 @@ final class Call {
     open.removeIf(attempt -> !attempt.isWanted());
   }
 
-  /** Notes an attempt whose every shard is now answered or declined. */
-  void noteFinished() {
-    unfinished--;
-  }
-
   /** Whether the peer has nothing left to do for it. */
   boolean isFinished() {
-    return unfinished == 0;
+    for (Attempt attempt : attempts) {
+      if (!attempt.pending.isEmpty()) {
+        return false;
+      }
+    }
+    return true;
   }
 }

@@ -121,9 +121,6 @@ final class CallTracker {
       return false; // A duplicate.
     }
     attempt.pending = attempt.pending.minus(shards);
-    if (attempt.pending.isEmpty()) {
-      call.noteFinished();
-    }
     Gather gather = attempt.gather;
     Finding finding = result.finding();
     // A node with no room for a hedge says nothing of the one that has the first attempt.

@@ -112,12 +112,12 @@ final class ShardQueue {
   }
 
   /** The share of the peers that would rather get no work. */
-  double strain(long nowNanos) {
-    int strained = 0;
+  double reluctantShare(long nowNanos) {
+    int reluctant = 0;
     for (Peer peer : peers) {
-      strained += peer.isLate() || peer.isSuspect() || peer.isAvoided(nowNanos) ? 1 : 0;
+      reluctant += peer.isLate() || peer.isSuspect() || peer.isAvoided(nowNanos) ? 1 : 0;
     }
-    return (double) strained / peers.size();
+    return (double) reluctant / peers.size();
   }
 
   /** Whether some peer is worth waiting for, though none can be asked now. */

@@ -12,10 +12,10 @@ final class ShardSampler {
   /** Some whole copysets, or a part of a large one. */
   private record Sample(ShardSet shards, List<ShardQueue> queues) {
     /** The share of its replicas that are in trouble. */
-    double strain(long nowNanos) {
+    double reluctantShare(long nowNanos) {
       double sum = 0;
       for (ShardQueue queue : queues) {
-        sum += queue.strain(nowNanos);
+        sum += queue.reluctantShare(nowNanos);
       }
       return sum / queues.size();
     }
@@ -45,6 +45,6 @@ final class ShardSampler {
     turn = (turn + 1) % samples.size();
     Sample one = samples.get(turn);
     Sample other = samples.get((turn + samples.size() / 2) % samples.size());
-    return (other.strain(nowNanos) < one.strain(nowNanos) ? other : one).shards;
+    return (other.reluctantShare(nowNanos) < one.reluctantShare(nowNanos) ? other : one).shards;
   }
 }

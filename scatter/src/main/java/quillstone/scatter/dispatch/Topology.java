@@ -97,14 +97,11 @@ final class Topology {
             Math.max(Math.min(1, relays.size()), relays.size() / MIN_RELAYS_PER_CELL));
     int asked = count > 0 ? count : leaves;
     int askedAtOnce = level == Level.RELAY ? Math.min(asked, settings.cellLeaves()) : asked;
-    long sparingNanos =
-        Math.max(TICK_NANOS_PER_PEER * asked, TICK_NANOS_PER_COORDINATOR * coordinators.size());
-    long leastNanos =
-        Math.clamp(LEAST_NANOS_PER_PEER * askedAtOnce, MIN_TICK_NANOS, MAX_TICK_NANOS);
     tickNanos =
         settings.tickNanos() != ScatterSettings.AUTOMATIC
             ? settings.tickNanos()
-            : Math.max(leastNanos, Math.min(sparingNanos, LONG_TICK_NANOS));
+            : automaticTickNanos(asked, askedAtOnce, coordinators.size());
+
     for (Copyset copyset : sorted) {
       List<Peer> replicas = copyset.nodes().stream().map(n -> peers.apply(n, Level.LEAF)).toList();
       copysets.add(
@@ -179,6 +176,15 @@ final class Topology {
       }
     }
     return left;
+  }
+
+  /** Spares askers and leaves up to a long tick, and past it only an asker's network. */
+  private static long automaticTickNanos(int peers, int peersAtOnce, int coordinators) {
+    long sparingNanos =
+        Math.max(TICK_NANOS_PER_PEER * peers, TICK_NANOS_PER_COORDINATOR * coordinators);
+    long leastNanos =
+        Math.clamp(LEAST_NANOS_PER_PEER * peersAtOnce, MIN_TICK_NANOS, MAX_TICK_NANOS);
+    return Math.max(leastNanos, Math.min(sparingNanos, LONG_TICK_NANOS));
   }
 
   static <T> List<T> share(List<T> all, int index, int count) {
