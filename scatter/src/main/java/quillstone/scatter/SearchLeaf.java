@@ -66,6 +66,11 @@ public final class SearchLeaf implements RequestServer.Worker {
   }
 
   @Override
+  public int parallelism() {
+    return searcher.parallelism();
+  }
+
+  @Override
   public void work(Evidence evidence, List<ShardJob> jobs) {
     prover.prove(
         ShardSet.unionOf(jobs, ShardJob::shards),

@@ -52,6 +52,7 @@ final class SearchScheduler implements AutoCloseable {
 
   private final RecentLoad load = new RecentLoad();
   private final int threads;
+  private final int parallelism;
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition workCame = lock.newCondition();
   private final ArrivalQueue fresh = new ArrivalQueue();
@@ -72,6 +73,7 @@ final class SearchScheduler implements AutoCloseable {
 
   SearchScheduler(int threads, double costlyCores, MeterRegistry meters) {
     this.threads = threads;
+    parallelism = Math.min(threads, Runtime.getRuntime().availableProcessors());
     maxCostlyRunning = Math.max(1, (int) costlyCores);
     pausePerTurn = Math.max(0, 1 / costlyCores - 1);
     demoted = meters.counter("quillstone.index.searches.costly");
@@ -83,6 +85,11 @@ final class SearchScheduler implements AutoCloseable {
     for (int i = 0; i < threads; i++) {
       workers.execute(this::serve);
     }
+  }
+
+  /** The threads that can run at once. Any other stands in for one that is long at a search. */
+  int parallelism() {
+    return parallelism;
   }
 
   /** Wakes at most one thread. Each that finds much work behind its own wakes the next. */

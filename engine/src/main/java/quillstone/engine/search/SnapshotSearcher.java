@@ -54,6 +54,11 @@ public final class SnapshotSearcher implements ShardSearcher, AutoCloseable {
     scheduler.submit(inSequences(batch));
   }
 
+  @Override
+  public int parallelism() {
+    return scheduler.parallelism();
+  }
+
   /** Joins the neighbours that are pieces of one search. */
   private static List<ScheduledWork> inSequences(List<JobExecution> batch) {
     var joined = new ArrayList<ScheduledWork>(batch.size());

@@ -47,4 +47,9 @@ public interface ShardSearcher {
    * answered from what it held, even if it has been created again. Freshness proofs rest on both.
    */
   void search(List<? extends Job> jobs);
+
+  /** How many jobs it can work on at once. */
+  default int parallelism() {
+    return 1;
+  }
 }

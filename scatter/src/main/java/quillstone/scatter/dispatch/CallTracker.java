@@ -36,7 +36,7 @@ final class CallTracker {
 
   /** Returns whether the reply leaves shards to be asked for again. */
   boolean receive(Peer peer, ShardReply reply, long nowNanos) {
-    peer.heard(reply.shardNanos(), nowNanos);
+    peer.heard(reply, nowNanos);
     boolean more = false;
     for (long id : reply.unknown()) {
       Call lost = peer.call(id);

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.scatter.message.Level;
+import quillstone.scatter.message.ShardReply;
 
 /**
  * A leaf or relay as one asker sees it: what it owes, and whether it is alive. Times are on the
@@ -63,6 +64,7 @@ final class Peer {
   private long waitedNanos;
 
   private long shardNanos;
+  private int parallelism;
   private boolean sitting;
   private long satNanos;
   private long declinedNanos;
@@ -110,6 +112,11 @@ final class Peer {
     return shards * shardNanos;
   }
 
+  /** How long it would be at the jobs of so many shards, if half of its threads were free. */
+  long durationNanos(int shards) {
+    return costNanos(shards) / Math.max(1, parallelism / 2);
+  }
+
   /** Puts the shards in its outbox. */
   void assign(Gather gather, ShardSet shards, Reason reason) {
     outbox.add(gather, shards, reason, (int) (LONG_JOB_NANOS / Math.max(1, shardNanos)));
@@ -144,8 +151,9 @@ final class Peer {
     return declinedForNanos > 0 && nowNanos - declinedNanos < declinedForNanos;
   }
 
-  void heard(long reportedShardNanos, long nowNanos) {
-    shardNanos = reportedShardNanos;
+  void heard(ShardReply reply, long nowNanos) {
+    shardNanos = reply.shardNanos();
+    parallelism = reply.parallelism();
     heardNanos = nowNanos;
     everHeard = true;
     unanswered = false;

@@ -29,7 +29,9 @@ final class ShardQueue {
   private static final int FAILED = 2;
   private static final int DOUBTFUL = 5;
 
-  /** A message is full with its peer's share of this much work, and the next peer gets one too. */
+  /**
+   * A message is full with work for its peer's share of this time, and the next peer gets one too.
+   */
   private static final long FULL_NANOS = MILLISECONDS.toNanos(4);
 
   /**
@@ -168,7 +170,7 @@ final class ShardQueue {
   }
 
   private boolean isFull(Peer peer) {
-    return peer.costNanos(peer.outbox().shardCount()) * peers.size() >= fullNanos;
+    return peer.durationNanos(peer.outbox().shardCount()) * peers.size() >= fullNanos;
   }
 
   /** Its queue, and the cost of a message if it would get none otherwise. */

@@ -12,6 +12,7 @@ import quillstone.model.search.ScoreFloor;
  *
  * @param unknown the awaited calls that a probed node does not have
  * @param shardNanos from a leaf: the processor time that it has lately needed to rank one shard
+ * @param parallelism from a leaf: how many jobs it can work on at once
  * @param queueMicros from a relay: how long work waits at its busiest copyset
  */
 public record ShardReply(
@@ -20,6 +21,7 @@ public record ShardReply(
     List<Result> results,
     long[] unknown,
     long shardNanos,
+    int parallelism,
     long queueMicros) {
   /**
    * What has become of some of an item's shards.

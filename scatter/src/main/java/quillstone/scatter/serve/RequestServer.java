@@ -30,6 +30,11 @@ public final class RequestServer {
       return 0;
     }
 
+    /** How many jobs this node can work on at once. */
+    default int parallelism() {
+      return 1;
+    }
+
     /** How long work waits at the nodes that this one asks in turn. */
     default long queueNanos() {
       return 0;
@@ -116,6 +121,13 @@ public final class RequestServer {
     (to.level == Level.RELAY ? relays : coordinators)
         .send(
             to.node,
-            new ShardReply(level, call, results, unknown, worker.shardNanos(), queueMicros));
+            new ShardReply(
+                level,
+                call,
+                results,
+                unknown,
+                worker.shardNanos(),
+                worker.parallelism(),
+                queueMicros));
   }
 }

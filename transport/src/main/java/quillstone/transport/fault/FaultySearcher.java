@@ -25,6 +25,11 @@ public record FaultySearcher(ShardSearcher searcher, Faults faults, ScheduledExe
     searcher.search(slowed);
   }
 
+  @Override
+  public int parallelism() {
+    return searcher.parallelism();
+  }
+
   private List<Job> split(List<? extends Job> jobs, Fault.SlowShards slow) {
     var random = ThreadLocalRandom.current();
     Executor later =
