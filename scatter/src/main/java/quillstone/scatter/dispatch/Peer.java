@@ -42,6 +42,7 @@ final class Peer {
 
   private final NodeId node;
   private final Level level;
+  private final boolean local;
   private final Outbox outbox = new Outbox();
   private final List<Call> calls = new ArrayList<>();
   private long heardNanos;
@@ -70,7 +71,8 @@ final class Peer {
   private long declinedNanos;
   private long declinedForNanos;
 
-  Peer(NodeId node, Level level) {
+  Peer(NodeId node, Level level, boolean local) {
+    this.local = local;
     this.node = node;
     this.level = level;
   }
@@ -81,6 +83,11 @@ final class Peer {
 
   Level level() {
     return level;
+  }
+
+  /** Whether it is a coordinator's own leaf, whose messages need no encoding and no socket. */
+  boolean isLocal() {
+    return local;
   }
 
   Outbox outbox() {

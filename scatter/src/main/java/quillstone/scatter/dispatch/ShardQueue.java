@@ -176,7 +176,8 @@ final class ShardQueue {
   /** Its queue, and the cost of a message if it would get none otherwise. */
   private long backlogNanos(Peer peer) {
     boolean shares = !peer.outbox().isEmpty() && !isFull(peer);
-    return peer.costNanos(peer.queuedShards()) + peer.queuedShards() + (shares ? 0 : MESSAGE_NANOS);
+    long messageNanos = shares ? 0 : peer.isLocal() ? MESSAGE_NANOS / 2 : MESSAGE_NANOS;
+    return peer.costNanos(peer.queuedShards()) + peer.queuedShards() + messageNanos;
   }
 
   /** The peer with least against it, then with the least backlog, and then the next in turn. */

@@ -153,12 +153,17 @@ final class ShardRouter {
             (node, peerLevel) ->
                 byAddress.computeIfAbsent(
                     new Address(node, peerLevel),
-                    address -> known.getOrDefault(address, new Peer(node, peerLevel))),
+                    address -> known.getOrDefault(address, newPeer(node, peerLevel))),
             loop.random());
     topology = next;
     revision = map.revision();
     peers = List.copyOf(byAddress.values());
     return next;
+  }
+
+  private Peer newPeer(NodeId node, Level peerLevel) {
+    boolean local = level == Level.COORDINATOR && peerLevel == Level.LEAF && node.equals(self);
+    return new Peer(node, peerLevel, local);
   }
 
   private static String tag(Enum<?> constant) {
