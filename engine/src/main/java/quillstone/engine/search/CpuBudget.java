@@ -20,6 +20,7 @@ final class CpuBudget {
   private long leastNextNanos;
   private boolean measuring;
   private long endCpuNanos;
+  private long startNanos;
 
   /** It cannot be spent before this moment. */
   private long earliestEndNanos;
@@ -28,7 +29,13 @@ final class CpuBudget {
     nanos = Math.max(offeredNanos, leastNextNanos);
     leastNextNanos = 0;
     measuring = false;
-    earliestEndNanos = System.nanoTime() + UNMEASURED_NANOS;
+    startNanos = System.nanoTime();
+    earliestEndNanos = startNanos + UNMEASURED_NANOS;
+  }
+
+  /** Until it has, a turn is too short to be worth ending for any reason. */
+  boolean hasRunLong() {
+    return System.nanoTime() - startNanos >= UNMEASURED_NANOS;
   }
 
   /** For work that cannot pause, was cut short and must start again. */

@@ -71,10 +71,14 @@ final class JobExecution implements ScheduledWork {
     try {
       context.source().awaitDisk();
       budget.startTurn(nanos);
-      while (finding == null && !isUnwanted()) {
+      boolean wanted = !isUnwanted();
+      while (wanted && finding == null) {
         finding = task().step();
-        if (finding == null && budget.isSpent()) {
-          return Progress.UNFINISHED;
+        if (finding == null && budget.hasRunLong()) {
+          if (budget.isSpent()) {
+            return Progress.UNFINISHED;
+          }
+          wanted = !isUnwanted();
         }
       }
     } catch (TooMuchWorkException e) {

@@ -2,6 +2,8 @@ package quillstone.engine.search;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -54,7 +56,10 @@ final class SearchScheduler implements AutoCloseable {
   private final int threads;
   private final int parallelism;
   private final ReentrantLock lock = new ReentrantLock();
-  private final Condition workCame = lock.newCondition();
+
+  /** The latest to fall idle is woken first, since its buffers are still in some core's cache. */
+  private final Deque<Condition> idle = new ArrayDeque<>();
+
   private final ArrivalQueue fresh = new ArrivalQueue();
   private final CostlyBacklog backlog = new CostlyBacklog();
   private final int maxCostlyRunning;
@@ -65,6 +70,7 @@ final class SearchScheduler implements AutoCloseable {
   private final Counter refused;
   private int freshRunning;
   private long startedNanos;
+  private long lastTurnNanos;
   private int costlyRunning;
   private long nextCostlyNanos = System.nanoTime();
   private long batches;
@@ -102,7 +108,7 @@ final class SearchScheduler implements AutoCloseable {
         if (freshRunning == 0
             || needsHelp()
             || System.nanoTime() - startedNanos > WORTH_WAKING_NANOS) {
-          workCame.signal();
+          wakeOne();
         }
         return;
       }
@@ -118,7 +124,7 @@ final class SearchScheduler implements AutoCloseable {
     lock.lock();
     try {
       closed = true;
-      workCame.signalAll();
+      idle.forEach(Condition::signal);
     } finally {
       lock.unlock();
     }
@@ -130,6 +136,7 @@ final class SearchScheduler implements AutoCloseable {
   }
 
   private void serve() {
+    Condition workCame = lock.newCondition();
     lock.lock();
     try {
       while (!closed) {
@@ -139,10 +146,14 @@ final class SearchScheduler implements AutoCloseable {
           runCostly(backlog.next());
         } else if (!fresh.isEmpty()) {
           runFreshOrSplit(fresh.remove());
-        } else if (costlyWaits) {
-          var _ = workCame.awaitNanos(-dueForNanos);
         } else {
-          workCame.await();
+          idle.push(workCame);
+          if (costlyWaits) {
+            var _ = workCame.awaitNanos(-dueForNanos);
+          } else {
+            workCame.await();
+          }
+          idle.remove(workCame);
         }
       }
     } catch (InterruptedException _) {
@@ -152,8 +163,15 @@ final class SearchScheduler implements AutoCloseable {
     }
   }
 
+  private void wakeOne() {
+    if (!idle.isEmpty()) {
+      idle.pop().signal();
+    }
+  }
+
   private boolean needsHelp() {
-    return fresh.size() * meanNanos > freshRunning * WORTH_WAKING_NANOS;
+    return freshRunning < parallelism
+        && fresh.size() * meanNanos > freshRunning * WORTH_WAKING_NANOS;
   }
 
   private long firstTurnNanos() {
@@ -172,7 +190,7 @@ final class SearchScheduler implements AutoCloseable {
       List<ScheduledWork> parts = isQuiet() ? work.split(threads / 2) : List.of();
       for (ScheduledWork part : parts) {
         fresh.add(part);
-        workCame.signal();
+        wakeOne();
       }
       if (parts.isEmpty()) {
         runFresh(work);
@@ -184,7 +202,7 @@ final class SearchScheduler implements AutoCloseable {
     startedNanos = System.nanoTime();
     freshRunning++;
     if (needsHelp()) {
-      workCame.signal();
+      wakeOne();
     }
     Progress progress = runUnlocked(work, nanos);
     freshRunning--;
@@ -195,17 +213,16 @@ final class SearchScheduler implements AutoCloseable {
     long turnNanos = firstTurnNanos();
     long countedNanos = turnNanos;
     // One whose time ran out in a pause ends at once, and must not count against its kind.
-    if (!work.isPart() && work.remainingNanos() > 0 && backlog.suspects(work.kind())) {
+    if (!work.isPart() && backlog.suspects(work.kind()) && work.remainingNanos() > 0) {
       countedNanos = demote(work, 0) ? turnNanos : meanNanos;
     } else {
-      long start = System.nanoTime();
       switch (runFirstTurn(work, turnNanos)) {
         case UNFINISHED -> {
           var _ = demote(work, turnNanos);
         }
         case ANSWERED -> {
           backlog.noteCheap(work.kind());
-          countedNanos = Math.min(turnNanos, System.nanoTime() - start);
+          countedNanos = Math.min(turnNanos, lastTurnNanos);
         }
         case DROPPED -> countedNanos = meanNanos;
       }
@@ -237,7 +254,7 @@ final class SearchScheduler implements AutoCloseable {
     } else {
       costlyRunning++;
       if (!fresh.isEmpty() || (costlyRunning < maxCostlyRunning && backlog.hasWaiting())) {
-        workCame.signal();
+        wakeOne();
       }
       progress = runUnlocked(entry.work, TURN_NANOS);
       costlyRunning--;
@@ -257,7 +274,8 @@ final class SearchScheduler implements AutoCloseable {
     } finally {
       long end = System.nanoTime();
       lock.lock();
-      load.add(end - start, end);
+      lastTurnNanos = end - start;
+      load.add(lastTurnNanos, end);
     }
   }
 
