@@ -16,6 +16,11 @@ final class RecentLoad {
     atNanos = nowNanos;
   }
 
+  /** As of the end of the last turn. */
+  double lastBusyThreads() {
+    return busyThreads;
+  }
+
   double busyThreads(long nowNanos) {
     return busyThreads * Math.exp((double) (atNanos - nowNanos) / MEMORY_NANOS);
   }

@@ -36,6 +36,9 @@ final class SearchScheduler implements AutoCloseable {
    */
   private static final long WORTH_WAKING_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
+  /** On a busy node another thread will soon be free anyway, so up to this much more work waits. */
+  private static final double MAX_PATIENCE = 4;
+
   /** A turn that was long by the clock mostly waited for the processor, and earns no more. */
   private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
 
@@ -170,8 +173,9 @@ final class SearchScheduler implements AutoCloseable {
   }
 
   private boolean needsHelp() {
+    double patience = Math.min(1 + load.lastBusyThreads(), MAX_PATIENCE);
     return freshRunning < parallelism
-        && fresh.size() * meanNanos > freshRunning * WORTH_WAKING_NANOS;
+        && (double) (fresh.size() * meanNanos) > freshRunning * patience * WORTH_WAKING_NANOS;
   }
 
   private long firstTurnNanos() {
