@@ -105,24 +105,6 @@ final class FieldText {
     return limit;
   }
 
-  /**
-   * A bit for each of a vector's places, from this one on, at which a term may start. None does
-   * within a run of plain characters, or at a space or punctuation of ASCII other than "_".
-   */
-  long wordStarts(int from) {
-    var some = ByteVector.fromArray(BYTES, bytes, from);
-    // Each range is moved to the least bytes, since not every processor compares unsigned.
-    long plain =
-        some.or((byte) 0x20)
-            .add((byte) (Byte.MIN_VALUE - 'a'))
-            .lt((byte) (Byte.MIN_VALUE + 26))
-            .or(some.add((byte) (Byte.MIN_VALUE - '0')).lt((byte) (Byte.MIN_VALUE + 10)))
-            .toLong();
-    long others = some.lt((byte) 0).or(some.eq((byte) '_')).toLong();
-    long afterPlain = plain << 1 | (from > 0 && isPlain(bytes[from - 1]) ? 1 : 0);
-    return (plain & ~afterPlain) | others;
-  }
-
   void addValue(String value) {
     startValue(value.length());
     for (int i = 0; i < value.length(); i++) {

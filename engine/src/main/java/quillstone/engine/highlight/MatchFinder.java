@@ -5,20 +5,21 @@ import static quillstone.engine.highlight.FieldText.isPlain;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
-import org.jspecify.annotations.Nullable;
 import quillstone.engine.highlight.SnippetCutter.Span;
 import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.Mapping;
 
 /**
  * Finds the matches in one text. No term spans a space, so each <em>stretch</em> between spaces can
- * be analyzed alone. Only those that the {@link Skimmer} names are analyzed, with as many after
+ * be analyzed alone. Only those in which an {@link Opening} fits are analyzed, with as many after
  * them as a phrase may reach.
  */
 final class MatchFinder {
@@ -29,8 +30,11 @@ final class MatchFinder {
   private final Mapping.Field field;
   private final Matches matches;
 
-  /** Null if every stretch must be analyzed. */
-  private final @Nullable Skimmer skimmer;
+  /** Empty if every stretch must be analyzed. */
+  private final List<Opening> openings;
+
+  /** Where each was last found. */
+  private final int[] found;
 
   private int nextPosition;
 
@@ -39,7 +43,9 @@ final class MatchFinder {
     this.limit = limit;
     field = sought.field();
     matches = new Matches(sought, enough);
-    skimmer = sought.skimmer();
+    openings = sought.openings();
+    found = new int[openings.size()];
+    Arrays.fill(found, -1);
   }
 
   /**
@@ -71,7 +77,14 @@ final class MatchFinder {
     if (matches.haveEnough()) {
       return limit;
     }
-    int next = skimmer == null ? from : skimmer.next(text, from, limit, matches);
+    int next = openings.isEmpty() ? from : limit;
+    for (int i = 0; i < found.length; i++) {
+      Opening opening = openings.get(i);
+      if (found[i] < next && !matches.hasEnough(opening.clause)) {
+        found[i] = found[i] < from ? opening.find(text, from, limit) : found[i];
+        next = Math.min(next, found[i]);
+      }
+    }
     while (from < next && next < limit && !endsStretch(text.bytes()[next - 1])) {
       next--;
     }

@@ -11,7 +11,6 @@ import org.apache.lucene.search.WildcardQuery;
 import org.apache.lucene.util.automaton.CharacterRunAutomaton;
 import org.apache.lucene.util.automaton.Operations;
 import org.jspecify.annotations.Nullable;
-import quillstone.engine.highlight.Skimmer.Opening;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.HitOrder;
 import quillstone.model.search.Query;
@@ -28,6 +27,9 @@ final class SoughtTerms {
 
   private static final int MAX_OPENING_TERMS = 4;
 
+  /** With more, searching the text for each would cost as much as analyzing it. */
+  private static final int MAX_OPENINGS = 256;
+
   record Phrase(Query.Phrase query, int clause) {
     /** The most positions from the first word of a match to its last. */
     long reach() {
@@ -42,13 +44,13 @@ final class SoughtTerms {
   private final List<Pattern> patterns = new ArrayList<>();
   private final Map<String, List<Phrase>> phrasesByTerm = new HashMap<>();
   private final List<Opening> openings = new ArrayList<>();
-  private final @Nullable Skimmer skimmer;
+  private boolean skims;
   private int clauses;
 
   SoughtTerms(Mapping.Field field, Query query) {
     this.field = field;
+    skims = field.type() == Mapping.Type.TEXT;
     add(query);
-    skimmer = field.type() == Mapping.Type.TEXT ? Skimmer.of(openings) : null;
   }
 
   Mapping.Field field() {
@@ -59,9 +61,9 @@ final class SoughtTerms {
     return clauses;
   }
 
-  /** Null if all of a text must be analyzed. */
-  @Nullable Skimmer skimmer() {
-    return skimmer;
+  /** Where the matches may begin. Empty if all of a text must be analyzed. */
+  List<Opening> openings() {
+    return skims && openings.size() <= MAX_OPENINGS ? openings : List.of();
   }
 
   /** The clause that marks this term wherever it stands, or {@link #NO_CLAUSE}. */
@@ -151,12 +153,17 @@ final class SoughtTerms {
     openings.add(opening(prefix, false, null, clauses++));
   }
 
+  /** A match with no known start could be anywhere, and its opening is never used. */
   private Opening opening(String start, boolean whole, @Nullable Opening next, int clause) {
+    if (start.isEmpty()) {
+      skims = false;
+      return new Opening(" ", false, null, clause);
+    }
     if (field.analysis() == Mapping.Analysis.STANDARD) {
       boolean cutOff = start.length() >= StandardAnalyzer.DEFAULT_MAX_TOKEN_LENGTH - 1;
       return new Opening(start, whole && !cutOff, next, clause);
     }
-    int length = Math.max(start.length() - STEM_CHANGED_LETTERS, Math.min(1, start.length()));
+    int length = Math.max(start.length() - STEM_CHANGED_LETTERS, 1);
     return new Opening(start.substring(0, length), false, null, clause);
   }
 
