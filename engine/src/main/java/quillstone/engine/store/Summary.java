@@ -6,7 +6,6 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.util.Arrays;
-import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.ByteArrayDataOutput;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.schema.Json;
@@ -41,21 +40,38 @@ public final class Summary {
 
   private final SourceFilter filter;
 
-  /** Each included key with its quotes, or null if the filter is more than a list of plain keys. */
-  private final byte @Nullable [][] quotedKeys;
-
-  private final byte[] scratch = new byte[MAX_BYTES + 1];
+  /** Each included key, or null if the filter is more than a list of plain keys. */
+  private final byte @Nullable [][] plainKeys;
 
   public Summary(SourceFilter filter) {
     this.filter = filter;
-    boolean keysOnly =
-        filter.excludes().isEmpty() && filter.includes().stream().allMatch(Summary::isPlain);
-    quotedKeys =
-        keysOnly
-            ? filter.includes().stream()
-                .map(key -> ('"' + key + '"').getBytes(UTF_8))
-                .toArray(byte[][]::new)
-            : null;
+    boolean keysOnly = filter.excludes().isEmpty();
+    var keys = new byte[filter.includes().size()][];
+    for (int i = 0; i < keys.length; i++) {
+      keysOnly &= isPlain(filter.includes().get(i));
+      keys[i] = filter.includes().get(i).getBytes(UTF_8);
+    }
+    plainKeys = keysOnly ? keys : null;
+  }
+
+  /** A number of a summary, packed or not: a vInt of one or two bytes. */
+  static int numberAt(byte[] bytes, int at) {
+    return bytes[at] >= 0 ? bytes[at] : (bytes[at] & 0x7F) | bytes[at + 1] << 7;
+  }
+
+  static int bytesOfNumber(int number) {
+    return number < 0x80 ? 1 : 2;
+  }
+
+  /** Returns the place after it. */
+  static int putNumber(int number, byte[] bytes, int at) {
+    if (number < 0x80) {
+      bytes[at] = (byte) number;
+      return at + 1;
+    }
+    bytes[at] = (byte) (number | 0x80);
+    bytes[at + 1] = (byte) (number >>> 7);
+    return at + 2;
   }
 
   /** The summary of a valid source, or no bytes if it has too many members to have one. */
@@ -98,38 +114,41 @@ public final class Summary {
     if (bytes.length == 0 || (filter.includes().isEmpty() && filter.excludes().isEmpty())) {
       return null;
     }
-    var in = new ByteArrayDataInput(bytes);
-    boolean filtered = quotedKeys != null;
+    boolean filtered = plainKeys != null;
+    byte[] kept = new byte[bytes.length];
     int size = 0;
-    while (!in.eof()) {
-      int header = in.readVInt();
+    for (int at = 0, length; at < bytes.length; at += length) {
+      int header = numberAt(bytes, at);
+      at += bytesOfNumber(header);
       int kind = header & ((1 << KIND_BITS) - 1);
-      int length = header >>> KIND_BITS;
-      int start = in.getPosition();
-      in.skipBytes(length);
+      length = header >>> KIND_BITS;
       if (kind == OMITTED) {
-        if (mayKeep(new String(bytes, start, length, UTF_8))) {
+        if (plainKeys == null
+            ? mayKeep(new String(bytes, at, length, UTF_8))
+            : hasKey(plainKeys, bytes, at, at + length, '.')) {
           return null;
         }
-      } else if (kind == NESTED || mayKeep(bytes, start, length)) {
+      } else if (kind == NESTED
+          || plainKeys == null
+          || hasKey(plainKeys, bytes, at + 1, at + length, '"')) {
         filtered &= kind == SIMPLE;
-        scratch[size++] = ',';
-        System.arraycopy(bytes, start, scratch, size, length);
+        kept[size++] = ',';
+        System.arraycopy(bytes, at, kept, size, length);
         size += length;
       }
     }
-    byte[] json = Arrays.copyOf(scratch, Math.max(size, 1) + 1);
+    byte[] json = Arrays.copyOf(kept, Math.max(size, 1) + 1);
     json[0] = '{';
     json[json.length - 1] = '}';
     return filtered ? json : filter.apply(json);
   }
 
-  private boolean mayKeep(byte[] bytes, int start, int length) {
-    if (quotedKeys == null) {
-      return true;
-    }
-    for (byte[] key : quotedKeys) {
-      if (Arrays.equals(key, 0, key.length, bytes, start, start + Math.min(length, key.length))) {
+  /** Whether the bytes are one of the keys, or start with one and then the closing character. */
+  private static boolean hasKey(byte[][] keys, byte[] bytes, int from, int to, char closing) {
+    for (byte[] key : keys) {
+      int end = from + key.length;
+      if ((end == to || (end < to && bytes[end] == closing))
+          && Arrays.equals(key, 0, key.length, bytes, from, end)) {
         return true;
       }
     }

@@ -2,15 +2,14 @@ package quillstone.engine.store;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.lucene.store.ByteArrayDataInput;
-import org.apache.lucene.store.ByteArrayDataOutput;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 import quillstone.engine.io.SectionInput;
 
 /**
@@ -25,11 +24,19 @@ public final class SummaryPacker {
   /** In a sample, fewer uses than this may be chance. */
   private static final int MIN_USES = 3;
 
-  /** The first is empty. */
-  private final List<BytesRef> starts;
+  /** The starts, one after another, so that unpacking follows no pointers. The first is empty. */
+  private final byte[] table;
+
+  private final int[] offsets;
 
   private SummaryPacker(List<BytesRef> starts) {
-    this.starts = starts;
+    var bytes = new BytesRefBuilder();
+    offsets = new int[starts.size() + 1];
+    for (int i = 0; i < starts.size(); i++) {
+      bytes.append(starts.get(i));
+      offsets[i + 1] = bytes.length();
+    }
+    table = bytes.toBytesRef().bytes;
   }
 
   public static SummaryPacker of(List<byte[]> sample) {
@@ -59,10 +66,10 @@ public final class SummaryPacker {
   }
 
   public void write(DataOutput directory) throws IOException {
-    directory.writeVInt(starts.size());
-    for (BytesRef start : starts) {
-      directory.writeVInt(start.length);
-      directory.writeBytes(start.bytes, start.offset, start.length);
+    directory.writeVInt(offsets.length - 1);
+    for (int number = 0; number < offsets.length - 1; number++) {
+      directory.writeVInt(lengthOf(number));
+      directory.writeBytes(table, offsets[number], lengthOf(number));
     }
   }
 
@@ -71,18 +78,33 @@ public final class SummaryPacker {
   }
 
   /** Unpacks the rest of the array. */
-  public byte[] unpack(byte[] packed, int from) throws IOException {
-    byte[] summary = new byte[Summary.MAX_BYTES];
-    var out = new ByteArrayDataOutput(summary);
-    for (var in = new ByteArrayDataInput(packed, from, packed.length - from); !in.eof(); ) {
-      int header = in.readVInt();
-      BytesRef start = starts.get(in.readVInt());
-      BytesRef rest = skipMember(packed, in, header);
-      out.writeVInt(header + (start.length << Summary.KIND_BITS));
-      out.writeBytes(start.bytes, start.offset, start.length);
-      out.writeBytes(rest.bytes, rest.offset, rest.length);
+  public byte[] unpack(byte[] packed, int from) {
+    int size = 0;
+    for (int at = from; at < packed.length; ) {
+      int header = Summary.numberAt(packed, at);
+      int number = Summary.numberAt(packed, at += Summary.bytesOfNumber(header));
+      at += Summary.bytesOfNumber(number) + (header >>> Summary.KIND_BITS);
+      header += lengthOf(number) << Summary.KIND_BITS;
+      size += Summary.bytesOfNumber(header) + (header >>> Summary.KIND_BITS);
     }
-    return Arrays.copyOf(summary, out.getPosition());
+    byte[] summary = new byte[size];
+    for (int at = from, out = 0; at < packed.length; ) {
+      int header = Summary.numberAt(packed, at);
+      int number = Summary.numberAt(packed, at += Summary.bytesOfNumber(header));
+      at += Summary.bytesOfNumber(number);
+      int shared = lengthOf(number);
+      int rest = header >>> Summary.KIND_BITS;
+      out = Summary.putNumber(header + (shared << Summary.KIND_BITS), summary, out);
+      System.arraycopy(table, offsets[number], summary, out, shared);
+      System.arraycopy(packed, at, summary, out + shared, rest);
+      at += rest;
+      out += shared + rest;
+    }
+    return summary;
+  }
+
+  private int lengthOf(int number) {
+    return offsets[number + 1] - offsets[number];
   }
 
   /** What it takes to pack summaries, which a reader need not keep. */
@@ -90,7 +112,9 @@ public final class SummaryPacker {
     private final Map<BytesRef, Integer> numbers = new HashMap<>();
 
     private Packing() {
-      starts.forEach(start -> numbers.put(start, numbers.size()));
+      for (int number = 0; number < offsets.length - 1; number++) {
+        numbers.put(new BytesRef(table, offsets[number], lengthOf(number)), number);
+      }
     }
 
     public void pack(byte[] summary, DataOutput out) throws IOException {
@@ -99,7 +123,7 @@ public final class SummaryPacker {
         BytesRef member = skipMember(summary, in, header);
         Integer whole = numbers.get(member);
         int number = whole == null ? numbers.getOrDefault(keyOf(member), 0) : whole;
-        int shared = starts.get(number).length;
+        int shared = lengthOf(number);
         out.writeVInt(header - (shared << Summary.KIND_BITS));
         out.writeVInt(number);
         out.writeBytes(summary, member.offset + shared, member.length - shared);

@@ -41,11 +41,7 @@ final class VersionTable {
       implements StoredVersion.Content {
     @Override
     public byte[] summary() {
-      try {
-        return table.summaries.unpack(row, summaryStart);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+      return table.summaries.unpack(row, summaryStart);
     }
 
     @Override
