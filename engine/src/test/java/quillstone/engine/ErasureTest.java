@@ -60,11 +60,11 @@ class ErasureTest {
     IntFunction<String> noise =
         count -> random.ints(count, 0, 500).mapToObj(n -> "w" + n).collect(joining(" "));
     List<Change> puts =
-        IntStream.range(0, 4000)
-            .mapToObj(i -> changes.put("d" + i, noise.apply(700) + (i % 4 == 0 ? secret : "")))
+        IntStream.range(0, 20_000)
+            .mapToObj(i -> changes.put("d" + i, noise.apply(200) + (i % 4 == 0 ? secret : "")))
             .toList();
     try (var index = new TestIndex(folder, changes.archive, ROOMY)) {
-      for (List<Change> half : List.of(puts.subList(0, 2000), puts.subList(2000, 4000))) {
+      for (List<Change> half : List.of(puts.subList(0, 10_000), puts.subList(10_000, 20_000))) {
         index.apply(half);
         index.checkpoint();
       }
@@ -72,14 +72,14 @@ class ErasureTest {
       String merged = Files.readString(index.segmentFiles().getLast(), ISO_8859_1);
       assertThat(merged.split("old mill on the", -1).length)
           .as("uncompressed copies")
-          .isBetween(2, 99);
+          .isBetween(2, 499);
 
-      index.apply(IntStream.range(0, 1000).mapToObj(i -> changes.takedown("d" + 4 * i)).toList());
+      index.apply(IntStream.range(0, 5000).mapToObj(i -> changes.takedown("d" + 4 * i)).toList());
       await(index.store().erase(index.all, 0));
 
       assertThat(DecodedFiles.text(folder)).doesNotContain("old mill");
-      assertThat(index.search(Search.top(new Query.MatchAll(), 4000, Fetch.SOURCE)).hits())
-          .hasSize(3000)
+      assertThat(index.search(Search.top(new Query.MatchAll(), 20_000, Fetch.SOURCE)).hits())
+          .hasSize(15_000)
           .allMatch(
               hit -> Arrays.equals(hit.source(), puts.get(parseInt(hit.id().substring(1))).body()));
     }

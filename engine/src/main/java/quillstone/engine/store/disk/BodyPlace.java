@@ -14,8 +14,10 @@ import quillstone.engine.io.Section;
 record BodyPlace(long offset, int packedBytes, int length) {
   static final BodyPlace NONE = new BodyPlace(0, 0, 0);
 
-  /** From here on a dictionary saves under a tenth, which is not worth packing again in merges. */
-  private static final int LONG_BYTES = 4 << 10;
+  /**
+   * From here on a dictionary saves a fifth at most, which is not worth packing again in merges.
+   */
+  private static final int LONG_BYTES = 1280;
 
   static boolean isLong(int length) {
     return length >= LONG_BYTES;

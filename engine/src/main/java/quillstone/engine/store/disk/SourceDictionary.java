@@ -17,7 +17,11 @@ import org.jspecify.annotations.Nullable;
  * segment keeps, and is never copied to another, or erased text would outlive its erasure.
  */
 final class SourceDictionary implements AutoCloseable {
-  private static final int SAMPLE_BYTES_PER_BYTE = 16;
+  /** Four times as much would save 3% of the sources' disk, and miss the cache more often. */
+  private static final int BYTES = 16 << 10;
+
+  /** Level 3 would save 6 to 9%, and take a third longer in every large merge. */
+  private static final int LEVEL = 1;
 
   private static final ThreadLocal<ZstdDecompressCtx> UNPACKER =
       ThreadLocal.withInitial(ZstdDecompressCtx::new);
@@ -28,10 +32,10 @@ final class SourceDictionary implements AutoCloseable {
     private final ZstdCompressCtx context =
         new ZstdCompressCtx().setMagicless(true).setContentSize(false).setDictID(false);
 
-    Packer(byte[] bytes, int level) {
-      dictionary = bytes.length == 0 ? null : new ZstdDictCompress(bytes, level);
+    Packer(byte[] bytes) {
+      dictionary = bytes.length == 0 ? null : new ZstdDictCompress(bytes, LEVEL);
       if (dictionary != null) {
-        context.setLevel(level).loadDict(dictionary);
+        context.setLevel(LEVEL).loadDict(dictionary);
       }
     }
 
@@ -59,9 +63,9 @@ final class SourceDictionary implements AutoCloseable {
   }
 
   /** The bytes of a dictionary for sources like these. None if zstd finds them too few. */
-  static byte[] train(List<byte[]> sample, int level) {
+  static byte[] train(List<byte[]> sample) {
     int sampleBytes = sample.stream().mapToInt(source -> source.length).sum();
-    var trainer = new ZstdDictTrainer(sampleBytes, sampleBytes / SAMPLE_BYTES_PER_BYTE, level);
+    var trainer = new ZstdDictTrainer(sampleBytes, BYTES, LEVEL);
     sample.forEach(trainer::addSample);
     try {
       return trainer.trainSamples();

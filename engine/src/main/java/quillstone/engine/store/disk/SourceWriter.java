@@ -14,29 +14,18 @@ import quillstone.engine.io.SectionOutput;
  * has none, and leaves them as they are.
  */
 final class SourceWriter {
-  /** Training then takes a third as long as packing. */
-  private static final int MIN_BYTES_FOR_DICTIONARY = 8 << 20;
+  /** Of short sources. With less, a written document would be packed in one more merge. */
+  private static final int MIN_BYTES_FOR_DICTIONARY = 16 << 20;
 
-  private static final int SAMPLED_ONE_IN = 32;
-
-  private static final int MIN_SAMPLE_BYTES = 256 << 10;
-
-  /** Four times as much would save 3% of the sources' disk. */
-  private static final int MAX_SAMPLE_BYTES = 1 << 20;
+  private static final int SAMPLE_BYTES = 256 << 10;
 
   /** So many documents show how long the sources are. */
   private static final int MEASURED_DOCS = 256;
-
-  /** It packs a fifth faster than that of a merge, and takes 6 to 9% more disk. */
-  private static final int FLUSH_LEVEL = 1;
-
-  private static final int MERGE_LEVEL = 3;
 
   private static final int READ_AHEAD_BYTES = 512 << 10;
 
   private final DocOrder order;
   private final List<VersionSource> sources;
-  private final int level;
   private final byte[] dictionary;
 
   // By new document.
@@ -48,7 +37,6 @@ final class SourceWriter {
     this.sources = sources;
     offsets = new long[order.size()];
     packedSizes = new int[order.size()];
-    level = sources.stream().allMatch(SegmentFile.class::isInstance) ? MERGE_LEVEL : FLUSH_LEVEL;
     dictionary = train();
   }
 
@@ -86,18 +74,16 @@ final class SourceWriter {
     if (allBytes < MIN_BYTES_FOR_DICTIONARY && !werePacked) {
       return new byte[0];
     }
-    int docs =
-        (int)
-            (Math.clamp(allBytes / SAMPLED_ONE_IN, MIN_SAMPLE_BYTES, MAX_SAMPLE_BYTES) / meanBytes);
+    int docs = (int) (SAMPLE_BYTES / meanBytes);
     var sample = new ArrayList<byte[]>();
     int sampleBytes = 0;
     for (StoredVersion.Content content : shortSources(docs)) {
       sampleBytes += content.bodyBytes();
-      if (sampleBytes <= 2 * MAX_SAMPLE_BYTES) {
+      if (sampleBytes <= 2 * SAMPLE_BYTES) {
         sample.add(content.body());
       }
     }
-    return SourceDictionary.train(sample, level);
+    return SourceDictionary.train(sample);
   }
 
   /** The short ones among so many documents, which are spread evenly. */
@@ -115,7 +101,7 @@ final class SourceWriter {
 
   private void writeAll(SectionOutput out) throws IOException {
     long[] readAheadAt = new long[sources.size()];
-    try (var packer = new SourceDictionary.Packer(dictionary, level)) {
+    try (var packer = new SourceDictionary.Packer(dictionary)) {
       for (int doc = 0; doc < order.size(); doc++) {
         StoredVersion.Content content = contentOf(doc);
         if (content instanceof VersionTable.InFile old
