@@ -20,6 +20,7 @@ import quillstone.model.document.Change;
 import quillstone.model.document.Key;
 import quillstone.model.runtime.Disk.FileInfo;
 import quillstone.model.schema.Archive;
+import quillstone.model.search.Fetch;
 import quillstone.model.search.Finding;
 import quillstone.model.search.HitOrder;
 import quillstone.model.search.Search;
@@ -140,6 +141,12 @@ class AgainstBruteForceTest {
               : new Task.Rank(RandomQueries.after(search, hit), statistics, 0);
       check(index, next, shards, documents);
     }
+    Fetch some = search.fetch().ofFirst(search.limit() / 2);
+    check(
+        index,
+        new Task.Rank(Search.top(search.query(), search.limit(), some), statistics, 0),
+        shards,
+        documents);
     List<Key> keys = truth.stream().skip(first.total()).limit(12).map(Change::key).toList();
     check(index, new Task.Read(keys, search.fetch(), search.query()), shards, documents);
   }

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
@@ -43,6 +44,13 @@ import quillstone.testkit.world.Fabric;
 class ExactAnswersTest {
   private static final Search ALL_WITH_TEXT = Search.top(new Query.MatchAll(), 20, Fetch.SOURCE);
   private static final Search WRIT = Search.top(new Query.Term("body", "writ"), 20, Fetch.NOTHING);
+
+  private static final Fetch HEAVY_TEXT =
+      new Fetch(
+          true,
+          List.of(),
+          List.of(),
+          List.of(new Fetch.Highlight("body", 100, 1, "<em>", "</em>", false)));
 
   static LongStream seeds() {
     return LongStream.range(0, 24);
@@ -297,10 +305,11 @@ class ExactAnswersTest {
   void textFetchedInASecondRoundBelongsToTheVersionThatIsListed(int changed) {
     var cluster = new SearchCluster(2, 60, 100);
     cluster.write(cluster.corpus.add(300));
-    List<Hit> before = cluster.bruteForce.search(ALL_WITH_TEXT, cluster.corpus.documents()).hits();
-    Fabric.Rule secondRound = cluster.world.fabric().hold(ExactAnswersTest::asksForText);
+    Search search = Search.top(new Query.MatchAll(), 20, HEAVY_TEXT);
+    List<Hit> before = cluster.bruteForce.search(search, cluster.corpus.documents()).hits();
+    Fabric.Rule secondRound = cluster.world.fabric().hold(ExactAnswersTest::readsText);
 
-    var answer = cluster.start(ALL_WITH_TEXT);
+    var answer = cluster.start(search);
     assertThat(cluster.world.runUntil(() -> secondRound.count() > 0, 50 * MILLIS)).isTrue();
     for (int i = 0; i < changed; i++) {
       Action action = i % 2 == 0 ? Action.TAKEDOWN : Action.PUT;
@@ -308,8 +317,34 @@ class ExactAnswersTest {
     }
     secondRound.lift();
 
-    cluster.assertExact(ALL_WITH_TEXT, cluster.world.await(answer));
+    cluster.assertExact(search, cluster.world.await(answer));
     assertThat(cluster.count("repeats")).isEqualTo(changed > 0 ? 1 : 0);
+  }
+
+  @ParameterizedTest(name = "one leaf holds all the best hits: {0}")
+  @ValueSource(booleans = {false, true})
+  void twoLeavesSendTheTextOfTheirLikelyWinnersAndAreAskedForAnyOther(boolean crowded) {
+    var cluster = new SearchCluster(1, 6, 40);
+    ShardSet half = cluster.copysetOf(0).shards();
+    var documents = new ArrayList<Change>();
+    int[] held = new int[2];
+    for (int i = 0; i < 200; i++) {
+      Key key = Key.of("d" + i, 40);
+      int leaf = half.contains(key.shard()) ? 0 : 1;
+      documents.add(filing(key, "writ" + " of".repeat(held[leaf]++ + (crowded ? 300 * leaf : 0))));
+    }
+    cluster.write(documents);
+    var tasks = new ArrayList<Task>();
+    cluster.world.fabric().watch(e -> tasks(e).forEach(tasks::add));
+    Search search = Search.top(WRIT.query(), 20, Fetch.SOURCE);
+
+    Answer.Found found = cluster.search(search);
+
+    assertThat(Findings.describe(found.ranked().hits()))
+        .isEqualTo(Findings.describe(cluster.bruteForce.search(search, documents).hits()));
+    assertThat(tasks.stream().filter(Task.Read.class::isInstance).map(Task.Read.class::cast))
+        .extracting(read -> read.keys().size())
+        .isEqualTo(crowded ? List.of(6) : List.of());
   }
 
   @Test
@@ -317,8 +352,8 @@ class ExactAnswersTest {
     var cluster = new SearchCluster(2, 60, 100);
     List<Change> documents = ofFallingScore(100, 300);
     cluster.write(documents);
-    Search search = Search.top(new Query.ConstantScore(WRIT.query()), 20, Fetch.SOURCE);
-    Fabric.Rule secondRound = cluster.world.fabric().hold(ExactAnswersTest::asksForText);
+    Search search = Search.top(new Query.ConstantScore(WRIT.query()), 20, HEAVY_TEXT);
+    Fabric.Rule secondRound = cluster.world.fabric().hold(ExactAnswersTest::readsText);
 
     var answer = cluster.start(search);
     assertThat(cluster.world.runUntil(() -> secondRound.count() > 0, 50 * MILLIS)).isTrue();
@@ -406,8 +441,11 @@ class ExactAnswersTest {
   }
 
   private static boolean asksForText(Fabric.Envelope envelope) {
-    return asksToRank(envelope, search -> search.fetch().source())
-        || tasks(envelope).anyMatch(Task.Read.class::isInstance);
+    return asksToRank(envelope, search -> search.fetch().source()) || readsText(envelope);
+  }
+
+  private static boolean readsText(Fabric.Envelope envelope) {
+    return tasks(envelope).anyMatch(Task.Read.class::isInstance);
   }
 
   private static Stream<Task.Rank> rankings(Fabric.Envelope envelope) {

@@ -29,6 +29,7 @@ final class HitFetcher {
   private final Snapshot snapshot;
   private final SearchMemory memory;
   private final boolean stamped;
+  private final int firstHits;
   private final SourceFilter filter;
   private final @Nullable Summary summaries;
   private final @Nullable Highlighter highlighter;
@@ -39,7 +40,12 @@ final class HitFetcher {
   private int loaded;
   private boolean readBody;
 
-  /** The candidates may be added to until the first call of {@link #fetchSome}. */
+  /**
+   * Prepares to fetch.
+   *
+   * @param stamped whether hits with text have their stamps too
+   * @param candidates may be added to until the first call of {@link #fetchSome}
+   */
   HitFetcher(
       Mapping mapping,
       Query query,
@@ -54,6 +60,7 @@ final class HitFetcher {
     this.candidates = candidates;
     hits = new ArrayList<>(candidates.size());
     this.stamped = stamped;
+    firstHits = fetch.firstHits();
     filter = new SourceFilter(fetch.includes(), fetch.excludes());
     summaries = fetch.source() ? new Summary(filter) : null;
     Highlighter wanted =
@@ -117,8 +124,10 @@ final class HitFetcher {
   }
 
   private Hit fetch(Candidate candidate, StoredDocument stored) {
-    byte[] source = summaries == null ? NO_SOURCE : summaries.filter(stored.summary());
-    readBody = source == null || highlighter != null;
+    boolean withText = hits.size() < firstHits;
+    Highlighter marker = withText ? highlighter : null;
+    byte[] source = summaries == null || !withText ? NO_SOURCE : summaries.filter(stored.summary());
+    readBody = source == null || marker != null;
     byte[] body = readBody ? stored.body() : NO_SOURCE;
     if (source == null) {
       source = filter.apply(body);
@@ -131,7 +140,7 @@ final class HitFetcher {
         candidate.score(),
         candidate.sortValues(),
         source,
-        highlighter == null ? Map.of() : highlighter.snippets(body),
-        stamped ? stored.version().stamp() : null);
+        marker == null ? Map.of() : marker.snippets(body),
+        stamped || !withText ? stored.version().stamp() : null);
   }
 }

@@ -202,14 +202,13 @@ final class HitSearch implements SteppedTask {
 
   private @Nullable Finding fetchSome() {
     if (fetcher == null) {
-      Fetch fetch = search.fetch();
       List<HitCollector.Candidate> candidates = collector.hits();
       fetcher =
           new HitFetcher(
               mapping,
               search.query(),
-              candidates.isEmpty() ? Fetch.NOTHING : fetch,
-              !fetch.wantsText(),
+              candidates.isEmpty() ? Fetch.NOTHING : search.fetch(),
+              false,
               candidates,
               snapshot,
               memory,

@@ -6,10 +6,16 @@ import java.util.List;
  * The text to return with each hit, taken from exactly the version that was ranked.
  *
  * @param includes paths of the source to keep, where * is any text; empty keeps all
+ * @param firstHits how many hits of each list get the text. The others have their stamps instead.
  */
 public record Fetch(
-    boolean source, List<String> includes, List<String> excludes, List<Highlight> highlights) {
+    boolean source,
+    List<String> includes,
+    List<String> excludes,
+    List<Highlight> highlights,
+    int firstHits) {
   public static final Fetch NOTHING = new Fetch(false, List.of(), List.of(), List.of());
+  private static final Fetch NO_TEXT_YET = new Fetch(false, List.of(), List.of(), List.of(), 0);
   public static final Fetch SOURCE = new Fetch(true, List.of(), List.of(), List.of());
 
   /**
@@ -29,8 +35,14 @@ public record Fetch(
     public static final int MAX_FRAGMENT_CHARS = 10_000;
   }
 
-  public boolean wantsText() {
-    return source || !highlights.isEmpty();
+  /** The text of all hits. */
+  public Fetch(
+      boolean source, List<String> includes, List<String> excludes, List<Highlight> highlights) {
+    this(source, includes, excludes, highlights, Integer.MAX_VALUE);
+  }
+
+  public Fetch ofFirst(int hits) {
+    return hits == 0 ? NO_TEXT_YET : new Fetch(source, includes, excludes, highlights, hits);
   }
 
   public static Fetch only(String... paths) {

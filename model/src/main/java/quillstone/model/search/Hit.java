@@ -2,6 +2,7 @@ package quillstone.model.search;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.document.Stamp;
 
@@ -33,11 +34,16 @@ public record Hit(
     this(shard, id, version, score, sortValues, source, highlights, null);
   }
 
-  /** Whether both are known to be of one write. Several writes may have one {@code version}. */
+  /** Only stamps can tell, since several writes may have one {@code version}. */
   public boolean isSameVersion(Hit other) {
-    return stamp != null && stamp.equals(other.stamp) && version == other.version;
+    return Objects.equals(stamp, other.stamp) && version == other.version;
   }
 
+  public boolean awaitsText() {
+    return stamp != null;
+  }
+
+  /** It then has no stamp. */
   public Hit withTextOf(Hit other) {
     return new Hit(shard, id, version, score, sortValues, other.source, other.highlights);
   }

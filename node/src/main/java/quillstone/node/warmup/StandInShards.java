@@ -28,6 +28,7 @@ import quillstone.model.store.ShardSearcher;
 final class StandInShards implements Prover, ShardSearcher {
   static final String SOURCE = "{\"title\":\"A filing\",\"published\":\"2020-03-01\"}";
 
+  private static final Stamp STAMP = new Stamp(1, 1, 1);
   private static final int JOBS_PER_SLOW_SHARD = 11;
   private static final int BATCHES_PER_FAILED_PROOF = 13;
 
@@ -98,7 +99,7 @@ final class StandInShards implements Prover, ShardSearcher {
   }
 
   private static Finding read(Task.Read read, ShardSet shards) {
-    Search search = Search.top(read.query(), read.keys().size(), read.fetch());
+    Search search = Search.top(read.query(), read.keys().size(), read.fetch().ofFirst(0));
     return Finding.Ranked.of(
         read.keys().stream()
             .filter(key -> shards.contains(key.shard()))
@@ -118,6 +119,6 @@ final class StandInShards implements Prover, ShardSearcher {
         search.fetch().highlights().isEmpty()
             ? Map.of()
             : Map.of("body", List.of("a <em>sealed</em> record")),
-        new Stamp(1, 1, shard));
+        shard < search.fetch().firstHits() ? null : STAMP);
   }
 }

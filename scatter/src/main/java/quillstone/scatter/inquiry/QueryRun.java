@@ -127,14 +127,16 @@ final class QueryRun {
   }
 
   private void rankWith(Guess guess, ShardSet over) {
-    boolean textLater = context.text.needsOwnRound(search, statistics, guess.hits());
+    int withText =
+        context.text.hitsWithText(search, statistics, context.dispatcher.leaves(), guess.hits());
+    boolean textLater = withText < search.limit();
     if (!textLater && guess.floor().equals(ScoreFloor.NONE)) {
       rankPlainly(over);
       return;
     }
     Consumer<Part> use = textLater ? this::fetchText : this::offer;
     scatter(
-        task(textLater ? TextRound.ranking(search) : search, guess.floor()),
+        task(textLater ? TextRound.ranking(search, withText) : search, guess.floor()),
         over,
         late -> {
           if (!late.floorWasTooHigh()) {
@@ -172,11 +174,11 @@ final class QueryRun {
   }
 
   private void fetchText(Part ranked) {
-    if (ranked.hits().isEmpty()) {
+    var text = new TextRound(search, ranked);
+    if (!text.isNeeded()) {
       offer(ranked);
       return;
     }
-    var text = new TextRound(search, ranked);
     scatter(
         text.task(),
         text.shards(),

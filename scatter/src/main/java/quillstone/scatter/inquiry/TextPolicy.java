@@ -9,18 +9,23 @@ import quillstone.model.search.Search;
 import quillstone.model.search.Statistics;
 
 /**
- * Decides whether text travels with the hits or in a second round. With the hits is quicker, but
- * every leaf then reads and sends text for hits that lose.
+ * Decides how much text travels with the hits, and leaves the rest to a second round. With the hits
+ * is quicker, but every leaf then reads and sends text for hits that lose.
  */
 final class TextPolicy {
   /** A second round costs about as much as reading and sending this much text. */
   private static final double ROUND_BYTES = 256 << 10;
 
-  /** A snippet costs as much as sending this much text, and more for each word of its field. */
-  private static final double SNIPPET_BYTES = 4 << 10;
+  /** Unpacking a short source costs as much as sending this much text. */
+  private static final double UNPACKING_BYTES = 4 << 10;
 
+  /** And a snippet costs so much more for each word of its field. */
   private static final double BYTES_PER_WORD = 10;
+
   private static final double UNKNOWN_WORDS = 1200;
+
+  /** So little is not worth the chance of a second round. */
+  private static final double SLIGHT_BYTES = ROUND_BYTES / 4;
 
   private static final double UNKNOWN_BYTES = 4 << 10;
   private static final int MAX_KINDS = 64;
@@ -30,20 +35,53 @@ final class TextPolicy {
   /** The mean length of each field that has had snippets. A sort comes with no statistics. */
   private final Map<String, Double> wordsByField = new HashMap<>();
 
-  /** Decides for a ranking in which the leaves together may send this many hits. */
-  boolean needsOwnRound(Search search, Statistics statistics, double hitsSent) {
+  /**
+   * For how many of its best hits each leaf is to send text: all, none, or as many as are likely to
+   * win.
+   *
+   * @param hitsSent the most that the leaves together may send
+   */
+  int hitsWithText(Search search, Statistics statistics, int leaves, double hitsSent) {
+    int limit = search.limit();
+    double bytes = bytesOfHit(search, statistics);
+    if ((hitsSent - limit) * bytes <= SLIGHT_BYTES) {
+      return limit;
+    }
+    int likely = Math.min(limit, likelyWinners(limit, leaves));
+    double withText = Math.min(hitsSent, (double) leaves * likely);
+    if ((withText - limit) * bytes > ROUND_BYTES) {
+      return 0;
+    }
+    return withText < hitsSent ? likely : limit;
+  }
+
+  /**
+   * So many of the best hits that about 19 times in 20 no leaf holds more: 14 of 20 with two
+   * leaves, and 6 with ten. Ids are hashed to shards, so each leaf's number is binomial. This is
+   * the Cornish-Fisher approximation of its quantile.
+   */
+  static int likelyWinners(int limit, int leaves) {
+    double share = 1.0 / Math.max(1, leaves);
+    double deviations = 0.4 + Math.sqrt(-2 * StrictMath.log(share));
+    double spread = Math.sqrt(limit * share * (1 - share));
+    double skew = (deviations * deviations - 1) * (1 - 2 * share) / 6;
+    return (int) Math.ceil(limit * share + deviations * spread + skew - 0.5);
+  }
+
+  private double bytesOfHit(Search search, Statistics statistics) {
     Fetch fetch = search.fetch();
     double bytes = fetch.source() ? bytesPerHit.getOrDefault(fetch, UNKNOWN_BYTES) : 0;
+    bytes += fetch.source() && fetch.includes().isEmpty() ? UNPACKING_BYTES : 0;
     for (Fetch.Highlight highlight : fetch.highlights()) {
       Statistics.Field totals = statistics.fields().get(highlight.field());
       if (totals != null && totals.documents() > 0) {
         wordsByField.put(highlight.field(), (double) totals.terms() / totals.documents());
       }
       bytes +=
-          SNIPPET_BYTES
+          UNPACKING_BYTES
               + BYTES_PER_WORD * wordsByField.getOrDefault(highlight.field(), UNKNOWN_WORDS);
     }
-    return (hitsSent - search.limit()) * bytes > ROUND_BYTES;
+    return bytes;
   }
 
   void learn(Fetch fetch, Finding.Ranked ranked) {

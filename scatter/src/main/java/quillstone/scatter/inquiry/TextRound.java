@@ -7,7 +7,6 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Key;
-import quillstone.model.search.Fetch;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Hit;
 import quillstone.model.search.Query;
@@ -25,14 +24,16 @@ import quillstone.scatter.message.Part;
 final class TextRound {
   private final Search search;
   private final Part ranked;
+  private final List<Hit> lacking;
 
   TextRound(Search search, Part ranked) {
     this.search = search;
     this.ranked = ranked;
+    lacking = ranked.hits().stream().filter(Hit::awaitsText).toList();
   }
 
-  /** The search of the first round. */
-  static Search ranking(Search search) {
+  /** The search of the first round, in which each leaf sends the text of so many hits. */
+  static Search ranking(Search search, int firstHits) {
     return new Search(
         search.query(),
         search.limit(),
@@ -40,18 +41,22 @@ final class TextRound {
         search.after(),
         search.countUpTo(),
         search.facets(),
-        Fetch.NOTHING);
+        search.fetch().ofFirst(firstHits));
+  }
+
+  boolean isNeeded() {
+    return !lacking.isEmpty();
   }
 
   Task task() {
     return new Task.Read(
-        ranked.hits().stream().map(hit -> new Key(hit.shard(), hit.id())).toList(),
+        lacking.stream().map(hit -> new Key(hit.shard(), hit.id())).toList(),
         search.fetch(),
         search.fetch().highlights().isEmpty() ? new Query.MatchNone() : search.query());
   }
 
   ShardSet shards() {
-    return ShardSet.of(ranked.hits(), Hit::shard);
+    return ShardSet.of(lacking, Hit::shard);
   }
 
   /** The answer, or null if the shards must be ranked again. */
@@ -70,14 +75,16 @@ final class TextRound {
     }
     Map<String, Hit> texts = HashMap.newHashMap(fetched.hits().size());
     fetched.hits().forEach(text -> texts.put(text.id(), text));
-    var hits = new ArrayList<Hit>(texts.size());
+    var hits = new ArrayList<Hit>(ranked.hits().size());
     for (Hit hit : ranked.hits()) {
-      Hit text = texts.get(hit.id());
-      if (text != null && text.isSameVersion(hit)) {
-        hits.add(hit.withTextOf(text));
-      } else if (!lost.contains(hit.shard())) {
+      if (lost.contains(hit.shard())) {
+        continue;
+      }
+      Hit text = hit.awaitsText() ? texts.get(hit.id()) : hit;
+      if (text == null || !text.isSameVersion(hit)) {
         return null;
       }
+      hits.add(hit.withTextOf(text));
     }
     return lost.isEmpty()
         ? new Part(ranked.shards(), counts.withHits(hits))

@@ -129,20 +129,38 @@ public final class BruteForce {
           new Scoring(mapping, task.statistics(), document).score(search.query(), 1);
       if (score.isPresent()) {
         matches.add(document);
-        hits.add(hit(search, document, (float) score.getAsDouble(), !search.fetch().wantsText()));
+        hits.add(hit(search, document, (float) score.getAsDouble()));
       }
     }
     List<Value> after = search.after();
-    return new Finding.Ranked(
+    List<Hit> best =
         hits.stream()
             .filter(hit -> !search.sort().isEmpty() || task.floor().admits(hit.score(), hit.id()))
             .filter(hit -> after == null || order.compareValues(hit.sortValues(), after) > 0)
             .sorted(order)
             .limit(search.limit())
+            .toList();
+    return new Finding.Ranked(
+        IntStream.range(0, best.size())
+            .mapToObj(i -> withTextOrStamp(best.get(i), i < search.fetch().firstHits()))
             .toList(),
         matches.size(),
         true,
         search.facets().stream().map(facet -> Buckets.count(facet, matches)).toList());
+  }
+
+  private static Hit withTextOrStamp(Hit hit, boolean text) {
+    return text
+        ? hit.withTextOf(hit)
+        : new Hit(
+            hit.shard(),
+            hit.id(),
+            hit.version(),
+            hit.score(),
+            hit.sortValues(),
+            new byte[0],
+            Map.of(),
+            hit.stamp());
   }
 
   /** The hits are in the order of the keys. */
@@ -153,7 +171,7 @@ public final class BruteForce {
             .filter(document -> task.keys().contains(document.change().key()))
             .sorted(
                 Comparator.comparingInt(document -> task.keys().indexOf(document.change().key())))
-            .map(document -> hit(search, document, Float.NaN, true))
+            .map(document -> hit(search, document, Float.NaN))
             .toList());
   }
 
@@ -164,7 +182,7 @@ public final class BruteForce {
         .toList();
   }
 
-  private static Hit hit(Search search, ParsedDocument document, float score, boolean stamped) {
+  private static Hit hit(Search search, ParsedDocument document, float score) {
     Change change = document.change();
     Fetch fetch = search.fetch();
     boolean scored =
@@ -180,7 +198,7 @@ public final class BruteForce {
             ? new SourceFilter(fetch.includes(), fetch.excludes()).apply(change.body())
             : new byte[0],
         Map.of(),
-        stamped ? change.version().stamp() : null);
+        change.version().stamp());
   }
 
   private static Value sortValue(SortKey key, ParsedDocument document, float score) {
