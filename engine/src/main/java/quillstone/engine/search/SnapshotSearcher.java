@@ -36,6 +36,7 @@ public final class SnapshotSearcher implements ShardSearcher, AutoCloseable {
   @Override
   public void search(List<? extends Job> jobs) {
     var batch = new ArrayList<JobExecution>(jobs.size());
+    context.source().countSearches(jobs.size());
     // Pinned here, not when a job's turn comes: by then a shard that the caller proved fresh may
     // have been dropped and created again, empty.
     try (Snapshot snapshot = context.source().pin()) {

@@ -112,6 +112,11 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
   }
 
   @Override
+  public void countSearches(int count) {
+    pace.countSearches(count);
+  }
+
+  @Override
   public void suspect(ShardSet shards) {
     upkeep.scrubber().suspect(shards);
   }

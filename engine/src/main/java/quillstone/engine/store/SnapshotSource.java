@@ -10,6 +10,9 @@ public interface SnapshotSource {
    */
   Snapshot pin();
 
+  /** Notes searches of all segments, which earn merges. */
+  default void countSearches(int count) {}
+
   /** Has these shards' files verified soon, after a failure that damage could have caused. */
   void suspect(ShardSet shards);
 

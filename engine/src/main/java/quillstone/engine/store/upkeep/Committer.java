@@ -36,8 +36,6 @@ import quillstone.model.schema.Archive;
 public final class Committer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Committer.class);
 
-  private static final Duration SWEEP_PAUSE = Duration.ofSeconds(5);
-
   private static final long WORTH_A_SEGMENT_BYTES = 16 << 20;
 
   private final Archive archive;
@@ -56,14 +54,14 @@ public final class Committer implements AutoCloseable {
   private volatile Consumer<ShardSet> onLoss = _ -> {};
 
   /** The state must hold what the manifest names, and nothing else. */
-  Committer(Archive archive, IndexState state, SegmentFiles files) {
+  Committer(Archive archive, IndexState state, SegmentFiles files, Duration sweepPause) {
     this.archive = archive;
     this.state = state;
     this.files = files;
     committed = state.peek().keeping(MaskedSource::isFile);
     durable.addAll(committed.files());
     durable.forEach(SegmentFile::retain);
-    thread.repeat(SWEEP_PAUSE, this::sweep);
+    thread.repeat(sweepPause, this::sweepNow);
   }
 
   public void onLoss(Consumer<ShardSet> listener) {
@@ -116,6 +114,11 @@ public final class Committer implements AutoCloseable {
     return thread.run(this::commitLatest);
   }
 
+  /** Commits if that gains enough, as it does by itself after each pause. */
+  CompletableFuture<Void> sweep() {
+    return thread.run(this::sweepNow);
+  }
+
   /** Stops holding the shards of a damaged file, and reports them. Any thread may call it. */
   void lose(SegmentFile damaged, Exception cause) {
     thread.start(() -> loseNow(damaged, cause));
@@ -132,7 +135,7 @@ public final class Committer implements AutoCloseable {
    * writes come, a commit makes a small segment, whose merge would call for the next commit. So
    * small gains then wait for the log's checkpoint.
    */
-  private void sweep() throws IOException {
+  private void sweepNow() throws IOException {
     long changes = state.changeCount();
     boolean idle = changes == changesAtSweep;
     changesAtSweep = changes;

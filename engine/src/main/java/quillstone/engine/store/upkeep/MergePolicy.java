@@ -3,6 +3,8 @@ package quillstone.engine.store.upkeep;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import quillstone.engine.store.state.MaskedSource;
 
 /**
@@ -11,7 +13,8 @@ import quillstone.engine.store.state.MaskedSource;
  * @param fanIn how many segments of a size make a merge
  * @param expiredBeforeMillis a segment with text that died before this time must be rewritten
  */
-record MergePolicy(int fanIn, MergeLimit limit, long expiredBeforeMillis, long nowMillis) {
+record MergePolicy(
+    int fanIn, MergeLimit limit, MergePayoff payoff, long expiredBeforeMillis, long nowMillis) {
   /**
    * While the node is only written: so many flushes make about the largest segment, in one merge.
    */
@@ -39,7 +42,7 @@ record MergePolicy(int fanIn, MergeLimit limit, long expiredBeforeMillis, long n
         });
   }
 
-  /** Like {@link #choose}, but only a merge that makes the segments fewer. */
+  /** Like {@link #choose}, but only a merge that speeds searches up. */
   List<MaskedSource> choosePeers(List<MaskedSource> segments, MergeRoom room) {
     return ofEitherKind(segments, bySize -> peersThatFit(bySize, room));
   }
@@ -62,7 +65,19 @@ record MergePolicy(int fanIn, MergeLimit limit, long expiredBeforeMillis, long n
 
   private List<MaskedSource> peersThatFit(List<MaskedSource> bySize, MergeRoom room) {
     List<MaskedSource> peers = peers(bySize);
-    return peers.size() > 1 && room.spares(peers) ? peers : List.of();
+    return peers.size() > 1 && room.spares(peers) ? peers : earned(bySize, room);
+  }
+
+  /** The most of the smallest segments whose merge searches have earned, or else any one alone. */
+  private List<MaskedSource> earned(List<MaskedSource> bySize, MergeRoom room) {
+    return Stream.concat(
+            IntStream.range(1, bySize.size())
+                .mapToObj(i -> bySize.subList(0, bySize.size() + 1 - i)),
+            bySize.stream().map(List::of))
+        .filter(run -> run.getFirst().hasIndex() && payoff.pays(run))
+        .filter(run -> limit.admits(run) && room.spares(run))
+        .findFirst()
+        .orElse(List.of());
   }
 
   /** A time in the future means that the clock has gone back, and then the age is unknown. */

@@ -5,8 +5,10 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -57,6 +59,10 @@ public final class Merger implements AutoCloseable {
   private final Workers smallOnly = new Workers("index-merge-small", 1);
   private final Counter versionsWritten;
   private final Set<SegmentFile> claimed = new HashSet<>();
+
+  /** The node's count of searches when each segment was first seen. */
+  private final Map<SegmentFile, Long> searchesBefore = new HashMap<>();
+
   private long claimedBytes;
   private long sampledNanos = System.nanoTime();
   private long sampledChanges;
@@ -146,7 +152,8 @@ public final class Merger implements AutoCloseable {
 
   private MergePolicy policy(int fanIn, MergeLimit most) {
     long now = System.currentTimeMillis();
-    return new MergePolicy(fanIn, most, now - deadTextMillis, now);
+    return new MergePolicy(
+        fanIn, most, new MergePayoff(this::searchesOf), now - deadTextMillis, now);
   }
 
   private List<MaskedSource> firstToRewrite(
@@ -214,6 +221,9 @@ public final class Merger implements AutoCloseable {
           snapshot.catalog().maskedFiles().stream()
               .filter(masked -> !claimed.contains(masked.file()))
               .toList();
+      List<SegmentFile> all = snapshot.catalog().files();
+      searchesBefore.keySet().retainAll(all);
+      all.forEach(file -> searchesBefore.putIfAbsent(file, pace.searches()));
       List<MaskedSource> chosen = choice.among(free, MergeRoom.of(space, claimedBytes));
       for (MaskedSource source : chosen) {
         source.file().retain();
@@ -222,6 +232,11 @@ public final class Merger implements AutoCloseable {
       claimedBytes += MergeRoom.neededBytes(chosen);
       return chosen;
     }
+  }
+
+  private synchronized long searchesOf(MaskedSource segment) {
+    long searches = pace.searches();
+    return searches - searchesBefore.getOrDefault(segment.file(), searches);
   }
 
   private synchronized void release(List<MaskedSource> sources) {

@@ -2,6 +2,7 @@ package quillstone.engine.store.upkeep;
 
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.DoubleSupplier;
 import org.apache.lucene.util.IOSupplier;
@@ -27,6 +28,7 @@ public final class Pace {
 
   private final double share;
   private final int threadsBesideSearches;
+  private final LongAdder searches = new LongAdder();
   private volatile long lastSearchNanos = System.nanoTime() - CROWDED_NANOS;
 
   /**
@@ -44,6 +46,15 @@ public final class Pace {
     if (now - lastSearchNanos > MIN_WORK_NANOS) {
       lastSearchNanos = now;
     }
+  }
+
+  public void countSearches(int count) {
+    searches.add(count);
+  }
+
+  /** How many there have been since the node started. */
+  long searches() {
+    return searches.sum();
   }
 
   /** Whether a search has come in the last seconds. */

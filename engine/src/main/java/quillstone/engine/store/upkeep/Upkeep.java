@@ -1,6 +1,7 @@
 package quillstone.engine.store.upkeep;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
 import quillstone.engine.store.StoreSettings;
 import quillstone.engine.store.disk.SegmentFiles;
 import quillstone.engine.store.state.IndexState;
@@ -16,6 +17,8 @@ public record Upkeep(
     SegmentEraser eraser,
     Workers exporter)
     implements AutoCloseable {
+  private static final Duration SWEEP_PAUSE = Duration.ofSeconds(5);
+
   public static Upkeep start(
       Archive archive,
       IndexState state,
@@ -23,7 +26,7 @@ public record Upkeep(
       Pace pace,
       StoreSettings settings,
       MeterRegistry meters) {
-    var committer = new Committer(archive, state, files);
+    var committer = new Committer(archive, state, files, SWEEP_PAUSE);
     var merger = new Merger(state, files, committer, pace, settings, meters);
     return new Upkeep(
         new Flusher(state, files, merger, pace, settings.flushThreads(), meters),
