@@ -15,13 +15,17 @@ import java.util.function.BooleanSupplier;
 public record BufferLimits(
     long totalBytes, int maxFrozen, BooleanSupplier searched, long loadBytesPerSecond) {
   private static final int SEARCHED_DOCUMENTS = 1 << 11;
+
+  /** Under many writes, fewer flushes and merges are worth a dearer search of the buffer. */
+  private static final int BUSY_DOCUMENTS = 1 << 12;
+
   private static final int UNSEARCHED_DOCUMENTS = 1 << 16;
 
   /** While searches come, puts wait rather than leave more documents than this in buffers. */
   private static final int MAX_SEARCHED_DOCUMENTS = 1 << 15;
 
   /** A buffer that grew for longer would keep puts waiting for its flush when searches begin. */
-  private static final long UNSEARCHED_NANOS = TimeUnit.SECONDS.toNanos(4);
+  private static final long YOUNG_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   /** The first search of a load's buffer inverts it, which takes about 50 ms at this size. */
   private static final long MAX_LOAD_BYTES = 128 << 20;
@@ -36,13 +40,14 @@ public record BufferLimits(
   }
 
   boolean isDue(VersionBuffer open) {
-    boolean early = !open.isForLoad() || open.ageNanos() > UNSEARCHED_NANOS;
+    int youngDocuments = open.isForLoad() ? UNSEARCHED_DOCUMENTS : BUSY_DOCUMENTS;
     long mostBytes =
         open.isForLoad()
             ? MAX_LOAD_BYTES
             : searched.getAsBoolean() ? totalBytes : MAX_UNSEARCHED_BYTES;
     return open.heapBytes() >= Math.min(mostBytes, shareBytes())
-        || open.documentCount() >= (early ? SEARCHED_DOCUMENTS : UNSEARCHED_DOCUMENTS);
+        || open.documentCount()
+            >= (open.ageNanos() > YOUNG_NANOS ? SEARCHED_DOCUMENTS : youngDocuments);
   }
 
   /**

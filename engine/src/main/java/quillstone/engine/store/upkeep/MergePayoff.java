@@ -7,8 +7,8 @@ import quillstone.engine.store.state.MaskedSource;
 /**
  * Whether searches have made a merge worth its cost. Nobody knows how many will come, so it is the
  * rule for renting skis: merge once the separate segments and the dead documents have cost past
- * searches somewhat more than the merge would. So a node with hundreds of searches for each write
- * keeps one or two segments, and one that is mostly written merges no more for this.
+ * searches twice what the merge would. So a node with hundreds of searches for each write keeps one
+ * or two segments, and one that is mostly written merges no more for this.
  *
  * <p>The costs are µs on standard documents, from journal/segment-sizes.md. Only their ratio
  * matters, and the total cost changes little if that is wrong by half.
@@ -17,7 +17,7 @@ import quillstone.engine.store.state.MaskedSource;
  */
 record MergePayoff(ToLongFunction<MaskedSource> searchesOf) {
   /** A merge also costs disk writes, page cache and new huge pages. */
-  private static final double MARGIN = 1.5;
+  private static final double MARGIN = 2;
 
   /** Takes segments of documents, the largest last. */
   boolean pays(List<MaskedSource> bySize) {

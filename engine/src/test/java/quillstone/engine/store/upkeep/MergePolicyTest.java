@@ -37,7 +37,7 @@ class MergePolicyTest {
   void moreSearchesEarnALargerMerge() {
     assertThat(chosenAfter(1_000, ANY, ROOMY)).isEmpty();
     assertThat(chosenAfter(50_000, ANY, ROOMY)).containsExactly(10, 1_000);
-    assertThat(chosenAfter(200_000, ANY, ROOMY)).containsExactly(10, 1_000, 20_000);
+    assertThat(chosenAfter(300_000, ANY, ROOMY)).containsExactly(10, 1_000, 20_000);
   }
 
   @Test
@@ -55,7 +55,7 @@ class MergePolicyTest {
     index.put(0, 4_000, 0);
 
     assertThat(chosenAfter(100_000, ANY, ROOMY)).isEmpty();
-    assertThat(chosenAfter(2_000_000, ANY, ROOMY)).containsExactly(17_010);
+    assertThat(chosenAfter(3_000_000, ANY, ROOMY)).containsExactly(17_010);
   }
 
   private List<Integer> chosenAfter(long searches, MergeLimit limit, MergeRoom room) {
