@@ -13,6 +13,7 @@ final class Call {
   private final Channel channel;
   private final Sender sender;
   private final Resources resources;
+  private final PacedLoop loop;
   private final Executor workers;
   private final Consumer<Reply> onReply;
 
@@ -38,6 +39,7 @@ final class Call {
     this.channel = channel;
     this.sender = sender;
     this.resources = resources;
+    this.loop = resources.paced(channel.eventLoop());
     this.workers = resources.workers(pass.route(), upload);
     this.onReply = onReply;
   }
@@ -45,6 +47,7 @@ final class Call {
   /** Call it on the channel's event loop. */
   void start() {
     resources.running.incrementAndGet();
+    loop.noteRequest();
     if (upload.isLarge()) {
       workers.execute(this::handle);
     } else {
@@ -119,7 +122,9 @@ final class Call {
     int status = reply.response().status().code();
     upload.release();
     onReply.accept(reply);
-    pass.endpoint().record(status, System.nanoTime() - arrivalNanos);
+    long tookNanos = System.nanoTime() - arrivalNanos;
+    pass.endpoint().record(status, tookNanos);
+    loop.noteAnswer(tookNanos);
     resources.running.decrementAndGet();
   }
 }

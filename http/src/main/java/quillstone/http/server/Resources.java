@@ -2,6 +2,10 @@ package quillstone.http.server;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SingleThreadEventLoop;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -20,6 +24,7 @@ final class Resources implements AutoCloseable {
   /** Requests refused before they reached a handler. */
   final Counter turnedAway;
 
+  private final Map<SingleThreadEventLoop, PacedLoop> loops = new ConcurrentHashMap<>();
   private final ThreadPoolExecutor readers = pool("http-read-", 4);
   private final ThreadPoolExecutor writers = pool("http-write-", 4);
   private final ThreadPoolExecutor bulkWriters = pool("http-bulk-", 4);
@@ -30,6 +35,10 @@ final class Resources implements AutoCloseable {
     responseBytes = new ByteBudget("responses", bytesInFlight, meters);
     turnedAway = meters.counter("quillstone.http.turned.away");
     meters.gauge("quillstone.http.running", running);
+  }
+
+  PacedLoop paced(EventLoop loop) {
+    return loops.computeIfAbsent((SingleThreadEventLoop) loop, PacedLoop::new);
   }
 
   Executor workers(Route route, Upload upload) {
