@@ -2,9 +2,11 @@ package quillstone.http.query;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.server.ApiException;
@@ -56,7 +58,11 @@ public interface DateFormat {
 
     @Override
     public String print(long millis) {
-      return Iso.PRINTER.print(millis);
+      // Most buckets of a histogram start at midnight, and need no formatter.
+      long day = TimeUnit.DAYS.toMillis(1);
+      return millis % day == 0
+          ? LocalDate.ofEpochDay(millis / day) + "T00:00:00.000Z"
+          : Iso.PRINTER.print(millis);
     }
   }
 

@@ -39,6 +39,9 @@ record SearchResult(
   /** Chooses the buckets. Throws if the aggregations have too many. */
   static SearchResult of(
       String index, SearchRequest request, Answer.Found found, long arrivalNanos) {
+    if (request.aggregations().isEmpty()) {
+      return new SearchResult(index, request, found, List.of(), arrivalNanos);
+    }
     var choices = new ArrayList<Aggregation.Choice>();
     Finding.Ranked all = found.ranked();
     Iterator<FacetCounts> facets = all.facets().iterator();
@@ -71,7 +74,9 @@ record SearchResult(
       bytes += cursor == null ? 0 : cursor.length();
       bytes += HIT_FRAME_BYTES + hit.id().length() + hit.source().length;
       for (List<String> fragments : hit.highlights().values()) {
-        bytes += fragments.stream().mapToLong(String::length).sum();
+        for (String fragment : fragments) {
+          bytes += fragment.length();
+        }
       }
     }
     return new Result(200, bytes, json -> write(json, cursor));

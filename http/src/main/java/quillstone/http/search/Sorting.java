@@ -69,11 +69,12 @@ record Sorting(List<Key> keys, @Nullable List<Value> after, @Nullable String cur
 
   /** What the shards sort by. */
   List<SortKey> indexedKeys() {
-    List<SortKey> indexed =
-        keys.stream()
-            .filter(Key::indexed)
-            .map(key -> new SortKey(key.field, key.descending))
-            .toList();
+    var indexed = new ArrayList<SortKey>(keys.size());
+    for (Key key : keys) {
+      if (key.indexed) {
+        indexed.add(new SortKey(key.field, key.descending));
+      }
+    }
     return indexed.isEmpty() && !keys.isEmpty() ? List.of(new SortKey(SortKey.ID, false)) : indexed;
   }
 

@@ -1,6 +1,7 @@
 package quillstone.model.search;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -156,7 +157,7 @@ public sealed interface Finding {
               List.of(),
               0,
               true,
-              rank.search().facets().stream().map(_ -> FacetCounts.EMPTY).toList());
+              Collections.nCopies(rank.search().facets().size(), FacetCounts.EMPTY));
       case Task.Read _ -> Ranked.of(List.of());
       case Task.Measure _ -> new Measured(Statistics.NONE);
       case Task.ListWords _ -> new Listed(Vocabulary.EMPTY);
