@@ -71,12 +71,10 @@ final class BitmapPostings extends ImpactArrayPostings {
 
   @Override
   public void addTo(ScoreSums sums) {
-    if (Vectors.EXPANDS_BYTES) {
-      int first = sums.from() / Long.SIZE;
-      sums.addBitmap(section, bitmap + (long) first * Long.BYTES, impacts + rankOfWord(first));
-    } else {
-      sums.addByReading(this);
-    }
+    int first = sums.from() / Long.SIZE;
+    int rank = rankOfWord(first);
+    sums.addBitmap(
+        section.memory(), bitmap + (long) first * Long.BYTES, impacts + rank, seek(sums.to()) - rank);
   }
 
   @Override

@@ -20,7 +20,7 @@ public final class Section {
   public static final ValueLayout.OfLong LONG =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(LITTLE_ENDIAN);
 
-  private static final ValueLayout.OfChar CHAR =
+  public static final ValueLayout.OfChar CHAR =
       ValueLayout.JAVA_CHAR_UNALIGNED.withOrder(LITTLE_ENDIAN);
   private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
 

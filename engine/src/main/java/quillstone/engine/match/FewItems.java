@@ -1,5 +1,6 @@
 package quillstone.engine.match;
 
+import org.apache.lucene.util.NumericUtils;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.function.ToDoubleFunction;
@@ -16,8 +17,7 @@ final class FewItems {
    */
   static <T> T[] sort(T[] items, int count, ToDoubleFunction<T> key) {
     if (count > MAX_INSERTED) {
-      Arrays.sort(items, 0, count, Comparator.comparingDouble(key));
-      return items;
+      return sortMany(items, count, key);
     }
     for (int i = 1; i < count; i++) {
       T item = items[i];
@@ -27,6 +27,21 @@ final class FewItems {
         items[at] = items[at - 1];
       }
       items[at] = item;
+    }
+    return items;
+  }
+
+  /** Each key is taken once, and sorted as a float above its item's place. */
+  private static <T> T[] sortMany(T[] items, int count, ToDoubleFunction<T> key) {
+    long[] order = new long[count];
+    for (int i = 0; i < count; i++) {
+      int bits = NumericUtils.floatToSortableInt((float) key.applyAsDouble(items[i]));
+      order[i] = (long) bits << Integer.SIZE | i;
+    }
+    Arrays.sort(order);
+    T[] unsorted = Arrays.copyOf(items, count);
+    for (int i = 0; i < count; i++) {
+      items[i] = unsorted[(int) order[i]];
     }
     return items;
   }

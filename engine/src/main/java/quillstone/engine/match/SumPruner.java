@@ -45,12 +45,15 @@ final class SumPruner {
   /** How many clauses the last window took. The next one will take about as many. */
   private int lastSummed;
 
+  /** The words of the longest window so far. One no longer has few hits beside the earlier ones. */
+  private int longest;
+
   SumPruner(List<Matcher> clauses) {
     // An inner conjunction stays whole, since it is in far fewer documents than its clauses.
     List<Matcher> list = Matchers.flatten(clauses, clause -> clause instanceof ConjunctionMatcher);
     list.removeIf(Matcher::isSpentOrWithinSpent);
-    addends = list.toArray(new Matcher[0]);
-    Arrays.sort(addends, Comparator.comparingDouble(clause -> clause.estimate / clause.maxScore));
+    addends =
+        FewItems.sort(Matchers.toArray(list), list.size(), each -> each.estimate / each.maxScore);
     remaining = Matchers.remainingScores(addends);
     double most = 0;
     for (Matcher addend : addends) {
@@ -90,6 +93,8 @@ final class SumPruner {
   private void sum(DocWindow window, Bar bar, int segmentSize) {
     var sums = ScoreSums.over(window);
     int summed = 0;
+    boolean isFirst = window.words() > longest;
+    longest = Math.max(longest, window.words());
     int goal =
         lastSummed > 0
             ? lastSummed - 1
@@ -99,7 +104,7 @@ final class SumPruner {
         addends[summed].accumulate(window, sums, scale);
       }
       int left = sums.select(unitsOf(bar.need() - remaining[summed]), window);
-      if (left > 4L * bar.limit() && bar.limit() > 0 && raiseBar(sums, window, bar, summed)) {
+      if (isFirst && left > 4L * bar.limit() && bar.limit() > 0 && raiseBar(sums, window, bar, summed)) {
         left = sums.select(unitsOf(bar.need() - remaining[summed]), window);
       }
       if (summed == addends.length

@@ -12,7 +12,7 @@ import quillstone.model.schema.Mapping;
 /** One term. */
 final class TermMatcher extends PostingsMatcher {
   /** Vectors add up a bitmap at the cost of a list that has this share of the documents. */
-  private static final double BITMAP_COST = 1 / 16.0;
+  private static final double BITMAP_COST = 1 / 12.0;
 
   private final Postings postings;
   private @Nullable Positions positions;
@@ -49,7 +49,7 @@ final class TermMatcher extends PostingsMatcher {
 
   @Override
   double costOfAccumulating(double density) {
-    return Vectors.EXPANDS_BYTES ? Math.min(density, BITMAP_COST) : density;
+    return Math.min(density, BITMAP_COST);
   }
 
   @Override

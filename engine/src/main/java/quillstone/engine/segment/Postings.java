@@ -65,9 +65,7 @@ public interface Postings {
   int read(int from, int to, int minImpact, PostingBatch batch);
 
   /** Adds all of its postings that lie in the stretch of the sums. */
-  default void addTo(ScoreSums sums) {
-    sums.addByReading(this);
-  }
+  void addTo(ScoreSums sums);
 
   /** Writes all of its documents, in ascending order. */
   void readDocs(int[] docs);

@@ -32,18 +32,11 @@ public final class ScoreSums {
   private static final short ABSENT = Short.MIN_VALUE;
   private static final int IMPACTS = ImpactScale.MAX + 1;
 
-  /**
-   * One vector is a table of 64 bounds, each for two impacts from here on. That spans frequencies
-   * from a sixteenth to sixteen in a text of the average length.
-   */
-  private static final int FIRST_TABLED_IMPACT = 64;
-
   private static final ThreadLocal<ScoreSums> SUMS = ThreadLocal.withInitial(ScoreSums::new);
 
   private final short[] sums = new short[DocWindow.MAX_DOCS];
   private final short[] unitsByImpact = new short[IMPACTS];
-  private final byte[] table = new byte[Long.SIZE];
-  private final PostingBatch batch = new PostingBatch(new int[PostingBatch.LENGTH]);
+  private final BitmapAdder bitmaps = new BitmapAdder();
   private int from;
   private int to;
 
@@ -101,63 +94,19 @@ public final class ScoreSums {
 
   /** Adds a posting, of whose document only the low 16 bits count. */
   public void add(int doc, int impact) {
-    sums[(char) doc] += unitsByImpact[impact];
-  }
-
-  /** Adds postings of any layout. */
-  public void addByReading(Postings postings) {
-    for (int next = from; next < to; ) {
-      batch.size = 0;
-      next = postings.read(next, to, ImpactScale.MIN, batch);
-      for (int i = 0; i < batch.size; i++) {
-        add(batch.docs[i], batch.impacts[i] & ImpactScale.MAX);
-      }
-    }
+    // The masks are the arrays' lengths, so the compiler checks no index.
+    sums[doc & (sums.length - 1)] += unitsByImpact[impact & (unitsByImpact.length - 1)];
   }
 
   /**
-   * Adds the postings of a bitmap, 64 documents at a time. Only if {@link Vectors#EXPANDS_BYTES}.
+   * Adds the postings of a bitmap.
    *
    * @param bitmap the offset of the word for the window's first documents
-   * @param impacts the offset of the first impact in the window
+   * @param impacts the offset of the first of so many impacts in the window
    */
-  public void addBitmap(Section section, long bitmap, long impacts) {
-    int factor = Math.max(1, Math.ceilDiv(unitsByImpact[ImpactScale.MAX], 0xFF));
-    float inverse = 1f / factor;
-    for (int i = 0; i < table.length; i++) {
-      int impact = i == table.length - 1 ? ImpactScale.MAX : FIRST_TABLED_IMPACT + 2 * i + 1;
-      table[i] = (byte) (int) ((unitsByImpact[impact] + factor - 0.5f) * inverse);
-    }
-    addBitmap(section.memory(), bitmap, impacts, (short) factor);
-  }
-
-  private void addBitmap(MemorySegment memory, long bitmap, long impacts, short factor) {
-    var bounds = ByteVector.fromArray(BYTES, table, 0);
-    int words = (to - from) / Long.SIZE;
-    long next = impacts;
-    for (int word = 0; word < words; word++) {
-      long holders = memory.get(Section.LONG, bitmap + (long) word * Long.BYTES);
-      ByteVector spread =
-          ByteVector.fromMemorySegment(BYTES, memory, next, ByteOrder.nativeOrder())
-              .lanewise(SUSUB, (byte) FIRST_TABLED_IMPACT)
-              .lanewise(UMIN, (byte) (2 * Long.SIZE - 2))
-              .reinterpretAsShorts()
-              .lanewise(LSHR, 1)
-              .reinterpretAsBytes()
-              .and((byte) (Long.SIZE - 1))
-              .selectFrom(bounds)
-              .expand(VectorMask.fromLong(BYTES, holders));
-      next += Long.bitCount(holders);
-      int place = placeOf(word);
-      ((ShortVector) spread.convertShape(ZERO_EXTEND_B2S, SHORTS, 0))
-          .mul(factor)
-          .add(ShortVector.fromArray(SHORTS, sums, place))
-          .intoArray(sums, place);
-      ((ShortVector) spread.convertShape(ZERO_EXTEND_B2S, SHORTS, 1))
-          .mul(factor)
-          .add(ShortVector.fromArray(SHORTS, sums, place + Integer.SIZE))
-          .intoArray(sums, place + Integer.SIZE);
-    }
+  public void addBitmap(MemorySegment memory, long bitmap, long impacts, int count) {
+    short step = bitmaps.bound(memory, impacts, count, unitsByImpact);
+    bitmaps.add(memory, bitmap, (to - from) / Long.SIZE, step, sums, placeOf(0));
   }
 
   /** Makes a window hold the documents that have this sum or more, and returns how many do. */
