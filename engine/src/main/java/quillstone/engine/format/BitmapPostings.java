@@ -4,7 +4,6 @@ import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.ImpactScale;
 import quillstone.engine.segment.PostingBatch;
 import quillstone.engine.segment.ScoreSums;
-import quillstone.engine.segment.Vectors;
 
 /** A bit for each document, the rank at each 64th document, and an impact for each posting. */
 final class BitmapPostings extends ImpactArrayPostings {
@@ -74,7 +73,10 @@ final class BitmapPostings extends ImpactArrayPostings {
     int first = sums.from() / Long.SIZE;
     int rank = rankOfWord(first);
     sums.addBitmap(
-        section.memory(), bitmap + (long) first * Long.BYTES, impacts + rank, seek(sums.to()) - rank);
+        section.memory(),
+        bitmap + (long) first * Long.BYTES,
+        impacts + rank,
+        seek(sums.to()) - rank);
   }
 
   @Override

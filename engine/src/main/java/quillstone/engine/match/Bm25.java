@@ -116,13 +116,22 @@ final class Bm25 {
       norms[p] = field.norm(batch.docs[batch.indexes[p]]);
     }
     ImpactScale scale = field.impactScale();
+    // Copies of a form are alike in both, and come by the thousand.
+    int known = -1;
+    double score = 0;
     for (int p = 0; p < present; p++) {
       int i = batch.indexes[p];
-      int frequency = scale.maxFrequency(batch.impacts[p], norms[p]);
-      if (counter != null && !scale.isMinFrequency(frequency, batch.impacts[p], norms[p])) {
-        frequency = counter.applyAsInt(batch.docs[i]);
+      int impact = batch.impacts[p];
+      if ((impact << Byte.SIZE | norms[p]) != known) {
+        known = impact << Byte.SIZE | norms[p];
+        int frequency = scale.maxFrequency(impact, norms[p]);
+        if (counter != null && !scale.isMinFrequency(frequency, impact, norms[p])) {
+          frequency = counter.applyAsInt(batch.docs[i]);
+          known = -1;
+        }
+        score = score(frequency, norms[p]);
       }
-      batch.scores[i] = score(frequency, norms[p]);
+      batch.scores[i] = score;
     }
   }
 

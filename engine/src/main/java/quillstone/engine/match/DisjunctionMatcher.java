@@ -72,13 +72,10 @@ final class DisjunctionMatcher extends Matcher {
   @Override
   void score(DocBatch batch, Precision precision) {
     batch.setScores(0);
-    Arrays.fill(batch.counts, 0, batch.size, clauses.length);
+    Arrays.fill(batch.counts, 0, batch.size, 0);
     for (Matcher clause : clauses) {
-      DocBatch own = batch.spare();
-      clause.scoreUnlessSpent(own, precision);
-      batch.addScores(own, 0);
-      for (int i = 0; i < batch.size; i++) {
-        batch.counts[i] += (int) (Double.doubleToRawLongBits(own.scores[i]) >> 63);
+      if (!clause.isSpent()) {
+        clause.addScoresTo(batch, precision);
       }
     }
     for (int i = 0; i < batch.size; i++) {

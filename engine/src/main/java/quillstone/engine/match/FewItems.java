@@ -1,9 +1,8 @@
 package quillstone.engine.match;
 
-import org.apache.lucene.util.NumericUtils;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.function.ToDoubleFunction;
+import org.apache.lucene.util.NumericUtils;
 
 /** Sorts the clauses of a query. They are mostly two or three, and it is done for each segment. */
 final class FewItems {

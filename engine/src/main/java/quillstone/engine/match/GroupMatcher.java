@@ -106,6 +106,14 @@ final class GroupMatcher extends Matcher {
   }
 
   @Override
+  void addScoresTo(DocBatch batch, Precision precision) {
+    Matcher here = in(group.current);
+    if (here != null) {
+      here.addScoresTo(batch, precision);
+    }
+  }
+
+  @Override
   void check(DocBatch batch, double least, boolean required) {
     Matcher here = in(group.current);
     if (here != null) {

@@ -77,6 +77,17 @@ abstract class Matcher {
   /** Sets the score of each document of a batch that is not empty, or {@link #NO_MATCH}. */
   abstract void score(DocBatch batch, Precision precision);
 
+  /** Adds its score to the batch's, and 1 to the batch's count, for each document that matches. */
+  void addScoresTo(DocBatch batch, Precision precision) {
+    DocBatch own = batch.spare();
+    score(own, precision);
+    for (int i = 0; i < batch.size; i++) {
+      long bits = Double.doubleToRawLongBits(own.scores[i]);
+      batch.scores[i] += Double.longBitsToDouble(bits & ~(bits >> 63));
+      batch.counts[i] += (int) (~bits >>> 63);
+    }
+  }
+
   /**
    * Adds to {@code found} what {@link #narrow} would leave of {@code among}, and perhaps documents
    * that are not among those.

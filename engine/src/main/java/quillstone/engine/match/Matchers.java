@@ -8,6 +8,12 @@ import quillstone.engine.segment.DocWindow;
 
 /** What the matchers with several clauses have in common. */
 final class Matchers {
+  /**
+   * If more of its average clauses would have to be spent, a disjunction is left to windows. Each
+   * candidate would be looked up in all the others, and hardly any could be dropped early.
+   */
+  private static final int MAX_PASSES = 10;
+
   private Matchers() {}
 
   /** As Lucene adds scores: as doubles, rounded at the end. */
@@ -84,7 +90,11 @@ final class Matchers {
     for (Matcher clause : clauses) {
       sum += Math.max(0, clause.bound);
     }
-    int each = Math.min(PassChooser.MAX_REPEATS, repeats * countUnspent(clauses));
+    int unspent = countUnspent(clauses);
+    if ((sum - Math.max(0, need)) * unspent > MAX_PASSES * sum) {
+      return;
+    }
+    int each = Math.min(PassChooser.MAX_REPEATS, repeats * unspent);
     for (Matcher clause : clauses) {
       if (!clause.isSpent()) {
         clause.propose(chooser, need - (sum - clause.bound), each);

@@ -11,9 +11,6 @@ final class PassChooser {
   /** Stands for any greater number of passes. */
   static final int MAX_REPEATS = 1 << 10;
 
-  /** If it takes more, the query has so many clauses that each candidate needs many lookups. */
-  private static final int FEW_PASSES = 6;
-
   private static final int PASS_COST = 50;
   private static final int SEGMENT_COST = 10;
   private static final int RANGE_COST = 15;
@@ -67,7 +64,7 @@ final class PassChooser {
       least = total;
       driver = clause;
       tier = part;
-      work = cost * (part == null ? passes * Math.max(1, passes / FEW_PASSES) : 1);
+      work = cost * (part == null ? passes : 1);
     }
   }
 }

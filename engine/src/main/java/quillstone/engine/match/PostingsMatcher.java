@@ -130,7 +130,7 @@ abstract class PostingsMatcher extends Matcher {
   abstract void scorePresent(DocBatch batch, int present, Precision precision, boolean unscored);
 
   /** Lists the indexes and impacts of the documents with all parts, and returns their number. */
-  private int find(DocBatch batch) {
+  final int find(DocBatch batch) {
     int present = parts[0].find(batch.docs, batch.size, batch.indexes, batch.impacts);
     toImpacts(parts[0], batch.impacts, present);
     return findInOtherParts(batch, present);

@@ -1,7 +1,6 @@
 package quillstone.engine.match;
 
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.DocWindow;
@@ -104,7 +103,10 @@ final class SumPruner {
         addends[summed].accumulate(window, sums, scale);
       }
       int left = sums.select(unitsOf(bar.need() - remaining[summed]), window);
-      if (isFirst && left > 4L * bar.limit() && bar.limit() > 0 && raiseBar(sums, window, bar, summed)) {
+      if (isFirst
+          && left > 4L * bar.limit()
+          && bar.limit() > 0
+          && raiseBar(sums, window, bar, summed)) {
         left = sums.select(unitsOf(bar.need() - remaining[summed]), window);
       }
       if (summed == addends.length

@@ -6,7 +6,6 @@ import quillstone.engine.segment.ImpactScale;
 import quillstone.engine.segment.Positions;
 import quillstone.engine.segment.Postings;
 import quillstone.engine.segment.ScoreSums;
-import quillstone.engine.segment.Vectors;
 import quillstone.model.schema.Mapping;
 
 /** One term. */
@@ -50,6 +49,23 @@ final class TermMatcher extends PostingsMatcher {
   @Override
   double costOfAccumulating(double density) {
     return Math.min(density, BITMAP_COST);
+  }
+
+  /** It spends nothing on the documents that lack the term, which are most in a long query. */
+  @Override
+  void addScoresTo(DocBatch batch, Precision precision) {
+    DocBatch own = batch.spare();
+    int present = find(own);
+    if (precision == Precision.IMPACTS || precision == Precision.MATCHES || maxScore == 0) {
+      bm25.boundImpacts(own, present);
+    } else if (present > 0) {
+      scorePresent(own, present, precision, false);
+    }
+    for (int p = 0; p < present; p++) {
+      int i = own.indexes[p];
+      batch.scores[i] += own.scores[i];
+      batch.counts[i]++;
+    }
   }
 
   @Override

@@ -11,7 +11,6 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.ShortVector;
-import jdk.incubator.vector.VectorMask;
 import jdk.incubator.vector.VectorSpecies;
 import quillstone.engine.io.Section;
 
@@ -73,12 +72,12 @@ final class BitmapAdder {
   }
 
   /** Adds the bounds for so many words of a bitmap to the sums from a place on. */
-  void add(
-      MemorySegment memory, long bitmap, int words, short step, short[] sums, int first) {
+  void add(MemorySegment memory, long bitmap, int words, short step, short[] sums, int first) {
     int bytes = PLACES.length() / Byte.SIZE;
     int parts = words * Long.BYTES / bytes;
     for (int part = 0, next = 0; part < parts; part++) {
-      int holders = memory.get(Section.CHAR, bitmap + (long) part * bytes) & ~(-1 << PLACES.length());
+      int holders =
+          memory.get(Section.CHAR, bitmap + (long) part * bytes) & ~(-1 << PLACES.length());
       ByteVector shuffle =
           ByteVector.fromArray(SHUFFLED, LOW_SHUFFLES, (holders << 4) & 0xFF0)
               .add(ByteVector.fromArray(SHUFFLED, HIGH_SHUFFLES, (holders >> 4) & 0xFF0));

@@ -1,19 +1,11 @@
 package quillstone.engine.segment;
 
-import static jdk.incubator.vector.VectorOperators.GE;
-import static jdk.incubator.vector.VectorOperators.LSHR;
-import static jdk.incubator.vector.VectorOperators.SUSUB;
-import static jdk.incubator.vector.VectorOperators.UMIN;
-import static jdk.incubator.vector.VectorOperators.ZERO_EXTEND_B2S;
-import static quillstone.engine.segment.Vectors.BYTES;
+import static jdk.incubator.vector.VectorOperators.GT;
 import static quillstone.engine.segment.Vectors.SHORTS;
 
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteOrder;
-import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorMask;
-import quillstone.engine.io.Section;
 
 /**
  * For each document of a window, a sum of bounds on its clauses' scores, in whole <em>units</em>.
@@ -115,14 +107,14 @@ public final class ScoreSums {
       window.clear();
       return 0;
     }
-    short limit = (short) Math.max(0, least);
+    short limit = (short) (Math.max(0, least) - 1);
     long[] bits = window.bits();
     int count = 0;
     for (int word = 0; word < window.words(); word++) {
       long passing = 0;
       for (int lane = 0; lane < Long.SIZE; lane += SHORTS.length()) {
         var some = ShortVector.fromArray(SHORTS, sums, placeOf(word) + lane);
-        passing |= some.compare(GE, limit).toLong() << lane;
+        passing |= some.compare(GT, limit).toLong() << lane;
       }
       bits[word] = passing;
       count += Long.bitCount(passing);
