@@ -65,7 +65,9 @@ public interface Postings {
   int read(int from, int to, int minImpact, PostingBatch batch);
 
   /** Adds all of its postings that lie in the stretch of the sums. */
-  void addTo(ScoreSums sums);
+  default void addTo(ScoreSums sums) {
+    sums.addByReading(this);
+  }
 
   /** Writes all of its documents, in ascending order. */
   void readDocs(int[] docs);

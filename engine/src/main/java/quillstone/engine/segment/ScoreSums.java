@@ -29,6 +29,7 @@ public final class ScoreSums {
   private final short[] sums = new short[DocWindow.MAX_DOCS];
   private final short[] unitsByImpact = new short[IMPACTS];
   private final BitmapAdder bitmaps = new BitmapAdder();
+  private final PostingBatch batch = new PostingBatch(new int[PostingBatch.LENGTH]);
   private int from;
   private int to;
 
@@ -88,6 +89,17 @@ public final class ScoreSums {
   public void add(int doc, int impact) {
     // The masks are the arrays' lengths, so the compiler checks no index.
     sums[doc & (sums.length - 1)] += unitsByImpact[impact & (unitsByImpact.length - 1)];
+  }
+
+  /** Adds postings of any layout. */
+  public void addByReading(Postings postings) {
+    for (int next = from; next < to; ) {
+      batch.size = 0;
+      next = postings.read(next, to, ImpactScale.MIN, batch);
+      for (int i = 0; i < batch.size; i++) {
+        add(batch.docs[i], batch.impacts[i]);
+      }
+    }
   }
 
   /**
