@@ -1,7 +1,11 @@
 package quillstone.engine.format;
 
+import static quillstone.engine.segment.Vectors.BYTES;
+
+import java.nio.ByteOrder;
 import java.util.HashMap;
 import java.util.Map;
+import jdk.incubator.vector.ByteVector;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.io.PackedArray;
@@ -75,6 +79,24 @@ final class MappedField implements FieldIndex {
   @Override
   public int norm(int doc) {
     return section.getByte(norms + doc);
+  }
+
+  @Override
+  public void retainNorm(DocWindow window, int norm) {
+    long[] bits = window.bits();
+    for (int word = 0; word < window.words(); word++) {
+      if (bits[word] != 0) {
+        long offset = norms + window.from() + (long) word * Long.SIZE;
+        long equal = 0;
+        for (int lane = 0; lane < Long.SIZE; lane += BYTES.length()) {
+          var some =
+              ByteVector.fromMemorySegment(
+                  BYTES, section.memory(), offset + lane, ByteOrder.nativeOrder());
+          equal |= some.eq((byte) norm).toLong() << lane;
+        }
+        bits[word] &= equal;
+      }
+    }
   }
 
   @Override

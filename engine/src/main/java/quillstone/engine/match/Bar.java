@@ -1,5 +1,7 @@
 package quillstone.engine.match;
 
+import quillstone.engine.segment.DocWindow;
+
 /** What a window's documents have to reach. It may rise while the window is pruned. */
 interface Bar {
   /** The need of the whole query. */
@@ -12,4 +14,7 @@ interface Bar {
 
   /** Scores some of the window's documents ahead of the others, so that the need may rise. */
   default void offerEarly(DocBatch likely) {}
+
+  /** Removes documents that no bound can tell from hits, if it knows a cheap way. */
+  default void removeTies(DocWindow window) {}
 }

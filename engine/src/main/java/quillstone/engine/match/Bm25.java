@@ -9,6 +9,7 @@ import jdk.incubator.vector.DoubleVector;
 import jdk.incubator.vector.FloatVector;
 import jdk.incubator.vector.IntVector;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.segment.Bisection;
 import quillstone.engine.segment.FieldIndex;
 import quillstone.engine.segment.ImpactScale;
 import quillstone.engine.segment.ScoreSums;
@@ -122,8 +123,8 @@ final class Bm25 {
     for (int p = 0; p < present; p++) {
       int i = batch.indexes[p];
       int impact = batch.impacts[p];
-      if ((impact << Byte.SIZE | norms[p]) != known) {
-        known = impact << Byte.SIZE | norms[p];
+      if (((impact << Byte.SIZE) | norms[p]) != known) {
+        known = (impact << Byte.SIZE) | norms[p];
         int frequency = scale.maxFrequency(impact, norms[p]);
         if (counter != null && !scale.isMinFrequency(frequency, impact, norms[p])) {
           frequency = counter.applyAsInt(batch.docs[i]);
@@ -133,6 +134,15 @@ final class Bm25 {
       }
       batch.scores[i] = score;
     }
+  }
+
+  /** No posting with a lower impact scores more than this in a document with this norm. */
+  int firstImpactAbove(float score, int norm) {
+    ImpactScale scale = field.impactScale();
+    return Bisection.first(
+        ImpactScale.MIN,
+        ImpactScale.MAX + 1,
+        impact -> score(scale.maxFrequency(impact, norm), norm) > score);
   }
 
   /** No posting with a lower impact meets the need. */

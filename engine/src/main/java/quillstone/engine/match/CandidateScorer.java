@@ -1,6 +1,7 @@
 package quillstone.engine.match;
 
 import com.carrotsearch.hppc.IntHashSet;
+import java.util.function.Consumer;
 import quillstone.engine.segment.Segment;
 
 /** Scores the live candidates of one segment exactly, and offers each at most once. */
@@ -10,7 +11,15 @@ final class CandidateScorer {
 
   private final Scope scope;
 
+  /** Is shown each batch with its scores, or else with the bounds by which most were dropped. */
+  private final Consumer<DocBatch> observer;
+
   CandidateScorer(Matcher root, Scope scope) {
+    this(root, scope, _ -> {});
+  }
+
+  CandidateScorer(Matcher root, Scope scope, Consumer<DocBatch> observer) {
+    this.observer = observer;
     this.root = root;
     this.scope = scope;
     segment = scope.segment();
@@ -51,10 +60,14 @@ final class CandidateScorer {
   private void score(DocBatch batch, TopScores top) {
     if (batch.size > 0 && !root.narrowsExactly) {
       root.score(batch, Precision.LENGTHS);
+      observer.accept(batch);
       top.retainWanted(segment, batch);
     }
     if (batch.size > 0) {
       root.score(batch, Precision.EXACT);
+      if (root.narrowsExactly) {
+        observer.accept(batch);
+      }
     }
   }
 }

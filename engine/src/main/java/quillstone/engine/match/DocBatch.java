@@ -56,10 +56,15 @@ final class DocBatch extends PostingBatch {
 
   /** Moves the window's next documents here, and out of it. False if it has no more. */
   boolean takeNext(DocWindow window) {
+    return takeNext(window, CAPACITY - Long.SIZE);
+  }
+
+  /** The same, but it stops after the word of the window that takes it past so many. */
+  boolean takeNext(DocWindow window, int enough) {
     long[] bits = window.bits();
     int count = 0;
     int word = window.nextOccupiedWord(nextWord);
-    while (word < window.words() && count <= CAPACITY - Long.SIZE) {
+    while (word < window.words() && count <= enough) {
       count = DocWindow.appendDocs(bits[word], window.firstWord() + word, docs, count);
       bits[word] = 0;
       word = window.nextOccupiedWord(word + 1);

@@ -35,7 +35,7 @@ final class FewItems {
     long[] order = new long[count];
     for (int i = 0; i < count; i++) {
       int bits = NumericUtils.floatToSortableInt((float) key.applyAsDouble(items[i]));
-      order[i] = (long) bits << Integer.SIZE | i;
+      order[i] = ((long) bits << Integer.SIZE) | i;
     }
     Arrays.sort(order);
     T[] unsorted = Arrays.copyOf(items, count);

@@ -77,6 +77,15 @@ abstract class Matcher {
   /** Sets the score of each document of a batch that is not empty, or {@link #NO_MATCH}. */
   abstract void score(DocBatch batch, Precision precision);
 
+  /** The same for one document. It uses the thread's batch. */
+  final float score(int doc, Precision precision) {
+    DocBatch batch = DocBatch.ofThread();
+    batch.docs[0] = doc;
+    batch.size = 1;
+    score(batch, precision);
+    return (float) batch.scores[0];
+  }
+
   /** Adds its score to the batch's, and 1 to the batch's count, for each document that matches. */
   void addScoresTo(DocBatch batch, Precision precision) {
     DocBatch own = batch.spare();

@@ -23,8 +23,10 @@ public final class PassRanker {
   /** The same for starting on windows at all. */
   private static final int WINDOWS_COST = 1000;
 
-  /** Scoring a document that ties costs so many lookups. Windows drop a term's ties unscored. */
-  private static final int TIE_COST = 12;
+  /** Scoring a document that ties costs so many lookups. Windows drop ties unscored. */
+  private static final int TIE_COST = 60;
+
+  private static final int MANY_TIES = 16;
 
   /** A step ends after so many batches, which take some tens of microseconds at most. */
   private static final int BATCHES_PER_STEP = 16;
@@ -153,10 +155,10 @@ public final class PassRanker {
   }
 
   private void goOn(Matcher query, Pass current, DocBatch batch) {
-    int survivors = current.survivors;
+    int ties = top.ties();
     boolean more = current.rankBatch(batch, top);
-    if (top.hasTied() && current.isDrivenBy(query) && query.narrowsExactly) {
-      budget -= TIE_COST * (current.survivors - survivors);
+    if (top.ties() - ties > MANY_TIES) {
+      budget -= TIE_COST * (top.ties() - ties);
     }
     pass = more && budget >= 0 ? current : null;
   }

@@ -1,8 +1,6 @@
 package quillstone.engine.match;
 
 import java.util.Arrays;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import quillstone.engine.io.Prefetcher;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.ImpactScale;
@@ -72,9 +70,25 @@ abstract class PostingsMatcher extends Matcher {
     return addsParts ? ImpactScale.MIN : bm25.minImpact(need);
   }
 
-  /** The documents to which it gives this very score, if they can be told. */
-  @Nullable TermTie tieAt(float score) {
-    return TermTie.of(bm25.field, List.of(parts), bm25, score);
+  /** Whether it occurs no more often than each part, and a whole number of times. */
+  boolean isBoundByLengths() {
+    return true;
+  }
+
+  /** Like {@link #collect}, for the documents that have this impact or more in every part. */
+  final void collectFrom(int minImpact, DocWindow among, DocWindow found) {
+    if (maxImpact(parts) < minImpact) {
+      return;
+    }
+    if (parts.length == 1) {
+      parts[0].collect(among, minImpact, found);
+      return;
+    }
+    DocWindow left = found.spareCopyOf(among);
+    for (Postings part : parts) {
+      part.retain(left, minImpact);
+    }
+    found.addAll(left);
   }
 
   /** Takes postings of the rarest part, and leaves those that may match, each with its bound. */

@@ -39,10 +39,9 @@ final class ProximityMatcher extends PostingsMatcher {
     }
   }
 
-  /** It may occur more often than its words, and its frequency need not be whole. */
   @Override
-  @Nullable TermTie tieAt(float score) {
-    return null;
+  boolean isBoundByLengths() {
+    return false;
   }
 
   private PhraseCounter counter() {

@@ -35,9 +35,8 @@ public final class SegmentSearch {
   private final ShardSet shards;
   private final int[] ranges;
 
-  // Both are null if nothing can match, and there is then no window.
+  /** Null if nothing can match, and there is then no window. */
   private final @Nullable Matcher matcher;
-  private final @Nullable CandidateScorer scorer;
 
   private @Nullable WindowRanker ranker;
   private DocWindow window = NO_WINDOW;
@@ -64,7 +63,6 @@ public final class SegmentSearch {
     segment = view.segment();
     ranges = scope.ranges;
     matcher = scope.docs == 0 ? null : plan.bind(afterPasses == null ? scope : afterPasses, bar);
-    scorer = matcher == null ? null : new CandidateScorer(matcher, scope);
   }
 
   /** Passes that take over the documents that no window has covered yet, if there are any. */
@@ -123,11 +121,7 @@ public final class SegmentSearch {
 
   /** The score of a document that matches. */
   public float score(int doc) {
-    DocBatch batch = DocBatch.ofThread();
-    batch.docs[0] = doc;
-    batch.size = 1;
-    requireNonNull(matcher).score(batch, Precision.EXACT);
-    return (float) batch.scores[0];
+    return requireNonNull(matcher).score(doc, Precision.EXACT);
   }
 
   /** Takes a document and its score. */
@@ -188,7 +182,7 @@ public final class SegmentSearch {
 
   private WindowRanker ranker() {
     if (ranker == null) {
-      ranker = new WindowRanker(requireNonNull(matcher), segment, shards, requireNonNull(scorer));
+      ranker = new WindowRanker(requireNonNull(matcher), scope, shards);
     }
     return ranker;
   }

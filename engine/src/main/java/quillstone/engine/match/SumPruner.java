@@ -21,7 +21,7 @@ final class SumPruner {
   private static final int MAX_LISTED_ESSENTIALS = 4;
 
   /** Probing one document for one clause. */
-  private static final int PROBE_COST = 5;
+  private static final int PROBE_COST = 8;
 
   /** Setting up and reading the sums of so many documents costs as much as one posting. */
   private static final int DOCS_PER_POSTING = 16;
@@ -31,6 +31,8 @@ final class SumPruner {
 
   /** With no bar, the clauses that are summed first leave this share of the highest score. */
   private static final double UNSUMMED_AT_FIRST = 0.1;
+
+  private static final int MAX_COPIES_PER_WORD = 4;
 
   /** Those that can score most for the length of their lists first. */
   private final Matcher[] addends;
@@ -69,6 +71,9 @@ final class SumPruner {
         && isDenserThanLists(window, essentials, segmentSize)) {
       Matchers.retainEssential(addends, remaining, window, need);
     }
+    if (essentials <= MAX_LISTED_ESSENTIALS) {
+      bar.removeTies(window);
+    }
     double probing = (double) window.count() * PROBE_COST * Math.max(1, essentials / 2);
     double summing = window.words() * (Long.SIZE / DOCS_PER_POSTING);
     for (int i = 0; i < essentials; i++) {
@@ -98,7 +103,7 @@ final class SumPruner {
         lastSummed > 0
             ? lastSummed - 1
             : countUntil(bar.need() > 0 ? bar.need() : UNSUMMED_AT_FIRST * remaining[0]);
-    while (true) {
+    for (int before = Integer.MAX_VALUE; ; ) {
       for (; summed < goal; summed++) {
         addends[summed].accumulate(window, sums, scale);
       }
@@ -109,13 +114,18 @@ final class SumPruner {
           && raiseBar(sums, window, bar, summed)) {
         left = sums.select(unitsOf(bar.need() - remaining[summed]), window);
       }
+      // Copies of a form stay, however many clauses are summed.
+      boolean areCopies = left > STEP * before && left < MAX_COPIES_PER_WORD * window.words();
+      before = left;
       if (summed == addends.length
+          || areCopies
           || (double) left * PROBE_COST <= costOfSumming(summed, window, segmentSize)) {
         break;
       }
       goal = Math.max(summed + 1, countUntil(STEP * remaining[summed]));
     }
     lastSummed = summed;
+    bar.removeTies(window);
     probe(window, bar.need(), summed, sums);
   }
 

@@ -1,104 +1,106 @@
 package quillstone.engine.match;
 
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.Segment;
 
 /**
- * Removes, without scoring them, documents that can at best tie with the bar and would lose by id.
- * A prefix, a keyword, a filter or "not this word" gives one score to a large part of a segment.
+ * Removes, without scoring them, documents that can at best tie with the bar and would lose by id,
+ * or that tie with one another just below it. It learns of them from the batches that are scored.
  */
 final class TiePruner {
-  /** Fewer candidates are scored sooner than a term's ties are told apart. */
-  private static final int MIN_TERM_TIES = 128;
+  /** Fewer candidates are scored sooner than they are compared with a model. */
+  static final int MIN_CANDIDATES = 96;
 
-  /** With more, few hits owe their score to one alone. */
-  private static final int MAX_TERM_LEAVES = 4;
+  /** So many equal scores in a batch, and a share of it, make one of them a model. */
+  private static final int MIN_TIES = 8;
+
+  private static final int MIN_TIES_ONE_IN = 8;
+  private static final int MAX_MODELS = 4;
+
+  /** A model is given up when it removes less than one in so many of a window's candidates. */
+  private static final int MIN_REMOVED_ONE_IN = 16;
+
+  /** After so many models that never helped, the ties are of a kind that impacts cannot tell. */
+  private static final int MAX_FAILURES = 6;
 
   private final Matcher root;
   private final Segment segment;
-  private List<Matcher> leaves = List.of();
+  private final List<TieModel> models = new ArrayList<>();
+  private int failures;
+
+  /** A document of the last batch whose score many others had, or -1. */
+  private int typical = -1;
 
   TiePruner(Matcher root, Segment segment) {
     this.root = root;
     this.segment = segment;
   }
 
-  /** Whether the bar is all that the query can score, or one of its leaves, or none of them. */
-  boolean expectsTies(TopScores top) {
-    if (root.maxScore == top.barScore()) {
-      return true;
-    }
-    if (!top.hasTied()) {
-      return false;
-    }
-    boolean tying = top.barScore() == 0;
-    for (Matcher leaf : leaves()) {
-      tying |= leaf.maxScore == top.barScore();
-    }
-    return tying;
-  }
-
-  /** To do better than tie, a document needs two leaves, or one that can pass the bar alone. */
-  void prune(DocWindow window, TopScores top) {
-    prune(window, top, null, null);
-  }
-
-  /** The same if the bar is what some term of a short query gives to one frequency and length. */
-  void pruneTermTies(DocWindow window, TopScores top) {
-    if (!top.hasTied() || leaves().size() > MAX_TERM_LEAVES || window.count() < MIN_TERM_TIES) {
+  /** Looks for a common score in a batch. */
+  void study(DocBatch batch) {
+    if (batch.size < MIN_TIES || failures >= MAX_FAILURES) {
       return;
     }
-    for (Matcher leaf : leaves()) {
-      TermTie tie = leaf instanceof PostingsMatcher term ? term.tieAt(top.barScore()) : null;
-      if (tie != null) {
-        prune(window, top, leaf, tie);
-        return;
+    // Of a few documents that are spread over the batch, one will have any common score.
+    int most = Math.max(MIN_TIES, batch.size / MIN_TIES_ONE_IN) - 1;
+    for (int i = 0; i < batch.size; i += batch.size / MIN_TIES) {
+      int ties = 0;
+      for (int other = 0; other < batch.size; other++) {
+        ties += batch.scores[other] == batch.scores[i] ? 1 : 0;
+      }
+      if (ties > most && batch.scores[i] >= 0) {
+        most = ties;
+        typical = batch.docs[i];
       }
     }
   }
 
-  private void prune(
-      DocWindow window, TopScores top, @Nullable Matcher tying, @Nullable TermTie tie) {
-    DocWindow kept = window.spareCopyOf(window);
-    top.retainTieWinners(segment, kept);
-    if (tie != null && leaves().size() == 1) {
-      DocWindow others = kept.spareCopyOf(window);
-      tie.removeFrom(others);
-      kept.addAll(others);
-    } else if (root.maxScore > top.barScore()) {
-      DocWindow withLeaf = kept.emptySpare();
-      for (Matcher leaf : leaves()) {
-        DocWindow found = withLeaf.emptySpare();
-        leaf.collect(window, 0, found);
-        keepRepeated(found, withLeaf, kept);
-        if (tie != null && leaf.equals(tying)) {
-          found.retainAll(window);
-          tie.removeFrom(found);
-        }
-        if (leaf.maxScore > top.barScore()) {
-          kept.addAll(found);
-        }
+  /** Prunes by all the models that it knows. It uses the thread's batch. */
+  void prune(DocWindow window, TopScores top) {
+    if (root.maxScore == top.barScore()) {
+      top.retainTieWinners(segment, window);
+      return;
+    }
+    for (Iterator<TieModel> each = models.iterator(); each.hasNext(); ) {
+      if (!pays(each.next(), window, top)) {
+        each.remove();
       }
     }
-    window.retainAll(kept);
+    pruneByLatest(window, top);
   }
 
-  List<Matcher> leaves() {
-    if (leaves.isEmpty()) {
-      leaves = Matchers.flatten(List.of(root), _ -> false);
+  /** Prunes by the model that the last batch suggests, if any. It uses the thread's batch. */
+  void pruneByLatest(DocWindow window, TopScores top) {
+    if (typical < 0 || window.count() < MIN_CANDIDATES) {
+      return;
     }
-    return leaves;
+    var model = new TieModel(root, typical);
+    typical = -1;
+    if (model.bound > top.barScore() || !pays(model, window, top)) {
+      failures++;
+    } else if (models.size() < MAX_MODELS) {
+      models.add(model);
+    }
   }
 
-  private static void keepRepeated(DocWindow found, DocWindow seen, DocWindow kept) {
-    long[] foundBits = found.bits();
-    long[] seenBits = seen.bits();
-    long[] keptBits = kept.bits();
-    for (int i = 0; i < found.words(); i++) {
-      keptBits[i] |= seenBits[i] & foundBits[i];
-      seenBits[i] |= foundBits[i];
+  /** False if the model has proved to be of little use. */
+  private boolean pays(TieModel model, DocWindow window, TopScores top) {
+    int candidates = window.count();
+    if (candidates < MIN_CANDIDATES) {
+      return true;
     }
+    DocWindow losers = window.spareCopyOf(window);
+    model.retainNoBetter(losers);
+    int alike = losers.count();
+    if (model.bound == top.barScore()) {
+      DocWindow winners = losers.spareCopyOf(losers);
+      top.retainTieWinners(segment, winners);
+      losers.removeAll(winners);
+    }
+    window.removeAll(losers);
+    return alike >= Math.min(MIN_CANDIDATES, candidates / MIN_REMOVED_ONE_IN);
   }
 }

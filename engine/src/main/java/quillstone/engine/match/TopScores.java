@@ -34,7 +34,7 @@ public final class TopScores {
   private @Nullable Segment open;
   private float barScore;
   private boolean barIsKey;
-  private boolean hasTied;
+  private int ties;
 
   // The open segment's documents that win a tie with the bar, and those that an earlier page had
   // if they tie with its last hit. Each is null until it is needed.
@@ -53,7 +53,6 @@ public final class TopScores {
     this.earlierPages = earlierPages;
     this.limit = limit;
     this.floor = floor;
-    hasTied = floor.lastId() != null;
     barScore = limit == 0 ? Float.POSITIVE_INFINITY : floor.score();
   }
 
@@ -71,9 +70,9 @@ public final class TopScores {
     return floor.score() > 0;
   }
 
-  /** Whether any document has tied with the bar so far. */
-  boolean hasTied() {
-    return hasTied;
+  /** How many scored documents have lost a tie with the bar. */
+  int ties() {
+    return ties;
   }
 
   public float barScore() {
@@ -100,6 +99,7 @@ public final class TopScores {
         batch.scores[kept++] = batch.scores[i];
       }
     }
+    ties += batch.size - kept;
     batch.size = kept;
   }
 
@@ -229,7 +229,6 @@ public final class TopScores {
 
   /** Null if all do. */
   private @Nullable IdLimit tieWinners(Segment segment) {
-    hasTied = true;
     if (tieWinners == null && limit > 0 && keys.size() + settled.size() == limit) {
       tieWinners =
           barIsKey

@@ -1,5 +1,6 @@
 package quillstone.engine.match;
 
+import java.util.List;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.Segment;
 import quillstone.model.cluster.ShardSet;
@@ -15,6 +16,9 @@ final class WindowRanker {
   /** With so many, summing a whole window costs less than scoring the hits of its slices. */
   private static final int MANY_LEAVES = 8;
 
+  private static final int FIRST_BATCH = 48;
+  private static final int FULL_BATCH = DocBatch.CAPACITY - Long.SIZE;
+
   private final Matcher root;
   private final Segment segment;
   private final ShardSet shards;
@@ -24,13 +28,13 @@ final class WindowRanker {
   /** Whether pruning finds likely hits by itself, and so needs no bar to start with. */
   private final boolean raisesBar;
 
-  WindowRanker(Matcher root, Segment segment, ShardSet shards, CandidateScorer scorer) {
-    this.scorer = scorer;
+  WindowRanker(Matcher root, Scope scope, ShardSet shards) {
     this.root = root;
-    this.segment = segment;
     this.shards = shards;
+    segment = scope.segment();
     ties = new TiePruner(root, segment);
-    raisesBar = ties.leaves().size() >= MANY_LEAVES;
+    scorer = new CandidateScorer(root, scope, ties::study);
+    raisesBar = Matchers.flatten(List.of(root), _ -> false).size() >= MANY_LEAVES;
   }
 
   /** Nothing is pruned until the bar has risen, so a search with no floor starts with slices. */
@@ -68,32 +72,36 @@ final class WindowRanker {
 
   private void rankSlice(DocWindow slice, TopScores top) {
     segment.retainShards(slice, shards);
-    if (!ties.expectsTies(top)) {
-      var bar = new RisingBar(top);
+    var bar = new RisingBar(top);
+    if (root.maxScore == top.barScore()) {
+      root.narrow(slice, bar.need());
+    } else {
       if (raisesBar || bar.need() > 0) {
         root.prune(slice, bar, segment.size());
       }
       if (bar.need() <= 0) {
         root.narrow(slice, 0);
       }
-      ties.pruneTermTies(slice, top);
-    } else {
-      // Most of the tying clause's documents reach the bar, so it is no use to add up their bounds.
-      root.narrow(slice, root.needOf(top.barScore()));
+    }
+    if (!bar.hasRemovedTies) {
       ties.prune(slice, top);
     }
     offer(slice, top);
   }
 
+  /** The first batch is small, since it may show that most of the others need no score. */
   private void offer(DocWindow window, TopScores top) {
     DocBatch batch = DocBatch.ofThread();
-    for (batch.start(); batch.takeNext(window); ) {
+    int enough = window.count() > FIRST_BATCH + TiePruner.MIN_CANDIDATES ? FIRST_BATCH : FULL_BATCH;
+    for (batch.start(); batch.takeNext(window, enough); enough = Math.min(FULL_BATCH, 2 * enough)) {
       scorer.offer(batch, top);
+      ties.pruneByLatest(window, top);
     }
   }
 
   private final class RisingBar implements Bar {
     private final TopScores top;
+    boolean hasRemovedTies;
 
     RisingBar(TopScores top) {
       this.top = top;
@@ -112,6 +120,12 @@ final class WindowRanker {
     @Override
     public void offerEarly(DocBatch likely) {
       scorer.offerOnce(likely, top);
+    }
+
+    @Override
+    public void removeTies(DocWindow window) {
+      hasRemovedTies = true;
+      ties.prune(window, top);
     }
   }
 }

@@ -97,7 +97,7 @@ final class BitmapAdder {
   private static byte[] shuffles(int firstBit) {
     byte[] shuffles = new byte[SHUFFLED.length() << Byte.SIZE];
     for (int i = 0; i < shuffles.length; i++) {
-      int holders = i / SHUFFLED.length() << firstBit;
+      int holders = (i / SHUFFLED.length()) << firstBit;
       int bit = i % SHUFFLED.length();
       boolean isClear = bit / Byte.SIZE == firstBit / Byte.SIZE && (holders >> bit & 1) == 0;
       shuffles[i] = (byte) (isClear ? Byte.MIN_VALUE : Integer.bitCount(holders & ~(-1 << bit)));

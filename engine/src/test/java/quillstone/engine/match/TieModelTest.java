@@ -15,12 +15,11 @@ import quillstone.engine.format.MappedSegment;
 import quillstone.engine.segment.Deletions;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.FieldIndex;
-import quillstone.engine.segment.Postings;
 import quillstone.engine.segment.SegmentView;
 import quillstone.model.document.Key;
 import quillstone.model.schema.Mapping;
 
-class TermTieTest {
+class TieModelTest {
   private static final int FREQUENCIES = 24;
   private static final int DOCUMENTS = FREQUENCIES * 60;
 
@@ -28,22 +27,26 @@ class TermTieTest {
   @ValueSource(floats = {9, 42, 300})
   void itRemovesTiesAndNeverADocumentThatScoresMore(float averageLength) {
     FieldIndex body = bodies();
-    List<Postings> parts = List.of(requireNonNull(body.postings(new BytesRef("v"))));
     var bm25 = new Bm25(new Bm25.Weight(3, 1.2f, 0.75f, averageLength), body);
+    Matcher root = new DisjunctionMatcher(List.of(term("v", bm25), term("x", bm25)), 1);
+    float[] scores = new float[DOCUMENTS];
+    for (int doc = 0; doc < DOCUMENTS; doc++) {
+      scores[doc] = root.score(doc, Precision.EXACT);
+    }
     int removedItself = 0;
-    for (int bar = 0; bar < DOCUMENTS; bar++) {
-      float score = bm25.scoreDoc(bar, frequency(bar));
-      TermTie tie = TermTie.of(body, parts, bm25, score);
-      if (tie != null) {
-        DocWindow left = DocWindow.of(DOCUMENTS, _ -> true);
-        tie.removeFrom(left);
-        DocWindow lost = DocWindow.of(DOCUMENTS, doc -> bm25.scoreDoc(doc, frequency(doc)) > score);
-        lost.removeAll(left);
-        assertThat(lost.count()).as("better than document %d", bar).isZero();
-        removedItself += left.contains(bar) ? 0 : 1;
-      }
+    for (int doc = 0; doc < DOCUMENTS; doc++) {
+      var model = new TieModel(root, doc);
+      DocWindow removed = DocWindow.of(DOCUMENTS, _ -> true);
+      model.retainNoBetter(removed);
+      removedItself += removed.contains(doc) && model.bound == scores[doc] ? 1 : 0;
+      removed.retainIf(other -> scores[other] > model.bound);
+      assertThat(removed.count()).as("better than document %d", doc).isZero();
     }
     assertThat(removedItself).isGreaterThan(DOCUMENTS / 3);
+  }
+
+  private static Matcher term(String text, Bm25 bm25) {
+    return TermMatcher.of(requireNonNull(bm25.field.postings(new BytesRef(text))), bm25, false);
   }
 
   private static int frequency(int doc) {
