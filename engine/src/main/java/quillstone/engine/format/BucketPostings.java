@@ -8,6 +8,7 @@ import java.nio.ByteOrder;
 import jdk.incubator.vector.IntVector;
 import quillstone.engine.io.BitPacker;
 import quillstone.engine.io.EliasFano;
+import quillstone.engine.io.Prefetcher;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.ImpactScale;
 import quillstone.engine.segment.PostingBatch;
@@ -139,6 +140,17 @@ final class BucketPostings extends ImpactArrayPostings {
       rank += Long.bitCount(word);
     }
     return rank < end ? doc(rank, (int) (EliasFano.findOne(section, highs + bit, 0) - highs)) : to;
+  }
+
+  /** Shards are by hash, so each stretch of documents has about its share of each array. */
+  @Override
+  public void prefetch(Prefetcher prefetcher, int from, int to) {
+    double start = from / (double) documents;
+    double end = Math.min(1, to / (double) documents);
+    prefetcher.add(section, groups, highs / Byte.SIZE, start, end);
+    prefetcher.add(section, highs / Byte.SIZE, lows / Byte.SIZE, start, end);
+    prefetcher.add(section, lows / Byte.SIZE, impacts, start, end);
+    prefetcher.add(section, impacts, impacts + size(), start, end);
   }
 
   @Override

@@ -35,6 +35,11 @@ public final class Prefetcher {
     edges[2 * size++ + 1] = to;
   }
 
+  /** Adds a part of a range, from one share of its length to another. */
+  public void add(Section section, long from, long to, double start, double end) {
+    add(section, from + (long) ((to - from) * start), from + 1 + (long) ((to - from) * end));
+  }
+
   /** Loads what has been added since the last call: the ends of all ranges first. */
   public void load() {
     int sum = 0;

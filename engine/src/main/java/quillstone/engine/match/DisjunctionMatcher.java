@@ -8,6 +8,9 @@ import quillstone.engine.segment.DocWindow;
 
 /** At least so many of some clauses, which is one or more. */
 final class DisjunctionMatcher extends Matcher {
+  /** With more clauses, dropping a candidate after a few gains more than that one has to match. */
+  private static final int MAX_CHECKED_AS_ONE = 8;
+
   /** Those that can score most first. */
   private final Matcher[] clauses;
 
@@ -109,6 +112,8 @@ final class DisjunctionMatcher extends Matcher {
   void addTo(CandidateChecks checks, Role role) {
     if (role == Role.SHOULD || Matchers.countUnspent(clauses) == 1) {
       Matchers.addUnspent(clauses, null, checks, role);
+    } else if (clauses.length > MAX_CHECKED_AS_ONE) {
+      Matchers.addUnspent(clauses, null, checks, Role.SHOULD);
     } else {
       checks.add(this, role);
     }

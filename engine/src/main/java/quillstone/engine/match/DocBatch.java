@@ -56,7 +56,7 @@ final class DocBatch extends PostingBatch {
 
   /** Moves the window's next documents here, and out of it. False if it has no more. */
   boolean takeNext(DocWindow window) {
-    return takeNext(window, CAPACITY - Long.SIZE);
+    return takeNext(window, CAPACITY);
   }
 
   /** The same, but it stops after the word of the window that takes it past so many. */
@@ -64,7 +64,7 @@ final class DocBatch extends PostingBatch {
     long[] bits = window.bits();
     int count = 0;
     int word = window.nextOccupiedWord(nextWord);
-    while (word < window.words() && count <= enough) {
+    while (word < window.words() && count <= Math.min(enough, CAPACITY - Long.SIZE)) {
       count = DocWindow.appendDocs(bits[word], window.firstWord() + word, docs, count);
       bits[word] = 0;
       word = window.nextOccupiedWord(word + 1);

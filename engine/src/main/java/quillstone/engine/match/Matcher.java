@@ -150,6 +150,9 @@ abstract class Matcher {
     }
   }
 
+  /** Asks for what {@link #accumulate} will read. */
+  void prefetch(Prefetcher prefetcher, DocWindow window) {}
+
   /** The highest bound that {@link #accumulate} may add. */
   double maxAccumulated() {
     return maxScore;

@@ -92,6 +92,7 @@ final class Matchers {
     }
     int unspent = countUnspent(clauses);
     if ((sum - Math.max(0, need)) * unspent > MAX_PASSES * sum) {
+      chooser.decline();
       return;
     }
     int each = Math.min(PassChooser.MAX_REPEATS, repeats * unspent);

@@ -28,11 +28,6 @@ final class Pass {
   private int range;
   private int nextDoc;
 
-  /** How many candidates it has read, and how many of those the checks have left. */
-  int candidates;
-
-  int survivors;
-
   /** With a tier of the driver's lead it reads about that, and otherwise all that may be hits. */
   Pass(
       Matcher root,
@@ -47,10 +42,6 @@ final class Pass {
     this.driver = driver;
     below = tier == null ? Matcher.NO_MATCH : driver.boundBelow(tier);
     checks.prepare(driver, need);
-  }
-
-  boolean isDrivenBy(Matcher clause) {
-    return driver.equals(clause);
   }
 
   /** Ranks a batch of candidates. False, with the driver's bound lowered, if there are no more. */
@@ -69,7 +60,6 @@ final class Pass {
     if (batch.size == 0) {
       return true;
     }
-    candidates += batch.size;
     clause.nominate(batch);
     if (driver.bound < driver.maxScore) {
       // An earlier pass has had those above the bound.
@@ -80,7 +70,6 @@ final class Pass {
     checks.apply(batch, need);
     if (batch.size > 0) {
       batch.removeIf(searched.view.deletions()::contains);
-      survivors += batch.size;
       new CandidateScorer(root, searched).offerBestFirst(batch, top);
     }
     return true;

@@ -57,6 +57,12 @@ final class PassChooser {
         + scale * (candidates + SCAN_COST * postings);
   }
 
+  /** Rules out every pass of this choice. */
+  void decline() {
+    driver = null;
+    least = Double.NEGATIVE_INFINITY;
+  }
+
   /** Weighs a pass, so many of whose like would take the bound below the bar. */
   void consider(GroupMatcher clause, @Nullable Postings part, double cost, double passes) {
     double total = cost * passes * (part == null ? 1 : PART_PENALTY);

@@ -85,7 +85,7 @@ public final class PassRanker {
     DocBatch batch = DocBatch.ofThread();
     for (int left = BATCHES_PER_STEP; left > 0 && root != null; left--) {
       if (pass != null) {
-        goOn(root, pass, batch);
+        goOn(pass, batch);
       } else if (root.findBound(false) < root.needOf(top.barScore())) {
         root = null;
       } else if (!startPass(root)) {
@@ -154,7 +154,7 @@ public final class PassRanker {
     return true;
   }
 
-  private void goOn(Matcher query, Pass current, DocBatch batch) {
+  private void goOn(Pass current, DocBatch batch) {
     int ties = top.ties();
     boolean more = current.rankBatch(batch, top);
     if (top.ties() - ties > MANY_TIES) {

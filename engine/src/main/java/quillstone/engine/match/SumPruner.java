@@ -3,6 +3,7 @@ package quillstone.engine.match;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.io.Prefetcher;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.ScoreSums;
 
@@ -32,7 +33,10 @@ final class SumPruner {
   /** With no bar, the clauses that are summed first leave this share of the highest score. */
   private static final double UNSUMMED_AT_FIRST = 0.1;
 
+  /** With more documents left, the clauses that are still unsummed are why few drop out. */
   private static final int MAX_COPIES_PER_WORD = 4;
+
+  private static final int PREFETCHED_CLAUSES = 16;
 
   /** Those that can score most for the length of their lists first. */
   private final Matcher[] addends;
@@ -42,6 +46,8 @@ final class SumPruner {
 
   /** The units of {@link ScoreSums} in a score of 1. Each clause may round up by a few. */
   private final double scale;
+
+  private final Prefetcher prefetcher = new Prefetcher();
 
   /** How many clauses the last window took. The next one will take about as many. */
   private int lastSummed;
@@ -104,16 +110,12 @@ final class SumPruner {
             ? lastSummed - 1
             : countUntil(bar.need() > 0 ? bar.need() : UNSUMMED_AT_FIRST * remaining[0]);
     for (int before = Integer.MAX_VALUE; ; ) {
-      for (; summed < goal; summed++) {
-        addends[summed].accumulate(window, sums, scale);
+      accumulate(summed, goal, window, sums);
+      summed = goal;
+      if (isFirst) {
+        raiseBar(sums, window, bar);
       }
-      int left = sums.select(unitsOf(bar.need() - remaining[summed]), window);
-      if (isFirst
-          && left > 4L * bar.limit()
-          && bar.limit() > 0
-          && raiseBar(sums, window, bar, summed)) {
-        left = sums.select(unitsOf(bar.need() - remaining[summed]), window);
-      }
+      int left = sums.retainFrom(unitsOf(bar.need() - remaining[summed]), window);
       // Copies of a form stay, however many clauses are summed.
       boolean areCopies = left > STEP * before && left < MAX_COPIES_PER_WORD * window.words();
       before = left;
@@ -129,38 +131,56 @@ final class SumPruner {
     probe(window, bar.need(), summed, sums);
   }
 
+  /** A list's part of a window is short, so waiting for its start would take most of the time. */
+  private void accumulate(int from, int to, DocWindow window, ScoreSums sums) {
+    for (int first = from; first < to; first += PREFETCHED_CLAUSES) {
+      int end = Math.min(to, first + PREFETCHED_CLAUSES);
+      for (int i = first; i < end; i++) {
+        addends[i].prefetch(prefetcher, window);
+      }
+      prefetcher.load();
+      for (int i = first; i < end; i++) {
+        addends[i].accumulate(window, sums, scale);
+      }
+    }
+  }
+
   /**
    * If many documents reach the need by their sums alone, the bar is far too low. The best of them
-   * are then scored first.
+   * are then scored first, and leave the window.
    */
-  private boolean raiseBar(ScoreSums sums, DocWindow window, Bar bar, int summed) {
-    DocWindow best = window.emptySpare();
+  private void raiseBar(ScoreSums sums, DocWindow window, Bar bar) {
+    if (bar.limit() == 0) {
+      return;
+    }
+    DocWindow best = window.spareCopyOf(window);
     int low = Math.max(1, unitsOf(bar.need()));
-    int count = sums.select(low, best);
-    if (count <= 2L * bar.limit() || summed == 0) {
-      return false;
+    int count = sums.retainFrom(low, best);
+    if (count <= 2L * bar.limit()) {
+      return;
     }
     for (int high = unitsOf(remaining[0]) + 1; count > 1.25 * bar.limit() && high - low > 1; ) {
+      // The best sums are far below the highest that there could be.
       int middle = low + Math.max(1, (high - low) / 4);
-      int reached = sums.select(middle, best);
+      DocWindow better = best.spareCopyOf(best);
+      int reached = sums.retainFrom(middle, better);
       if (reached < bar.limit()) {
         high = middle;
       } else {
         low = middle;
         count = reached;
+        best.retainAll(better);
       }
     }
-    sums.select(low, best);
+    DocWindow taken = best.spareCopyOf(best);
     DocBatch batch = DocBatch.ofThread();
     batch.start();
-    for (int taken = 0; taken < bar.limit() && batch.takeNext(best); ) {
-      taken += batch.size;
-      for (int i = 0; i < batch.size; i++) {
-        sums.remove(batch.docs[i]);
-      }
+    for (int left = 2 * bar.limit(); left > 0 && batch.takeNext(best, left); ) {
+      left -= batch.size;
       bar.offerEarly(batch);
     }
-    return true;
+    taken.removeAll(best);
+    window.removeAll(taken);
   }
 
   private double costOfSumming(int addend, DocWindow window, int segmentSize) {

@@ -1,6 +1,7 @@
 package quillstone.engine.match;
 
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.io.Prefetcher;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.ImpactScale;
 import quillstone.engine.segment.Positions;
@@ -39,6 +40,11 @@ final class TermMatcher extends PostingsMatcher {
   void accumulate(DocWindow among, ScoreSums sums, double scale) {
     sums.weigh((int) Math.ceil(bm25.weight * scale), bm25.curve());
     postings.addTo(sums);
+  }
+
+  @Override
+  void prefetch(Prefetcher prefetcher, DocWindow window) {
+    postings.prefetch(prefetcher, window.from(), window.to());
   }
 
   @Override

@@ -17,7 +17,6 @@ final class WindowRanker {
   private static final int MANY_LEAVES = 8;
 
   private static final int FIRST_BATCH = 48;
-  private static final int FULL_BATCH = DocBatch.CAPACITY - Long.SIZE;
 
   private final Matcher root;
   private final Segment segment;
@@ -92,8 +91,11 @@ final class WindowRanker {
   /** The first batch is small, since it may show that most of the others need no score. */
   private void offer(DocWindow window, TopScores top) {
     DocBatch batch = DocBatch.ofThread();
-    int enough = window.count() > FIRST_BATCH + TiePruner.MIN_CANDIDATES ? FIRST_BATCH : FULL_BATCH;
-    for (batch.start(); batch.takeNext(window, enough); enough = Math.min(FULL_BATCH, 2 * enough)) {
+    int enough =
+        window.count() > FIRST_BATCH + TiePruner.MIN_CANDIDATES ? FIRST_BATCH : DocBatch.CAPACITY;
+    for (batch.start();
+        batch.takeNext(window, enough);
+        enough = Math.min(DocBatch.CAPACITY, 2 * enough)) {
       scorer.offer(batch, top);
       ties.pruneByLatest(window, top);
     }

@@ -9,6 +9,7 @@ import static quillstone.engine.segment.Vectors.SHORTS;
 
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteOrder;
+import java.util.function.IntUnaryOperator;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorSpecies;
@@ -44,13 +45,13 @@ final class BitmapAdder {
   private final byte[] bounds = new byte[DocWindow.MAX_DOCS + 2 * Long.SIZE];
 
   /** Takes so many impacts, and returns the units that each step of their bounds stands for. */
-  short bound(MemorySegment memory, long impacts, int count, short[] unitsByImpact) {
-    int step = Math.max(1, Math.ceilDiv(unitsByImpact[ImpactScale.MAX], 0xFF));
+  short bound(MemorySegment memory, long impacts, int count, IntUnaryOperator unitsOf) {
+    int step = Math.max(1, Math.ceilDiv(unitsOf.applyAsInt(ImpactScale.MAX), 0xFF));
     float inverse = 1f / step;
     for (int i = 0; i < table.length; i++) {
       int impact =
           i == table.length - 1 ? ImpactScale.MAX : FIRST_IMPACT + (i + 1) * IMPACTS_PER_ENTRY - 1;
-      table[i] = (byte) (int) ((unitsByImpact[impact] + step - 0.5f) * inverse);
+      table[i] = (byte) (int) ((unitsOf.applyAsInt(impact) + step - 0.5f) * inverse);
     }
     lookUp(memory, impacts, count);
     return (short) step;
@@ -71,8 +72,8 @@ final class BitmapAdder {
     }
   }
 
-  /** Adds the bounds for so many words of a bitmap to the sums from a place on. */
-  void add(MemorySegment memory, long bitmap, int words, short step, short[] sums, int first) {
+  /** Adds the bounds for so many words of a bitmap to the sums. */
+  void add(MemorySegment memory, long bitmap, int words, short step, short[] sums) {
     int bytes = PLACES.length() / Byte.SIZE;
     int parts = words * Long.BYTES / bytes;
     for (int part = 0, next = 0; part < parts; part++) {
@@ -86,7 +87,7 @@ final class BitmapAdder {
               .selectFrom(ByteVector.fromArray(SHUFFLED, bounds, next & 0xFFFF))
               .blend((byte) 0, shuffle.lt((byte) 0));
       next += Integer.bitCount(holders);
-      int place = (first + part * PLACES.length()) & (DocWindow.MAX_DOCS - PLACES.length());
+      int place = part * PLACES.length();
       ((ShortVector) spread.convertShape(ZERO_EXTEND_B2S, PLACES, 0))
           .mul(step)
           .add(ShortVector.fromArray(PLACES, sums, place))

@@ -64,6 +64,9 @@ public interface Postings {
    */
   int read(int from, int to, int minImpact, PostingBatch batch);
 
+  /** Asks for about the part of itself that has the documents from one up to another. */
+  default void prefetch(Prefetcher prefetcher, int from, int to) {}
+
   /** Adds all of its postings that lie in the stretch of the sums. */
   default void addTo(ScoreSums sums) {
     sums.addByReading(this);
