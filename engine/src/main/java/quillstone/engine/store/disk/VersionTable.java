@@ -14,6 +14,7 @@ import org.apache.lucene.util.packed.PackedLongValues;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.io.CorruptSectionException;
 import quillstone.engine.io.PackedArray;
+import quillstone.engine.io.Prefetcher;
 import quillstone.engine.io.Section;
 import quillstone.engine.io.SectionInput;
 import quillstone.engine.io.SectionOutput;
@@ -32,6 +33,9 @@ import quillstone.model.document.Version;
 final class VersionTable {
   /** Room for an id of 32 KB and any summary. The length takes two bytes. */
   private static final int MAX_ROW_BYTES = 0xFFFF;
+
+  /** A row seldom lies in more lines of the cache. */
+  private static final int ROW_LINES = 3;
 
   /** A document is found by its number at once. A tombstone's offset would outweigh its use. */
   private static final int TOMBSTONE_STRIDE = 16;
@@ -74,6 +78,7 @@ final class VersionTable {
   private final SummaryPacker summaries;
   private final SourceDictionary dictionary;
   private final boolean hasDocuments;
+  private final long root;
   private final int stride;
   private final int size;
   private final PackedArray offsets;
@@ -87,6 +92,7 @@ final class VersionTable {
     this.dictionary = dictionary;
     this.summaries = summaries;
     this.section = section;
+    root = section.root();
     this.hasDocuments = hasDocuments;
     stride = directory.readVInt();
     size = directory.readVInt();
@@ -143,17 +149,16 @@ final class VersionTable {
     for (int i = 0; i < docs.length; i++) {
       starts[i] = offsets.get(Objects.checkIndex(docs[i], size));
     }
-    int[] lengths = new int[docs.length];
-    for (int i = 0; i < docs.length; i++) {
-      lengths[i] = checkedLengthAt(starts[i]);
+    int touched = 0;
+    for (long start : starts) {
+      for (int line = 0; line < ROW_LINES; line++) {
+        touched += section.getByte(Math.min(start + 64L * line, root));
+      }
     }
-    var rows = new byte[docs.length][];
-    for (int i = 0; i < docs.length; i++) {
-      rows[i] = CheckedBytes.read(section, starts[i] + Short.BYTES, lengths[i], docs[i]);
-    }
+    Prefetcher.keep(touched);
     var versions = new ArrayList<StoredVersion>(docs.length);
     for (int i = 0; i < docs.length; i++) {
-      versions.add(decode(rows[i], docs[i]));
+      versions.add(decode(starts[i], docs[i]));
     }
     return versions;
   }
@@ -232,7 +237,7 @@ final class VersionTable {
   }
 
   private int checkedLengthAt(long offset) {
-    if (offset + Short.BYTES > section.root() || offset + lengthAt(offset) > section.root()) {
+    if (offset + Short.BYTES > root || offset + lengthAt(offset) > root) {
       throw new CorruptSectionException("the row at " + offset + " is outside its table");
     }
     return lengthAt(offset);
