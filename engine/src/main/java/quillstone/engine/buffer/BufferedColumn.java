@@ -1,5 +1,8 @@
 package quillstone.engine.buffer;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.function.IntFunction;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.analysis.TermList;
@@ -50,6 +53,12 @@ record BufferedColumn(
     return keywords == null
         ? new Value.Numeric(numbers[ordinal])
         : new Value.Text(keywords.textOf(ordinal, new BytesRef()).utf8ToString());
+  }
+
+  @Override
+  public IntFunction<BytesRef> keywordReader() {
+    var text = new BytesRef();
+    return ordinal -> requireNonNull(keywords).textOf(ordinal, text);
   }
 
   @Override

@@ -28,9 +28,7 @@ public interface Column {
    * Reads a keyword field's values by ordinal, for one thread. It is quickest when they ascend, and
    * each is good until the next.
    */
-  default IntFunction<BytesRef> keywordReader() {
-    return ordinal -> new BytesRef(((Value.Text) value(ordinal)).value());
-  }
+  IntFunction<BytesRef> keywordReader();
 
   /** The documents with a date or number from min to max, both included. */
   NumberRange range(long min, long max);

@@ -62,7 +62,14 @@ public record FacetCounts(boolean numeric, byte[] keys, int[] keyEnds, long[] co
         long expected = Math.ceilDiv(keyBytes + to - from, size + 1L) * keyEnds.length;
         keys = ArrayUtil.grow(keys, (int) Math.min(expected, 2L * (keyBytes + to - from)));
       }
-      System.arraycopy(bytes, from, keys, keyBytes, to - from);
+      if (to - from <= Long.BYTES
+          && from + Long.BYTES <= bytes.length
+          && keyBytes + Long.BYTES <= keys.length) {
+        // One move, whose excess the next key covers, is far quicker than a copy of any length.
+        HEAD.set(keys, keyBytes, (long) HEAD.get(bytes, from));
+      } else {
+        System.arraycopy(bytes, from, keys, keyBytes, to - from);
+      }
       keyBytes += to - from;
       keyEnds[size] = keyBytes;
       counts[size++] = count;
@@ -173,20 +180,30 @@ public record FacetCounts(boolean numeric, byte[] keys, int[] keyEnds, long[] co
   /** The buckets whose index passes a test. */
   public FacetCounts filter(IntPredicate keep) {
     var indexes = new BitSet(size());
-    int keyBytes = 0;
     for (int i = 0; i < size(); i++) {
       if (keep.test(i)) {
         indexes.set(i);
-        keyBytes += keyEnds[i] - keyStart(i);
       }
     }
-    if (indexes.cardinality() == size()) {
+    return select(indexes);
+  }
+
+  /** The buckets with these indexes. */
+  public FacetCounts select(BitSet indexes) {
+    int size = indexes.cardinality();
+    if (size == size()) {
       return this;
     }
-    var kept = new Builder(numeric, indexes.cardinality(), keyBytes);
-    for (int from = indexes.nextSetBit(0), to; from >= 0; from = indexes.nextSetBit(to)) {
-      to = indexes.nextClearBit(from);
-      kept.addAll(this, from, to);
+    int[] chosen = new int[size];
+    int keyBytes = 0;
+    for (int i = 0, bucket = -1; i < size; i++) {
+      bucket = indexes.nextSetBit(bucket + 1);
+      chosen[i] = bucket;
+      keyBytes += keyEnds[bucket] - keyStart(bucket);
+    }
+    var kept = new Builder(numeric, size, keyBytes);
+    for (int bucket : chosen) {
+      kept.add(keys, keyStart(bucket), keyEnds[bucket], counts[bucket]);
     }
     return kept.build();
   }

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.Column;
 import quillstone.model.search.Facet;
 import quillstone.model.search.FacetCounts;
-import quillstone.model.search.Value;
 
 /**
  * Each document's bucket for one facet of a written segment, so that counting a match is one read
@@ -92,7 +91,7 @@ final class BucketTable {
   }
 
   private static BytesRef keyOf(Facet facet, long number) {
-    return new BytesRef(FacetCounts.keyOf(new Value.Numeric(Histograms.bucketOf(facet, number))));
+    return Histograms.keyOf(Histograms.bucketOf(facet, number));
   }
 
   /** It stops once there are too many. */

@@ -3,6 +3,7 @@ package quillstone.engine.search.facet;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
+import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.Column;
 import quillstone.engine.segment.FieldIndex;
@@ -48,7 +49,7 @@ final class FacetTally {
     }
     Column column = field.column();
     if (!column.isOrdered()) {
-      return new HashCounter(facet, column, numeric, reserve);
+      return new HashCounter(facet, column, numeric, this::addByCode, reserve);
     }
     tables = tables == null ? cache.of(facet, numeric) : tables;
     BucketTable table = tables.tableOf(segment, column, views);
@@ -83,6 +84,14 @@ final class FacetTally {
 
   long heapBytes() {
     return total.heapBytes() + small.heapBytes() + (long) byCode.length * Integer.BYTES;
+  }
+
+  private boolean addByCode(BytesRef key, int count) {
+    int code = tables == null ? byCode.length : tables.codes().find(key);
+    if (code < byCode.length) {
+      byCode[code] += count;
+    }
+    return code < byCode.length;
   }
 
   private void addSmallToTotal() {

@@ -4,28 +4,37 @@ import com.carrotsearch.hppc.LongIntHashMap;
 import com.carrotsearch.hppc.cursors.LongIntCursor;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
+import org.apache.lucene.util.BytesRef;
 import quillstone.engine.segment.Column;
 import quillstone.model.search.Facet;
 import quillstone.model.search.FacetCounts;
-import quillstone.model.search.Value;
 
 /** Counts in a write buffer. */
 final class HashCounter implements SegmentCounter {
   /** A bucket's place in the hash table, and what sorting it will take. */
   private static final int BYTES_PER_BUCKET = 80;
 
+  /** Takes the count of a bucket that it knows, which then needs no sorting and no merging. */
+  interface KnownBuckets {
+    boolean take(BytesRef key, int count);
+  }
+
   private record Bucket(byte[] key, int count) {}
 
   private final Facet facet;
   private final Column column;
   private final boolean numeric;
+  private final KnownBuckets known;
   private final LongConsumer reserve;
 
   /** By the bucket's key, or by its ordinal for a keyword. */
   private final LongIntHashMap counts = new LongIntHashMap();
 
-  HashCounter(Facet facet, Column column, boolean numeric, LongConsumer reserve) {
+  HashCounter(
+      Facet facet, Column column, boolean numeric, KnownBuckets known, LongConsumer reserve) {
+    this.known = known;
     this.reserve = reserve;
     this.facet = facet;
     this.column = column;
@@ -57,12 +66,14 @@ final class HashCounter implements SegmentCounter {
 
   @Override
   public FacetCounts finish() {
-    var buckets = new ArrayList<Bucket>(counts.size());
+    var buckets = new ArrayList<Bucket>();
+    IntFunction<BytesRef> keywords = column.keywordReader();
     for (LongIntCursor each : counts) {
-      byte[] key =
-          FacetCounts.keyOf(numeric ? new Value.Numeric(each.key) : column.value((int) each.key));
-      reserve.accept(key.length);
-      buckets.add(new Bucket(key, each.value));
+      BytesRef key = numeric ? Histograms.keyOf(each.key) : keywords.apply((int) each.key);
+      if (!known.take(key, each.value)) {
+        reserve.accept(key.length);
+        buckets.add(new Bucket(BytesRef.deepCopyOf(key).bytes, each.value));
+      }
     }
     buckets.sort((a, b) -> Arrays.compareUnsigned(a.key, b.key));
     var builder = new FacetCounts.Builder(numeric, buckets.size());

@@ -3,7 +3,10 @@ package quillstone.engine.search.facet;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.util.concurrent.TimeUnit;
+import org.apache.lucene.util.BytesRef;
 import quillstone.model.search.Facet;
+import quillstone.model.search.FacetCounts;
+import quillstone.model.search.Value;
 
 /** The buckets of dates. */
 final class Histograms {
@@ -20,6 +23,10 @@ final class Histograms {
           startOf(unit, LocalDate.ofEpochDay(Math.floorDiv(number, DAY_MILLIS))).toEpochDay()
               * DAY_MILLIS;
     };
+  }
+
+  static BytesRef keyOf(long bucket) {
+    return new BytesRef(FacetCounts.keyOf(new Value.Numeric(bucket)));
   }
 
   private static LocalDate startOf(Facet.Unit unit, LocalDate day) {
