@@ -1,5 +1,6 @@
 package quillstone.scatter.serve;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -7,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import quillstone.model.cluster.ShardSet;
@@ -31,8 +31,14 @@ final class ReplyBatcher {
   /** Only a single result makes a larger message, and a result has limits of its own. */
   private static final long MESSAGE_BYTES = 4 << 20;
 
-  /** News of a job, and the memory that it holds until it is sent. */
-  private record Report(Runnable note, long heldBytes) {}
+  private static final long NEVER = Long.MIN_VALUE;
+
+  /** News of a job, and about how large it is. A large one holds that memory until it is sent. */
+  private record Report(Runnable note, long bytes) {
+    long heldBytes() {
+      return bytes > Finding.SMALL_BYTES ? bytes : 0;
+    }
+  }
 
   private final Loop loop;
   private final Allowance memory;
@@ -46,8 +52,11 @@ final class ReplyBatcher {
   /** The jobs that still owe more than a few stragglers. */
   private final AtomicInteger laggingJobs = new AtomicInteger();
 
-  /** Whether the loop will soon look at what was posted, without being woken for it. */
-  private final AtomicBoolean expected = new AtomicBoolean();
+  /** When the first report that is not yet sent was posted. */
+  private final AtomicLong firstPostedNanos = new AtomicLong(NEVER);
+
+  /** Whether a timer will soon look at what was posted, so that the loop needs no waking for it. */
+  private volatile boolean watched;
 
   private Loop.Timer linger = () -> {};
   private boolean closed;
@@ -69,6 +78,14 @@ final class ReplyBatcher {
     return job;
   }
 
+  /** Call it once all jobs are added. Most calls are done before this timer, and wake no other. */
+  void watch() {
+    if (jobs.size() > 1) {
+      watched = true;
+      linger = loop.schedule(lingerNanos(arrivedNanos), this::startLingering);
+    }
+  }
+
   /**
    * Hears, once for each job, that one part has brought three quarters of its shards. Returns
    * whether all have now had one.
@@ -79,31 +96,27 @@ final class ReplyBatcher {
 
   /**
    * Runs a report on some shards on the loop. Waking the loop costs as much as a small search, so
-   * only the first and the last report of a reply do, and those that are urgent.
-   */
-  void post(int shards, boolean urgent, Runnable note) {
-    post(shards, urgent, new Report(note, 0));
-  }
-
-  /**
-   * The same for a large result, unless those that wait have taken all the room. Many search
+   * only the last report of a reply does, those that are urgent, and a first one that no timer will
+   * find.
+   *
+   * <p>Returns false for a large one, if those that wait have taken all the room. Many search
    * threads can make such results faster than the one loop can send them.
    */
-  boolean tryPostLarge(int shards, long bytes, Runnable note) {
-    boolean room = memory.tryTake(bytes, 0);
-    if (room) {
-      post(shards, true, new Report(note, bytes));
+  boolean tryPost(int shards, long bytes, boolean urgent, Runnable note) {
+    var report = new Report(note, bytes);
+    boolean large = report.heldBytes() > 0;
+    if (large && !memory.tryTake(bytes, 0)) {
+      return false;
     }
-    return room;
-  }
-
-  private void post(int shards, boolean urgent, Report report) {
     posted.add(report);
-    if (unpostedShards.addAndGet(-shards) == 0 || urgent) {
+    if (unpostedShards.addAndGet(-shards) == 0 || urgent || large) {
       loop.execute(this::reply);
-    } else if (!expected.getAndSet(true)) {
+    } else if (firstPostedNanos.get() == NEVER
+        && firstPostedNanos.compareAndSet(NEVER, loop.nanos())
+        && !watched) {
       loop.execute(this::startLingering);
     }
+    return true;
   }
 
   void cancel() {
@@ -114,7 +127,7 @@ final class ReplyBatcher {
 
   private void discardPosted() {
     for (Report report = posted.poll(); report != null; report = posted.poll()) {
-      memory.release(report.heldBytes);
+      memory.release(report.heldBytes());
     }
   }
 
@@ -122,12 +135,19 @@ final class ReplyBatcher {
    * In proportion to the wait so far: it adds little to it, and a long call takes few replies. A
    * call of many jobs is given the time to get through them.
    */
+  private long lingerNanos(long fromNanos) {
+    long wantedNanos = Math.max((fromNanos - arrivedNanos) / 4, jobs.size() * JOB_NANOS);
+    return Math.clamp(wantedNanos, MIN_LINGER_NANOS, MAX_LINGER_NANOS);
+  }
+
   private void startLingering() {
-    if (!closed) {
-      long wantedNanos = Math.max((loop.nanos() - arrivedNanos) / 4, jobs.size() * JOB_NANOS);
-      long nanos = Math.clamp(wantedNanos, MIN_LINGER_NANOS, MAX_LINGER_NANOS);
+    // Cleared first, so that either this sees a report, or its thread sees that it must call.
+    watched = false;
+    long fromNanos = firstPostedNanos.get();
+    if (!closed && fromNanos != NEVER) {
+      long leftNanos = fromNanos + lingerNanos(fromNanos) - loop.nanos();
       linger.cancel();
-      linger = loop.schedule(nanos, this::reply);
+      linger = loop.schedule(Math.max(0, leftNanos), this::reply);
     }
   }
 
@@ -137,19 +157,26 @@ final class ReplyBatcher {
       return;
     }
     linger.cancel();
-    expected.set(false);
+    watched = false;
+    firstPostedNanos.set(NEVER);
     // Read before the queue is emptied, so that no report can be left in it.
     boolean finished = unpostedShards.get() == 0;
-    var results = new ArrayList<Result>();
+    var results = new ArrayList<Result>(jobs.size());
+    long bytes = 0;
     long heldBytes = 0;
     if (!posted.isEmpty()) {
       for (Report report = posted.poll(); report != null; report = posted.poll()) {
         report.note.run();
-        heldBytes += report.heldBytes;
+        bytes += report.bytes;
+        heldBytes += report.heldBytes();
       }
       jobs.forEach(job -> job.takeResults(results));
     }
-    sendInBoundedMessages(results);
+    if (bytes > MESSAGE_BYTES) {
+      sendInBoundedMessages(results);
+    } else if (!results.isEmpty()) {
+      send.accept(results);
+    }
     memory.release(heldBytes);
     if (finished) {
       close();

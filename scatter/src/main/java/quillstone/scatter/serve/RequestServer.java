@@ -107,6 +107,7 @@ public final class RequestServer {
     for (ShardRequest.Batch batch : request.batches()) {
       batches.add(batch.items().stream().map(item -> batcher.add(item, request.shards())).toList());
     }
+    batcher.watch();
     for (int i = 0; i < batches.size(); i++) {
       if (openJobs > MAX_OPEN_JOBS) {
         batches.get(i).forEach(job -> job.decline(job.shards()));

@@ -33,6 +33,7 @@ public final class ShardJob {
   // Owned by the server's loop.
   private Runnable onCancel = () -> {};
   private @Nullable Part unsent;
+  private long unsentBytes;
   private ShardSet unsentDeclines = ShardSet.EMPTY;
 
   ShardJob(int index, Item item, ShardSet usualShards, long nowNanos, ReplyBatcher batcher) {
@@ -82,12 +83,14 @@ public final class ShardJob {
     if (cancelled || part.shards().isEmpty()) {
       return;
     }
-    Runnable note = () -> unsent = unsent == null ? part : unsent.plus(part, task.task());
     long bytes = part.finding().heapBytes();
+    Runnable note =
+        () -> {
+          unsent = unsent == null ? part : unsent.plus(part, task.task());
+          unsentBytes += bytes;
+        };
     boolean last = 4 * part.shards().size() >= 3 * shards.size() && batcher.noteNearlyDone();
-    if (bytes <= Finding.SMALL_BYTES) {
-      batcher.post(part.shards().size(), last, note);
-    } else if (!batcher.tryPostLarge(part.shards().size(), bytes, note)) {
+    if (!batcher.tryPost(part.shards().size(), bytes, last, note)) {
       decline(part.shards());
     }
   }
@@ -95,7 +98,7 @@ public final class ShardJob {
   /** A decline is urgent, since its shards must start again elsewhere. */
   public void decline(ShardSet declined) {
     if (!cancelled && !declined.isEmpty()) {
-      batcher.post(declined.size(), true, () -> unsentDeclines = unsentDeclines.union(declined));
+      var _ = batcher.tryPost(declined.size(), 0, true, () -> unsentDeclines = unsentDeclines.union(declined));
     }
   }
 
@@ -110,10 +113,11 @@ public final class ShardJob {
   /** Moves all that has not been sent to the list. */
   void takeResults(List<Result> results) {
     if (unsent != null) {
-      Part part = unsent.withinTextLimit();
+      Part part = unsentBytes > Finding.MAX_TEXT_BYTES ? unsent.withinTextLimit() : unsent;
       ScoreFloor raised = part.floor().isAbove(floor) ? part.floor() : null;
       results.add(new Result(index, unlessAll(part.shards()), part.finding(), raised));
       unsent = null;
+      unsentBytes = 0;
     }
     if (!unsentDeclines.isEmpty()) {
       results.add(new Result(index, unlessAll(unsentDeclines), null, null));
