@@ -1,5 +1,6 @@
 package quillstone.model.search;
 
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -35,6 +36,8 @@ public sealed interface Finding {
     public static Ranked of(List<Hit> hits) {
       return new Ranked(hits, hits.size(), true, List.of());
     }
+
+    private static final int FEW_HITS = 4;
 
     public Ranked withHits(List<Hit> others) {
       return new Ranked(others, total, totalExact, facets);
@@ -84,6 +87,9 @@ public sealed interface Finding {
       if (addsNothing && a.size() <= limit) {
         return a; // As it is for most leaves of a wide cluster.
       }
+      if (b.size() <= FEW_HITS && a.size() <= limit) {
+        return withInserted(a, b, order, limit);
+      }
       int size = Math.min(limit, a.size() + b.size());
       var merged = new ArrayList<Hit>(size);
       int i = 0;
@@ -91,6 +97,21 @@ public sealed interface Finding {
       while (merged.size() < size) {
         boolean fromA = j == b.size() || (i < a.size() && order.compare(a.get(i), b.get(j)) <= 0);
         merged.add(fromA ? a.get(i++) : b.get(j++));
+      }
+      return merged;
+    }
+
+    /** Reads few of the many hits, which have left the cache since the last leaf answered. */
+    private static List<Hit> withInserted(
+        List<Hit> many, List<Hit> few, Comparator<Hit> order, int limit) {
+      var merged = new ArrayList<Hit>(many.size() + few.size());
+      merged.addAll(many);
+      for (Hit hit : few) {
+        int found = Collections.binarySearch(merged, hit, order);
+        merged.add(found < 0 ? -found - 1 : found + 1, hit);
+        if (merged.size() > limit) {
+          merged.removeLast();
+        }
       }
       return merged;
     }

@@ -84,11 +84,14 @@ final class PlainCodecs {
           if (count == 0) {
             return List.of();
           }
+          if (count <= 2) {
+            return count == 1 ? List.of(element.read(in)) : List.of(element.read(in), element.read(in));
+          }
           var values = new ArrayList<T>(Math.min(count, 1024));
           for (int i = 0; i < count; i++) {
             values.add(element.read(in));
           }
-          return Collections.unmodifiableList(values);
+          return List.copyOf(values);
         });
   }
 

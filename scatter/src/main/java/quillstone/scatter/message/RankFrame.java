@@ -1,5 +1,6 @@
 package quillstone.scatter.message;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -25,27 +26,40 @@ final class RankFrame {
   static final Codec<RankFrame> CODEC =
       Codec.of(
           (out, frame) -> out.bytes(frame.bytes),
-          in -> {
-            byte[] bytes = in.bytes();
-            return new RankFrame(CONTENT.decode(bytes), bytes);
-          });
+          in -> of(in.bytes()));
+
+  /** Most ticks use the same few. Threads may race on it, which an immutable frame survives. */
+  private static final @Nullable RankFrame[] RECENT = new RankFrame[64];
+
+  private static final int MAX_KEPT_BYTES = 1024;
 
   private final Content content;
   private final List<String> fields;
   private final byte[] bytes;
   private final int hash;
 
-  private RankFrame(Content content, byte[] bytes) {
-    this.content = content;
+  private RankFrame(byte[] bytes, int hash) {
+    content = CONTENT.decode(bytes);
     this.bytes = bytes;
     fields = List.copyOf(content.totals.keySet());
-    hash = Arrays.hashCode(bytes);
+    this.hash = hash;
   }
 
   static RankFrame of(Task.Rank rank) {
     var content =
         new Content(with(NO_QUERY, rank.search()), new TreeMap<>(rank.statistics().fields()));
-    return new RankFrame(content, CONTENT.encode(content));
+    return of(CONTENT.encode(content));
+  }
+
+  private static RankFrame of(byte[] bytes) {
+    int hash = Arrays.hashCode(bytes);
+    int slot = Math.floorMod(hash, RECENT.length);
+    RankFrame frame = RECENT[slot];
+    if (frame == null || !Arrays.equals(frame.bytes, bytes)) {
+      frame = new RankFrame(bytes, hash);
+      RECENT[slot] = bytes.length <= MAX_KEPT_BYTES ? frame : null;
+    }
+    return frame;
   }
 
   /** The fields that have totals. */
