@@ -115,12 +115,12 @@ final class LeafAskers {
     double wanted = owed + rate * (tickNanos / 1e9) / askers;
     for (int i = 0; i < (int) wanted; i++) {
       Task.Rank task = tasks.get(started++ % tasks.size());
-      dispatcher.submit(new Ranking(task, true).gather);
+      dispatcher.submit(new Ranking(task, false).gather);
       if (started % QUERIES_PER_PILOT == 0) {
         Task.Rank other = tasks.get(loop.random().nextInt(tasks.size()));
         var trial = Search.top(other.search().query(), PILOT_HITS, Fetch.NOTHING);
         var pilot = new Task.Rank(trial, other.statistics(), ScoreFloor.NONE);
-        dispatcher.submitPilot(new Ranking(pilot, false).gather);
+        dispatcher.submitPilot(new Ranking(pilot, true).gather);
       }
     }
     long nextNanos = dueNanos + tickNanos;
@@ -134,17 +134,18 @@ final class LeafAskers {
 
   private final class Ranking implements Gather.Listener {
     private final Task task;
-    private final boolean tallied;
+    private final boolean pilot;
     private final long startNanos = loop.nanos();
     private final PartMerger parts;
     final Gather gather;
 
-    Ranking(Task task, boolean tallied) {
+    Ranking(Task task, boolean pilot) {
       this.task = task;
-      this.tallied = tallied;
+      this.pilot = pilot;
       parts = new PartMerger(task);
       gather =
-          new Gather(new EncodedTask(task), shards, NO_MARKS, startNanos + DEADLINE_NANOS, this);
+          new Gather(
+              new EncodedTask(task), shards, NO_MARKS, startNanos + DEADLINE_NANOS, pilot, this);
     }
 
     @Override
@@ -162,7 +163,7 @@ final class LeafAskers {
 
     @Override
     public void ended() {
-      if (tallied) {
+      if (!pilot) {
         complete += gather.missing().isEmpty() ? 1 : 0;
         hits += parts.merged().hits().size();
         nanos.recordValue(loop.nanos() - startNanos);

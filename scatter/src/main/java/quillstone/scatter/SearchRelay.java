@@ -67,7 +67,8 @@ public final class SearchRelay implements RequestServer.Worker {
       this.job = job;
       task = job.task().task();
       held = new PartMerger(task);
-      gather = new Gather(job.task(), job.shards(), evidence, job.cutoffNanos(), this);
+      boolean urgent = task instanceof Task.Measure;
+      gather = new Gather(job.task(), job.shards(), evidence, job.cutoffNanos(), urgent, this);
     }
 
     void start() {

@@ -1,6 +1,5 @@
 package quillstone.model.search;
 
-import java.util.Collections;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -85,7 +85,9 @@ final class PlainCodecs {
             return List.of();
           }
           if (count <= 2) {
-            return count == 1 ? List.of(element.read(in)) : List.of(element.read(in), element.read(in));
+            return count == 1
+                ? List.of(element.read(in))
+                : List.of(element.read(in), element.read(in));
           }
           var values = new ArrayList<T>(Math.min(count, 1024));
           for (int i = 0; i < count; i++) {

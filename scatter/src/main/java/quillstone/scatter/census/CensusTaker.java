@@ -139,7 +139,12 @@ final class CensusTaker {
         proof ->
             dispatcher.submit(
                 new Gather(
-                    new EncodedTask(task), shards, proof, loop.nanos() + ROUND_NANOS, listener));
+                    new EncodedTask(task),
+                    shards,
+                    proof,
+                    loop.nanos() + ROUND_NANOS,
+                    /* urgent= */ false,
+                    listener));
     loop.schedule(
         waitNanos,
         () -> loop.when(evidence.gather(), submit, _ -> submit.accept(new Evidence.ByPeer())));

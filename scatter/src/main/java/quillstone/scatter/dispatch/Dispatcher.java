@@ -89,9 +89,8 @@ public final class Dispatcher {
     start(gather, true);
   }
 
-  /** Sends a pilot straight to its few copysets, and ahead of what waits there. */
+  /** Sends a pilot straight to its few copysets. */
   public void submitPilot(Gather gather) {
-    gather.makeUrgent();
     start(gather, false);
   }
 

@@ -49,6 +49,7 @@ public final class Gather {
   private final EncodedTask task;
   private final Evidence evidence;
   private final long cutoffNanos;
+  private final boolean urgent;
   private final int size;
   private final List<Failure> failures = new ArrayList<>(0);
   private ShardSet missing;
@@ -60,21 +61,30 @@ public final class Gather {
   private long strandedTick;
   private boolean worthWaiting;
   private boolean stalled;
-  private boolean urgent;
 
   /** Null once it is over. A call outlives most of its gathers, and must not keep their results. */
   private @Nullable Listener listener;
 
-  /** The evidence must have been gathered after the task's query arrived. */
+  /**
+   * Makes one that has not started.
+   *
+   * @param evidence must have been gathered after the task's query arrived
+   * @param urgent whether another round waits for this one, so that it passes the leaves' queues
+   */
   public Gather(
-      EncodedTask task, ShardSet shards, Evidence evidence, long cutoffNanos, Listener listener) {
+      EncodedTask task,
+      ShardSet shards,
+      Evidence evidence,
+      long cutoffNanos,
+      boolean urgent,
+      Listener listener) {
     this.task = task;
     this.missing = shards;
     this.size = shards.size();
     this.evidence = evidence;
     this.cutoffNanos = cutoffNanos;
     this.listener = listener;
-    urgent = task.task() instanceof Task.Measure;
+    this.urgent = urgent;
   }
 
   public ShardSet missing() {
@@ -118,11 +128,6 @@ public final class Gather {
     }
   }
 
-  void makeUrgent() {
-    urgent = true;
-  }
-
-  /** Whether another round waits for this one. */
   boolean isUrgent() {
     return urgent;
   }

@@ -126,6 +126,7 @@ final class FloorGuesser {
             sample,
             evidence,
             loop.nanos() + dispatcher.tickNanos() + PATIENCE_NANOS,
+            /* urgent= */ true,
             memory,
             ended -> then.accept(guessFrom(ended.exact(), search)));
     round.onStall(round.gather()::end);

@@ -209,6 +209,7 @@ final class QueryRun {
             over,
             evidence,
             deadlineNanos(),
+            /* urgent= */ false,
             context.memory,
             ended -> {
               onEnd.accept(ended);

@@ -31,12 +31,13 @@ final class Round implements Gather.Listener {
       ShardSet shards,
       Evidence evidence,
       long cutoffNanos,
+      boolean urgent,
       Allowance memory,
       Consumer<Round> onEnd) {
     this.task = task;
     this.memory = memory;
     this.onEnd = onEnd;
-    gather = new Gather(new EncodedTask(task), shards, evidence, cutoffNanos, this);
+    gather = new Gather(new EncodedTask(task), shards, evidence, cutoffNanos, urgent, this);
     all = new PartMerger(task);
     exact = all.merged();
   }

@@ -129,6 +129,7 @@ final class Surveyor {
             all,
             evidence,
             nowNanos + (long) (survey.remainingNanos * SURVEY_SHARE),
+            /* urgent= */ true,
             memory,
             ended -> {
               if (ended.exact().finding() instanceof Finding.Measured(Statistics statistics)

@@ -1,10 +1,10 @@
 package quillstone.scatter.message;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.search.Query;
 import quillstone.model.search.ScoreFloor;
 import quillstone.model.search.Search;
@@ -24,9 +24,7 @@ final class RankFrame {
   private static final Codec<Content> CONTENT = Codec.of(Content.class);
 
   static final Codec<RankFrame> CODEC =
-      Codec.of(
-          (out, frame) -> out.bytes(frame.bytes),
-          in -> of(in.bytes()));
+      Codec.of((out, frame) -> out.bytes(frame.bytes), in -> of(in.bytes()));
 
   /** Most ticks use the same few. Threads may race on it, which an immutable frame survives. */
   private static final @Nullable RankFrame[] RECENT = new RankFrame[64];

@@ -1,6 +1,5 @@
 package quillstone.scatter.serve;
 
-import java.util.concurrent.atomic.AtomicLong;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Allowance;

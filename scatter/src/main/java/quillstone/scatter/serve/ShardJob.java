@@ -98,7 +98,9 @@ public final class ShardJob {
   /** A decline is urgent, since its shards must start again elsewhere. */
   public void decline(ShardSet declined) {
     if (!cancelled && !declined.isEmpty()) {
-      var _ = batcher.tryPost(declined.size(), 0, true, () -> unsentDeclines = unsentDeclines.union(declined));
+      var _ =
+          batcher.tryPost(
+              declined.size(), 0, true, () -> unsentDeclines = unsentDeclines.union(declined));
     }
   }
 
