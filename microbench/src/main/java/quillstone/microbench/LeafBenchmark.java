@@ -77,8 +77,8 @@ public final class LeafBenchmark implements Callable<Integer> {
   @Option(names = "--writes", description = "Updates a second.")
   private int writes = 60;
 
-  @Option(names = "--askers")
-  private int askers = 10;
+  @Option(names = "--askers", description = "A leaf hears a third of ten coordinators at a tick.")
+  private int askers = 3;
 
   @Option(names = "--tick-ms")
   private int tickMillis = 20;

@@ -58,6 +58,27 @@ class RoutingTest {
   }
 
   @Test
+  void aCoordinatorAsksItsOwnReplicaUnlessThatIsBehindOrSlow() {
+    NodeId own = replicas.getFirst();
+    cluster.coordinateOn(own);
+
+    searchExactly(30);
+    assertThat(asked).filteredOn(replicas::contains).hasSize(30).containsOnly(own);
+
+    asked.clear();
+    cluster.unproven.put(own, theirShards);
+    searchExactly(30);
+    assertThat(asked).filteredOn(own::equals).hasSize(1);
+
+    cluster.world.runFor(5 * SECONDS);
+    asked.clear();
+    cluster.unproven.clear();
+    cluster.searchers.get(own).setLatency(Delay.fixed(SECONDS));
+    searchExactly(30);
+    assertThat(asked).filteredOn(own::equals).hasSize(1);
+  }
+
+  @Test
   void evidenceIsGatheredOnlyAfterItsQueriesHaveArrived() {
     var gatherings = new ArrayList<CompletableFuture<Evidence>>();
     cluster.evidence =

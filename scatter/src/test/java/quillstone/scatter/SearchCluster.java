@@ -19,6 +19,7 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.freshness.Evidence;
 import quillstone.model.freshness.Prover;
+import quillstone.model.runtime.Loop;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Search;
@@ -57,6 +58,7 @@ final class SearchCluster {
 
   private final MeterRegistry meters = new SimpleMeterRegistry();
   private Searches coordinator;
+  private NodeId coordinatorId = new NodeId("c0");
 
   SearchCluster(long seed, int nodes, int shards, boolean relayed) {
     this.world = new World(seed);
@@ -80,15 +82,25 @@ final class SearchCluster {
   }
 
   Machine coordinatorMachine() {
-    return world.machine("c0");
+    return world.machine(coordinatorId);
   }
 
   void restartCoordinator() {
     coordinatorMachine().kill();
     Boot boot = coordinatorMachine().start();
+    startCoordinator(boot, boot.loop());
+  }
+
+  /** From now on, queries go to a coordinator in this data node's process. */
+  void coordinateOn(NodeId node) {
+    coordinatorId = node;
+    startCoordinator(boot(node), boot(node).newLoop());
+  }
+
+  private void startCoordinator(Boot boot, Loop loop) {
     coordinator =
         SearchCoordinator.start(
-            boot.loop(), boot.network(), () -> map, () -> evidence.get(), SETTINGS, meters);
+            loop, boot.network(), () -> map, () -> evidence.get(), SETTINGS, meters);
   }
 
   List<NodeId> replicasOf(int shard) {

@@ -6,9 +6,23 @@ import static quillstone.testkit.world.Delay.SECONDS;
 import java.util.HashMap;
 import org.junit.jupiter.api.Test;
 import quillstone.model.cluster.NodeId;
+import quillstone.scatter.ScatterSettings;
 import quillstone.scatter.message.ShardRequest;
 
 class BalanceTest {
+  @Test
+  void leavesOfManyThreadsGetFewerAndFullerMessages() {
+    Trial few = Trial.run(sixNodes(3), Scenario.NONE, 8_000, 2, 1);
+    Trial many = Trial.run(sixNodes(12), Scenario.NONE, 8_000, 2, 1);
+
+    assertThat(many.good()).isEqualTo(1);
+    assertThat(many.messagesPerQuery()).isLessThan(0.7 * few.messagesPerQuery());
+  }
+
+  private static Shape sixNodes(int cores) {
+    return new Shape(6, 3, 6, cores, 1_000, 1, false, ScatterSettings.DEFAULT);
+  }
+
   @Test
   void noNodeOfTwoCopysetsIsAskedForMostQueries() {
     var cluster = new ModelCluster(Shape.of(60, 1), 1);

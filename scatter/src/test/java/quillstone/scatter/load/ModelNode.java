@@ -89,6 +89,11 @@ final class ModelNode implements ShardSearcher, Prover {
     }
   }
 
+  @Override
+  public int parallelism() {
+    return shape.cores();
+  }
+
   private void settle() {
     owedNanos = Math.max(0, owedNanos - idleCores * (loop.nanos() - owedAtNanos));
     owedAtNanos = loop.nanos();
