@@ -20,7 +20,7 @@ import quillstone.scatter.message.ShardRequest.Item;
 /**
  * The jobs of one call. Their results go back together as soon as all are nearly done, and
  * otherwise after lingering a little for company. Owned by the server's loop, but any thread may
- * {@link #post}.
+ * {@link #tryPost}.
  */
 final class ReplyBatcher {
   private static final long MIN_LINGER_NANOS = MICROSECONDS.toNanos(1_500);
