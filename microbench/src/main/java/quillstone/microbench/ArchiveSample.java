@@ -1,5 +1,8 @@
 package quillstone.microbench;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
 import com.carrotsearch.hppc.IntObjectHashMap;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,6 +24,7 @@ import quillstone.bench.workload.Document;
 import quillstone.bench.workload.TextQuery;
 import quillstone.engine.analysis.DocumentAnalyzer;
 import quillstone.engine.buffer.WriteBuffer;
+import quillstone.engine.match.ScoredDoc;
 import quillstone.engine.segment.Deletions;
 import quillstone.engine.segment.SegmentView;
 import quillstone.model.cluster.ShardSet;
@@ -74,8 +78,21 @@ record ArchiveSample(Corpus corpus, long documents, Path folder) {
 
   /** Each task's floor, which is its best score of this rank in the sample. */
   List<ScoreFloor> floors(List<Task.Rank> tasks, int rank) throws IOException {
-    return kept("floors-" + rank, () -> pilot(tasks, rank), Float::valueOf).stream()
-        .map(ScoreFloor::of)
+    Supplier<List<Float>> scores =
+        () -> pilot(tasks, rank).stream().map(ScoreFloor::score).toList();
+    return kept("floors-" + rank, scores, Float::valueOf).stream().map(ScoreFloor::of).toList();
+  }
+
+  /** The same, but as a coordinator sends them: with an id, where the last two hits tie. */
+  List<ScoreFloor> floorsWithIds(List<Task.Rank> tasks, int rank) throws IOException {
+    Supplier<List<String>> lines =
+        () ->
+            pilot(tasks, rank).stream()
+                .map(floor -> floor.score() + " " + requireNonNullElse(floor.lastId(), ""))
+                .toList();
+    return kept("places-" + rank, lines, line -> line).stream()
+        .map(line -> line.split(" ", 2))
+        .map(at -> new ScoreFloor(Float.parseFloat(at[0]), at[1].isEmpty() ? null : at[1]))
         .toList();
   }
 
@@ -88,14 +105,20 @@ record ArchiveSample(Corpus corpus, long documents, Path folder) {
     return Files.readAllLines(file).stream().map(parser).toList();
   }
 
-  private List<Float> pilot(List<Task.Rank> tasks, int rank) {
-    List<List<Float>> best = new ArrayList<>();
-    tasks.forEach(_ -> best.add(new ArrayList<>(Collections.nCopies(rank, 0f))));
+  private List<ScoreFloor> pilot(List<Task.Rank> tasks, int rank) {
+    List<List<ScoreFloor>> best = new ArrayList<>();
+    tasks.forEach(_ -> best.add(new ArrayList<>(Collections.nCopies(rank, ScoreFloor.NONE))));
     long sampled = documents * rank / FLOOR_RANK;
     LongStream.range(0, sampled / BUFFERED_DOCUMENTS)
         .parallel()
         .forEach(part -> search(index(part, documents / sampled), tasks, best));
-    return best.stream().map(List::getLast).toList();
+    return best.stream().map(ArchiveSample::floorAtEnd).toList();
+  }
+
+  private static ScoreFloor floorAtEnd(List<ScoreFloor> places) {
+    ScoreFloor last = places.getLast();
+    boolean ties = places.size() > 1 && places.get(places.size() - 2).score() == last.score();
+    return ties ? last : ScoreFloor.of(last.score());
   }
 
   /** How many documents hold each word in the field, and then how many words it has in all. */
@@ -134,19 +157,20 @@ record ArchiveSample(Corpus corpus, long documents, Path folder) {
     return new EngineIndex(ONE_SHARD, List.of(new SegmentView(buffer.snapshot(), Deletions.NONE)));
   }
 
-  private static void search(EngineIndex index, List<Task.Rank> tasks, List<List<Float>> best) {
+  private static void search(
+      EngineIndex index, List<Task.Rank> tasks, List<List<ScoreFloor>> best) {
     for (int i = 0; i < tasks.size(); i++) {
-      List<Float> scores = best.get(i);
+      List<ScoreFloor> places = best.get(i);
       ScoreFloor floor;
-      synchronized (scores) {
-        floor = ScoreFloor.of(Math.nextUp(scores.getLast()));
+      synchronized (places) {
+        floor = places.getLast();
       }
       var task = new Task.Rank(tasks.get(i).search(), tasks.get(i).statistics(), floor);
-      for (float score : index.search(task, ShardSet.of(0)).scores()) {
-        synchronized (scores) {
-          scores.add(score);
-          scores.sort(Collections.reverseOrder());
-          scores.removeLast();
+      for (ScoredDoc hit : index.hits(task, ShardSet.of(0))) {
+        synchronized (places) {
+          places.add(new ScoreFloor(hit.score(), new String(hit.id(), UTF_8)));
+          places.sort((a, b) -> Boolean.compare(b.isAbove(a), a.isAbove(b)));
+          places.removeLast();
         }
       }
     }

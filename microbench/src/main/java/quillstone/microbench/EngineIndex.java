@@ -29,10 +29,22 @@ record EngineIndex(Archive archive, List<SegmentView> views) implements Contende
   }
 
   Answer search(Task.Rank task, ShardSet shards) {
+    var top = new TopScores(task.search().limit(), task.floor());
+    long total = rank(task, shards, top);
+    return new Answer(top.hits().stream().map(ScoredDoc::score).toList(), total);
+  }
+
+  List<ScoredDoc> hits(Task.Rank task, ShardSet shards) {
+    var top = new TopScores(task.search().limit(), task.floor());
+    var _ = rank(task, shards, top);
+    return top.hits();
+  }
+
+  /** Returns the number of matches, if the task counts them. */
+  private long rank(Task.Rank task, ShardSet shards, TopScores top) {
     Search search = task.search();
     var plan = new QueryPlan(archive, search.query(), task.statistics(), () -> false);
     plan.prefetch(views);
-    var top = new TopScores(search.limit(), task.floor());
     long total = 0;
     if (search.countUpTo() == 0) {
       new PassRanker(plan, views, shards, top).rankAll();
@@ -45,6 +57,6 @@ record EngineIndex(Archive archive, List<SegmentView> views) implements Contende
         }
       }
     }
-    return new Answer(top.hits().stream().map(ScoredDoc::score).toList(), total);
+    return total;
   }
 }

@@ -151,7 +151,7 @@ public final class LeafBenchmark implements Callable<Integer> {
       var search = Search.top(query, ResultPages.HITS, ResultPages.TITLES);
       tasks.add(new Task.Rank(search, statistics.get(i), ScoreFloor.NONE));
     }
-    List<ScoreFloor> floors = sample.floors(tasks, LeafAskers.PILOT_HITS);
+    List<ScoreFloor> floors = sample.floorsWithIds(tasks, LeafAskers.PILOT_HITS);
     for (int i = 0; i < QUERIES; i++) {
       tasks.set(i, new Task.Rank(tasks.get(i).search(), statistics.get(i), floors.get(i)));
     }
