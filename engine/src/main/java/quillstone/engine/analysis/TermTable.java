@@ -1,6 +1,7 @@
 package quillstone.engine.analysis;
 
 import org.apache.lucene.util.BytesRef;
+import quillstone.engine.io.Prefetcher;
 
 /**
  * Numbers terms from 0, in order of arrival. One thread adds. Others may read a {@link #snapshot}
@@ -44,6 +45,11 @@ public final class TermTable {
     long head = TermKeys.head(text);
     int tail = TermKeys.tail(text);
     return probe(text, TermKeys.hash(head, tail), head, tail);
+  }
+
+  /** Asks for what {@link #find} will read. */
+  public void prefetch(BytesRef text, Prefetcher prefetcher) {
+    prefetcher.add(slots, home(TermKeys.hash(TermKeys.head(text), TermKeys.tail(text)), slots));
   }
 
   /** The term's number, which is the next one if the term is new. */

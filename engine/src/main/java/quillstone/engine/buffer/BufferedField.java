@@ -5,10 +5,12 @@ import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.analysis.TermTable;
+import quillstone.engine.io.Prefetcher;
 import quillstone.engine.segment.Column;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.DocumentRows;
 import quillstone.engine.segment.FieldIndex;
+import quillstone.engine.segment.HashedTerm;
 import quillstone.engine.segment.ImpactScale;
 import quillstone.engine.segment.Postings;
 import quillstone.engine.segment.TermCursor;
@@ -44,6 +46,20 @@ record BufferedField(
   public @Nullable Postings postings(BytesRef term) {
     int number = table.find(term);
     return number < 0 ? null : postingsByTerm.of(number);
+  }
+
+  @Override
+  public void prefetch(HashedTerm[] terms, int count, int step, Prefetcher prefetcher) {
+    for (int i = 0; i < count; i++) {
+      if (step == 0) {
+        table.prefetch(terms[i].text(), prefetcher);
+      } else {
+        int number = table.find(terms[i].text());
+        if (number >= 0) {
+          postingsByTerm.prefetch(number, prefetcher);
+        }
+      }
+    }
   }
 
   @Override

@@ -1,6 +1,7 @@
 package quillstone.engine.buffer;
 
 import java.util.Arrays;
+import quillstone.engine.io.Prefetcher;
 import quillstone.engine.segment.ImpactScale;
 import quillstone.engine.segment.ListPostings;
 import quillstone.engine.segment.Positions;
@@ -15,6 +16,7 @@ import quillstone.engine.segment.Positions;
 final class GrowingPostings extends ListPostings {
   static final int STRIDE = 2;
 
+  private static final int MAX_PREFETCHED_POSTINGS = 256;
   private static final int[] NO_REPEATS = new int[0];
 
   private final int[] page;
@@ -58,6 +60,17 @@ final class GrowingPostings extends ListPostings {
       start += frequency;
     }
     return whole(list, repeats);
+  }
+
+  @Override
+  public void prefetch(Prefetcher prefetcher) {
+    if (size() <= MAX_PREFETCHED_POSTINGS) {
+      int last = start + slot(size() - 1);
+      for (int at = start; at < last; at += Prefetcher.LINE_BYTES / Integer.BYTES) {
+        prefetcher.add(page, at);
+      }
+      prefetcher.add(page, last);
+    }
   }
 
   @Override

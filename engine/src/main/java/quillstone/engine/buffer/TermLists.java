@@ -9,6 +9,7 @@ import java.util.function.IntFunction;
 import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.io.Prefetcher;
 import quillstone.engine.segment.ImpactScale;
 import quillstone.engine.segment.ListPostings;
 import quillstone.engine.segment.Postings;
@@ -86,11 +87,16 @@ final class TermLists implements PostingsBuffer {
 
   @Override
   public TermPostings snapshot(int docs, int termCount) {
-    return new Snapshot(states, pages, repeats.buffer, rows, docs);
+    return new Snapshot(states, pages, repeats.buffer, rows, docs, postingCount);
   }
 
   private record Snapshot(
-      long[] states, IntPages pages, int[] repeats, int[] @Nullable [] rowsByDoc, int docs)
+      long[] states,
+      IntPages pages,
+      int[] repeats,
+      int[] @Nullable [] rowsByDoc,
+      int docs,
+      long postingCount)
       implements TermPostings {
     @Override
     public Postings of(int term) {
@@ -98,10 +104,17 @@ final class TermLists implements PostingsBuffer {
       int[] page = pages.pageOf(addressOf(state));
       int start = IntPages.offsetOf(addressOf(state));
       int size = countOf(state);
-      while (ListPostings.docOf(page[start + STRIDE * (size - 1)]) >= docs) {
+      // The writer numbers a posting before it stores the state, so this spares most a miss.
+      boolean mayHaveGrown = states[2 * term + 1] > postingCount;
+      while (mayHaveGrown && ListPostings.docOf(page[start + STRIDE * (size - 1)]) >= docs) {
         size--;
       }
       return new GrowingPostings(page, start, size, maxImpactOf(state), repeats);
+    }
+
+    @Override
+    public void prefetch(int term, Prefetcher prefetcher) {
+      prefetcher.add(states, 2 * term);
     }
 
     @Override

@@ -1,11 +1,15 @@
 package quillstone.engine.buffer;
 
 import java.util.function.IntFunction;
+import quillstone.engine.io.Prefetcher;
 import quillstone.engine.segment.Postings;
 
 /** The postings in one snapshot of a field, by the numbers of their terms. Thread-safe. */
 interface TermPostings {
   Postings of(int term);
+
+  /** Asks for what {@link #of} will read. */
+  default void prefetch(int term, Prefetcher prefetcher) {}
 
   /** Gives each document's row. */
   IntFunction<int[]> rows();

@@ -12,6 +12,7 @@ import quillstone.engine.io.Prefetcher;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.ImpactScale;
 import quillstone.engine.segment.PostingBatch;
+import quillstone.engine.segment.SortedDocs;
 
 /**
  * A list in which a document is found without searching: the {@link EliasFano} code, with one or
@@ -24,6 +25,12 @@ final class BucketPostings extends ImpactArrayPostings {
 
   /** One load then holds the lows of four postings at least. */
   private static final int MAX_WIDTH = 14;
+
+  private static final int MIN_BATCH = 6;
+
+  // With so few postings for each document of a batch, it is merged with them, or they are loaded.
+  private static final int MAX_MERGED_RATIO = 4;
+  private static final int MAX_STREAMED_RATIO = 64;
 
   private static final IntVector LANES = IntVector.zero(INTS).addIndex(1);
 
@@ -64,13 +71,47 @@ final class BucketPostings extends ImpactArrayPostings {
     return (first + index) | (index >> 31);
   }
 
+  @Override
+  public int find(int[] docs, int count, int[] indexes, int[] ranks) {
+    if (count < MIN_BATCH) {
+      return lookUp(docs, count, indexes, ranks);
+    }
+    int from = docs[0];
+    int to = docs[count - 1] + 1;
+    float postingsPerDoc = (to - from) * (float) size() / documents / count;
+    if (postingsPerDoc < MAX_MERGED_RATIO && count >= INTS.length()) {
+      int rank = seek(from);
+      int postings = seek(to) - rank;
+      if (Math.max(postings, count) <= SortedDocs.CAPACITY) {
+        var stretch = SortedDocs.ofThread();
+        decode(rank, rank + (from >> width), postings, stretch.docs, 0);
+        return stretch.find(postings, rank, docs, count, indexes, ranks);
+      }
+    }
+    if (postingsPerDoc < MAX_STREAMED_RATIO) {
+      touchStretch(from, to);
+    }
+    return lookUp(docs, count, indexes, ranks);
+  }
+
+  /** A look-up takes so many instructions that the misses of only a few overlap. */
+  private void touchStretch(int from, int to) {
+    long first = (long) from * size() / documents;
+    long last = (long) to * size() / documents;
+    int firstBucket = from >> width;
+    int lastBucket = (to - 1) >> width;
+    Prefetcher.keep(
+        section.touch(groups + (firstBucket >> 2), groups + (lastBucket >> 2))
+            + section.touch((highs + firstBucket + first) >>> 3, (highs + lastBucket + last) >>> 3)
+            + section.touch((lows + first * width) >>> 3, (lows + last * width) >>> 3));
+  }
+
   /**
    * No branch waits for a load, so the processor overlaps the cache misses. The few documents that
    * one load of highs and one of lows leave in doubt are settled afterwards, since a call in the
    * loop would make it load every field again.
    */
-  @Override
-  public int find(int[] docs, int count, int[] indexes, int[] ranks) {
+  private int lookUp(int[] docs, int count, int[] indexes, int[] ranks) {
     long lanes = EliasFano.lanes(width);
     int found = 0;
     int anyDoubt = 0;
@@ -186,24 +227,27 @@ final class BucketPostings extends ImpactArrayPostings {
       }
       done = end;
     }
+    addLows(rank, count, docs, at);
+  }
+
+  /** Turns bits of the highs into documents. Each low lies in two neighbouring ints of one load. */
+  private void addLows(int rank, int count, int[] docs, int at) {
+    IntVector spacing = LANES.mul(width);
     for (int done = 0; done < count; done += INTS.length()) {
+      long bit = lows + (long) (rank + done) * width;
+      IntVector starts = spacing.add((int) bit & 7);
+      IntVector places = starts.lanewise(LSHR, 5);
+      var ints =
+          IntVector.fromMemorySegment(INTS, section.memory(), bit >>> 3, ByteOrder.LITTLE_ENDIAN);
+      IntVector upper =
+          places.add(1).selectFrom(ints).lanewise(LSHL, 1).lanewise(LSHL, starts.not());
+      IntVector own = places.selectFrom(ints).lanewise(LSHR, starts).or(upper);
       IntVector.fromArray(INTS, docs, at + done)
           .sub(LANES.add(rank + done))
           .lanewise(LSHL, width)
-          .or(lowsFrom(rank + done))
+          .or(own.and((1 << width) - 1))
           .intoArray(docs, at + done);
     }
-  }
-
-  /** Each lane's low lies in two neighbouring ints of one load. */
-  private IntVector lowsFrom(int rank) {
-    long bit = lows + (long) rank * width;
-    var ints =
-        IntVector.fromMemorySegment(INTS, section.memory(), bit >>> 3, ByteOrder.LITTLE_ENDIAN);
-    IntVector starts = LANES.mul(width).add((int) bit & 7);
-    IntVector places = starts.lanewise(LSHR, 5);
-    IntVector upper = places.add(1).selectFrom(ints).lanewise(LSHL, 1).lanewise(LSHL, starts.not());
-    return places.selectFrom(ints).lanewise(LSHR, starts).or(upper).and((1 << width) - 1);
   }
 
   /** The highs from this bit up to {@link #afterLoad}, with no more than so many postings. */

@@ -23,10 +23,16 @@ import quillstone.model.schema.Mapping;
 
 /** One field of a {@link MappedSegment}. */
 final class MappedField implements FieldIndex {
+  private static final int SKETCH_BITS = 10;
+
   private final Section section;
   private final int documents;
   private final Mapping.Type type;
   private final Map<BytesRef, Integer> commonTerms = new HashMap<>();
+
+  /** A bit for the {@link #sketch} of each of those, which spares most phrases the map. */
+  private final long[] commonSketches = new long[(1 << SKETCH_BITS) / Long.SIZE];
+
   private final ImpactScale scale;
   private final long norms;
   private final PackedArray lengths;
@@ -40,7 +46,9 @@ final class MappedField implements FieldIndex {
     this.documents = documents;
     var data = new FieldData(section, documents, new PositionExtents(directory));
     for (int left = directory.readVInt(); left > 0; left--) {
-      commonTerms.put(new BytesRef(directory.readBytes()), commonTerms.size());
+      var term = new BytesRef(directory.readBytes());
+      commonTerms.put(term, commonTerms.size());
+      commonSketches[sketch(term) >> 6] |= 1L << sketch(term);
     }
     scale = new ImpactScale(mapping.b(), Float.intBitsToFloat(directory.readVInt()));
     norms = directory.readVLong();
@@ -115,8 +123,12 @@ final class MappedField implements FieldIndex {
   }
 
   @Override
-  public void prefetch(HashedTerm term, int step, Prefetcher prefetcher) {
-    terms.prefetch(term, step, prefetcher);
+  public void prefetch(HashedTerm[] wanted, int count, int step, Prefetcher prefetcher) {
+    if (step == 0) {
+      terms.prefetchSlots(wanted, count, prefetcher);
+    } else {
+      terms.prefetchEntries(wanted, count, prefetcher);
+    }
   }
 
   @Override
@@ -131,7 +143,10 @@ final class MappedField implements FieldIndex {
 
   @Override
   public boolean hasPairs(BytesRef first, BytesRef second) {
-    return commonTerms.containsKey(first) && commonTerms.containsKey(second);
+    return mayBeCommon(first)
+        && mayBeCommon(second)
+        && commonTerms.containsKey(first)
+        && commonTerms.containsKey(second);
   }
 
   @Override
@@ -145,5 +160,16 @@ final class MappedField implements FieldIndex {
   @Override
   public Column column() {
     return column;
+  }
+
+  private boolean mayBeCommon(BytesRef term) {
+    return (commonSketches[sketch(term) >> 6] >>> sketch(term) & 1) != 0;
+  }
+
+  /** A hash of its length and its outer bytes. */
+  private static int sketch(BytesRef term) {
+    int last = term.offset + term.length - 1;
+    int outer = term.length == 0 ? 0 : (term.bytes[term.offset] << Byte.SIZE) + term.bytes[last];
+    return (((outer << Byte.SIZE) + term.length) * 0x9E3779B9) >>> -SKETCH_BITS;
   }
 }

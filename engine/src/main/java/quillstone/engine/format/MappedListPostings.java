@@ -15,6 +15,11 @@ import quillstone.engine.segment.Postings;
 
 /** A short list or a tier: an int for each posting. */
 final class MappedListPostings extends ListPostings {
+  private static final int MAX_PREFETCHED_POSTINGS = 1024;
+
+  /** A posting is mostly within so many of where it would be if they were evenly spread. */
+  private static final int NEAR_POSTINGS = 16;
+
   private final FieldData field;
   private final Section section;
   private final TermEntry term;
@@ -41,7 +46,20 @@ final class MappedListPostings extends ListPostings {
 
   @Override
   public void prefetch(Prefetcher prefetcher) {
-    prefetcher.add(section, offset, end());
+    if (size() > NEAR_POSTINGS / 2 && size() <= MAX_PREFETCHED_POSTINGS) {
+      prefetcher.add(section, offset, end());
+    }
+  }
+
+  @Override
+  public void prefetch(Prefetcher prefetcher, int from, int to) {
+    long first = (long) from * size() / field.documents() - NEAR_POSTINGS;
+    long last = (long) to * size() / field.documents() + NEAR_POSTINGS;
+    prefetcher.add(
+        section,
+        offset + Math.max(0, first) * Integer.BYTES,
+        offset + Math.min(size(), last) * Integer.BYTES);
+    prefetcher.add(section, end() - 1);
   }
 
   @Override

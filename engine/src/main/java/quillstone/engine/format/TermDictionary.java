@@ -23,8 +23,7 @@ import quillstone.engine.segment.TermCursor;
 final class TermDictionary {
   static final int GROUP_TERMS = 16;
 
-  // Most searches of the slots, and most entries, end within so many bytes.
-  private static final int PROBED_BYTES = 16;
+  /** Most entries end within so many bytes. */
   private static final int ENTRY_BYTES = 48;
 
   private final Section section;
@@ -84,18 +83,21 @@ final class TermDictionary {
     return null;
   }
 
-  /** Asks for a term's slot, or in the second step for the start of its entry. */
-  void prefetch(HashedTerm term, int step, Prefetcher prefetcher) {
-    int hash = term.hash(seed);
-    int home = home(hash, slotCount);
-    if (step == 0) {
-      long slot = slots + (long) home * Integer.BYTES;
-      prefetcher.add(section, slot, slot + PROBED_BYTES);
-      return;
+  void prefetchSlots(HashedTerm[] terms, int count, Prefetcher prefetcher) {
+    for (int i = 0; i < count; i++) {
+      prefetcher.add(section, slots + (long) home(terms[i].hash(seed), slotCount) * Integer.BYTES);
     }
-    int at = nextSlot(hash, home);
-    if (at >= 0) {
-      prefetcher.add(section, entryOf(at), entryOf(at) + ENTRY_BYTES);
+  }
+
+  void prefetchEntries(HashedTerm[] terms, int count, Prefetcher prefetcher) {
+    for (int i = 0; i < count; i++) {
+      int hash = terms[i].hash(seed);
+      int at = nextSlot(hash, home(hash, slotCount));
+      if (at >= 0) {
+        long entry = entryOf(at);
+        prefetcher.add(section, entry);
+        prefetcher.add(section, entry + ENTRY_BYTES - 1);
+      }
     }
   }
 

@@ -37,7 +37,6 @@ final class CandidateChecks {
   private Check[] checks = new Check[4];
   private int size;
   private double sumOfBounds;
-  private double sumHere;
 
   /** Gathers the checks of a pass that looks for documents with this need. */
   void prepare(Matcher driver, double need) {
@@ -70,7 +69,7 @@ final class CandidateChecks {
 
   /** Turns to the group's current segment, and returns the most that they add there. */
   double enterSegment() {
-    sumHere = 0;
+    double sumHere = 0;
     for (int c = 0; c < size; c++) {
       Check check = checks[c];
       check.bound = check.clause.findBound(true);
@@ -83,7 +82,7 @@ final class CandidateChecks {
 
   /** Adds their bounds to the candidates', and drops each once the rest cannot save it. */
   void apply(DocBatch batch, double need) {
-    double rest = sumHere;
+    double rest = enterSegment();
     for (int c = 0; c < size && batch.size > 0; c++) {
       Check check = checks[c];
       if (check.bound == Matcher.NO_MATCH) {

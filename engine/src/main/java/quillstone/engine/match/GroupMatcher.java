@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.io.Prefetcher;
 import quillstone.engine.segment.DocWindow;
-import quillstone.engine.segment.Postings;
 
 /**
  * A leaf of a query in all the segments of a group. A term or a phrase can drive a pass, which is
@@ -14,9 +13,6 @@ import quillstone.engine.segment.Postings;
 final class GroupMatcher extends Matcher {
   /** A deferred clause is bound at once in so many documents, since its estimate matters there. */
   private static final int MANY_DOCS = 1 << 14;
-
-  /** Going down from a known point of a list, its postings double about every so many impacts. */
-  private static final int IMPACTS_PER_DOUBLING = 6;
 
   /** A list that is shorter than the lead's by this factor is scanned if its tier does not fit. */
   private static final int MINOR_LIST = 4;
@@ -159,15 +155,14 @@ final class GroupMatcher extends Matcher {
       return;
     }
     int minImpact = lead.minImpact(need);
-    Postings whole = lead.source(minImpact);
+    Tier whole = lead.source(minImpact);
     double gap = bound - need;
     double passes = gap <= bound ? 1 : Math.min(repeats, gap / bound);
-    Postings tier = whole.best();
-    chooser.consider(this, null, cost(chooser, whole, estimate(whole, tier, minImpact)), passes);
-    for (; tier != null && !lead.addsParts; tier = tier.best()) {
-      double drop = bound - lead.bm25.boundOfImpact(tier.minImpact() - 1);
+    chooser.consider(this, null, cost(chooser, whole, whole.estimate(minImpact)), passes);
+    for (Tier tier = whole.better; tier != null && !lead.addsParts; tier = tier.better) {
+      double drop = bound - lead.bm25.boundOfImpact(tier.minImpact - 1);
       if (drop > 0) {
-        chooser.consider(this, tier, cost(chooser, tier, tier.size()), Math.max(1, gap / drop));
+        chooser.consider(this, tier, cost(chooser, tier, tier.size), Math.max(1, gap / drop));
       }
     }
   }
@@ -176,34 +171,26 @@ final class GroupMatcher extends Matcher {
    * The bound that a pass over this tier of the lead leaves. Segments of a like size have tiers of
    * a like size, which end at slightly different scores, and all must be able to use theirs.
    */
-  float boundBelow(Postings tier) {
+  float boundBelow(Tier tier) {
     PostingsMatcher leader = requireNonNull(lead);
-    float below = leader.bm25.boundOfImpact(tier.minImpact() - 1);
+    float below = leader.bm25.boundOfImpact(tier.minImpact - 1);
     for (int i = 0; i < matchers.length; i++) {
       if (group.isOpen(i)
           && matchers[i] instanceof PostingsMatcher other
           && other.estimate * MINOR_LIST > leader.estimate) {
-        Postings like = other.source(0);
-        while (like != null && like.size() > tier.size() * MINOR_LIST) {
-          like = like.best();
+        Tier like = other.source(0);
+        while (like != null && like.size > tier.size * MINOR_LIST) {
+          like = like.better;
         }
-        float own = like == null ? bound : other.bm25.boundOfImpact(like.minImpact() - 1);
+        float own = like == null ? bound : other.bm25.boundOfImpact(like.minImpact - 1);
         below = own < bound ? Math.max(below, own) : below;
       }
     }
     return below;
   }
 
-  private double cost(PassChooser chooser, Postings list, int candidates) {
-    return chooser.cost(list.size(), candidates, searchedPerLeadPosting, present);
-  }
-
-  /** About how many of a list's postings have this impact or more. The better tier lacks some. */
-  private static int estimate(Postings list, @Nullable Postings better, int minImpact) {
-    long known = better == null ? 2 : better.size();
-    int from = better == null ? list.maxImpact() : better.minImpact();
-    int doublings = Math.clamp((from - minImpact) / IMPACTS_PER_DOUBLING, 0, 30);
-    return (int) Math.min(list.size(), known << doublings);
+  private double cost(PassChooser chooser, Tier list, int candidates) {
+    return chooser.cost(list.size, candidates, searchedPerLeadPosting, present);
   }
 
   private void findLead() {

@@ -1,7 +1,9 @@
 package quillstone.engine.match;
 
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.io.Prefetcher;
 import quillstone.engine.segment.ImpactScale;
+import quillstone.engine.segment.PostingBatch;
 import quillstone.engine.segment.Postings;
 import quillstone.engine.segment.Segment;
 import quillstone.model.cluster.ShardSet;
@@ -11,6 +13,11 @@ import quillstone.model.cluster.ShardSet;
  * looks those candidates up in the other clauses. That lowers the driver's {@link Matcher#bound}.
  */
 final class Pass {
+  /** A list of so few postings is loaded whole. */
+  private static final int SHORT_LIST = 128;
+
+  private static final int MAX_PREFETCHED_EDGES = 32;
+
   private final Matcher root;
   private final SegmentGroup group;
   private final ShardSet shards;
@@ -20,11 +27,14 @@ final class Pass {
   /** The driver's bound afterwards. It reads only the postings that may score more. */
   private final float below;
 
-  // The segment at hand, if the driver is not null there, and where its reading goes on.
-  private int scope = -1;
-  private @Nullable PostingsMatcher here;
-  private double othersHere;
-  private int lowestImpact;
+  private final double firstNeed;
+
+  // For each scope: its matcher, unless the scope has no hit for it, and what the checks may add.
+  private final @Nullable PostingsMatcher[] drivers;
+  private final double[] others;
+
+  // Where reading goes on.
+  private int scope;
   private int range;
   private int nextDoc;
 
@@ -34,7 +44,7 @@ final class Pass {
       SegmentGroup group,
       ShardSet shards,
       GroupMatcher driver,
-      @Nullable Postings tier,
+      @Nullable Tier tier,
       double need) {
     this.root = root;
     this.group = group;
@@ -42,77 +52,120 @@ final class Pass {
     this.driver = driver;
     below = tier == null ? Matcher.NO_MATCH : driver.boundBelow(tier);
     checks.prepare(driver, need);
+    firstNeed = need;
+    drivers = new PostingsMatcher[group.scopes.length];
+    others = new double[drivers.length];
+    for (int i = 0; i < drivers.length; i++) {
+      if (group.isOpen(i)
+          && driver.in(i) instanceof PostingsMatcher clause
+          && clause.maxScore >= need - checks.sumOfBounds()
+          && clause.maxScore > below) {
+        group.current = i;
+        others[i] = checks.enterSegment();
+        drivers[i] = clause;
+      }
+    }
+  }
+
+  /** Loads the starts of what it will read in all segments together. */
+  void prefetch(Prefetcher prefetcher) {
+    for (int i = 0; i < drivers.length; i++) {
+      PostingsMatcher clause = driverIn(i, firstNeed);
+      if (clause == null) {
+        continue;
+      }
+      int minImpact = minImpact(clause, firstNeed - others[i]);
+      Tier source = clause.source(minImpact);
+      int[] ranges = group.scopes[i].ranges;
+      if (source.size <= SHORT_LIST || readsAcrossGaps(source, minImpact, ranges)) {
+        if (!group.isMostlySearched() || source.minImpact > ImpactScale.MIN) {
+          source.postings.prefetch(prefetcher);
+        }
+        continue;
+      }
+      long room = (long) PostingBatch.CAPACITY * group.scopes[i].segment().size() / source.size;
+      for (int r = 0; r < Math.min(ranges.length, MAX_PREFETCHED_EDGES) && room > 0; r += 2) {
+        int docs = (int) Math.min(room, ranges[r + 1] - ranges[r]);
+        source.postings.prefetch(prefetcher, ranges[r], ranges[r] + docs);
+        room -= docs;
+      }
+    }
+    prefetcher.load();
   }
 
   /** Ranks a batch of candidates. False, with the driver's bound lowered, if there are no more. */
   boolean rankBatch(DocBatch batch, TopScores top) {
     double need = root.needOf(top.barScore());
-    while (here == null || Math.min(driver.bound, here.maxScore) < need - othersHere) {
-      if (!enterNextSegment(need)) {
-        driver.bound = below < need - checks.sumOfBounds() ? Matcher.NO_MATCH : below;
-        return false;
+    for (; scope < drivers.length; scope++, range = 0, nextDoc = 0) {
+      PostingsMatcher clause = driverIn(scope, need);
+      while (clause != null && range < group.scopes[scope].ranges.length) {
+        read(clause, minImpact(clause, need - others[scope]), batch);
+        if (batch.size > 0) {
+          rank(clause, batch, need, top);
+          return true;
+        }
       }
     }
-    PostingsMatcher clause = here;
-    Scope searched = group.scopes[scope];
-    double own = need - othersHere;
-    read(clause, searched, Math.max(lowestImpact, clause.minImpact(own)), batch);
-    if (batch.size == 0) {
-      return true;
-    }
+    driver.bound = below < need - checks.sumOfBounds() ? Matcher.NO_MATCH : below;
+    return false;
+  }
+
+  private @Nullable PostingsMatcher driverIn(int index, double need) {
+    PostingsMatcher clause = drivers[index];
+    double own = need - others[index];
+    return clause == null || clause.maxScore < own || driver.bound < own ? null : clause;
+  }
+
+  private int minImpact(PostingsMatcher clause, double own) {
+    return below < own || below < 0 ? clause.minImpact(own) : clause.bm25.firstImpactAbove(below);
+  }
+
+  private void rank(PostingsMatcher clause, DocBatch batch, double need, TopScores top) {
     clause.nominate(batch);
     if (driver.bound < driver.maxScore) {
       // An earlier pass has had those above the bound.
-      batch.retainBetween(own, driver.bound);
+      batch.retainBetween(need - others[scope], driver.bound);
     } else if (!clause.narrowsExactly) {
-      batch.retainFrom(own);
+      batch.retainFrom(need - others[scope]);
     }
-    checks.apply(batch, need);
     if (batch.size > 0) {
+      group.current = scope;
+      checks.apply(batch, need);
+    }
+    if (batch.size > 0) {
+      Scope searched = group.scopes[scope];
       batch.removeIf(searched.view.deletions()::contains);
       new CandidateScorer(root, searched).offerBestFirst(batch, top);
     }
-    return true;
   }
 
-  private boolean enterNextSegment(double need) {
-    here = null;
-    if (++scope == group.scopes.length) {
-      return false;
-    }
-    if (group.isOpen(scope)
-        && driver.in(scope) instanceof PostingsMatcher clause
-        && clause.maxScore >= need - checks.sumOfBounds()
-        && clause.maxScore > below) {
-      group.current = scope;
-      here = clause;
-      othersHere = checks.enterSegment();
-      lowestImpact = below < 0 ? ImpactScale.MIN : clause.bm25.firstImpactAbove(below);
-      range = 0;
-      nextDoc = 0;
-    }
-    return true;
-  }
-
-  private void read(PostingsMatcher clause, Scope searched, int minImpact, DocBatch batch) {
-    Postings source = clause.source(minImpact);
+  private void read(PostingsMatcher clause, int minImpact, DocBatch batch) {
+    Tier tier = clause.source(minImpact);
+    Postings source = tier.postings;
+    Scope searched = group.scopes[scope];
     int[] ranges = searched.ranges;
     batch.size = 0;
-    if (ranges.length > 2 && PassChooser.readsAcrossGaps(source, ranges.length / 2)) {
+    if (range == 0 && readsAcrossGaps(tier, minImpact, ranges)) {
       nextDoc = source.read(nextDoc, searched.to(), minImpact, batch);
       range = nextDoc < searched.to() ? 0 : ranges.length;
       batch.retainRanges(ranges);
     } else {
       while (range < ranges.length && batch.hasRoom()) {
+        int to = ranges[range + 1];
         nextDoc =
-            source.read(Math.max(nextDoc, ranges[range]), ranges[range + 1], minImpact, batch);
-        range += nextDoc < ranges[range + 1] ? 0 : 2;
+            nextDoc < to
+                ? source.read(Math.max(nextDoc, ranges[range]), to, minImpact, batch)
+                : nextDoc;
+        range += nextDoc < to ? 0 : 2;
       }
     }
-    here = range < ranges.length ? here : null;
     Segment segment = searched.segment();
     if (!segment.hasExactRanges()) {
       batch.removeIf(doc -> !shards.contains(segment.shard(doc)));
     }
+  }
+
+  private static boolean readsAcrossGaps(Tier source, int minImpact, int[] ranges) {
+    return PassChooser.readsAcrossGaps(source.size, source.estimate(minImpact), ranges.length / 2);
   }
 }

@@ -1,7 +1,6 @@
 package quillstone.engine.match;
 
 import org.jspecify.annotations.Nullable;
-import quillstone.engine.segment.Postings;
 
 /**
  * Picks the pass that lowers the query's bound most for its cost. Costs are in candidates: what it
@@ -14,6 +13,7 @@ final class PassChooser {
   private static final int PASS_COST = 50;
   private static final int SEGMENT_COST = 10;
   private static final int RANGE_COST = 15;
+  private static final double GAP_COST = 0.5;
   private static final double SCAN_COST = 0.05;
 
   /** A tier that leaves its list to be read as well is preferred only if it gains clearly. */
@@ -22,7 +22,7 @@ final class PassChooser {
   @Nullable GroupMatcher driver;
 
   /** The tier of the driver's lead that the pass reads. Null if it leaves nothing of the driver. */
-  @Nullable Postings tier;
+  @Nullable Tier tier;
 
   /** About how many lookups the chosen pass takes. */
   double work;
@@ -31,8 +31,12 @@ final class PassChooser {
   private double least;
 
   /** Whether reading across the gaps between the ranges costs less than seeking each range. */
-  static boolean readsAcrossGaps(Postings list, int ranges) {
-    return list.size() / 2 < ranges * RANGE_COST;
+  static boolean readsAcrossGaps(int postings, int candidates, int ranges) {
+    return ranges > 1 && costOfGaps(postings, candidates) < ranges * RANGE_COST;
+  }
+
+  private static double costOfGaps(int postings, int candidates) {
+    return GAP_COST * candidates + SCAN_COST * postings;
   }
 
   /** Begins a choice among documents that lie in about so many ranges of each segment. */
@@ -50,7 +54,7 @@ final class PassChooser {
    * @param scale how many postings it reads in all for each of that list
    */
   double cost(int postings, int candidates, double scale, int segments) {
-    double seeks = Math.min(postings / 2, ranges * RANGE_COST);
+    double seeks = Math.min(costOfGaps(postings, candidates), ranges * RANGE_COST);
     return PASS_COST
         + SEGMENT_COST * segments
         + seeks
@@ -64,7 +68,7 @@ final class PassChooser {
   }
 
   /** Weighs a pass, so many of whose like would take the bound below the bar. */
-  void consider(GroupMatcher clause, @Nullable Postings part, double cost, double passes) {
+  void consider(GroupMatcher clause, @Nullable Tier part, double cost, double passes) {
     double total = cost * passes * (part == null ? 1 : PART_PENALTY);
     if (total < least) {
       least = total;

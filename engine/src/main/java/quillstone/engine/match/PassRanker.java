@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import quillstone.engine.io.Prefetcher;
 import quillstone.engine.segment.SegmentView;
 import quillstone.model.cluster.ShardSet;
 
@@ -125,10 +124,9 @@ public final class PassRanker {
     root = plan.bind(group, top.barScore());
     nextScope = end;
     renewBudget(group);
-    if (root != null) {
-      var prefetcher = new Prefetcher();
-      root.prefetch(prefetcher);
-      prefetcher.load();
+    if (root != null && group.isMostlySearched()) {
+      root.prefetch(plan.prefetcher);
+      plan.prefetcher.load();
     }
     return true;
   }
@@ -151,6 +149,7 @@ public final class PassRanker {
     }
     budget -= chooser.work / 2;
     pass = new Pass(query, segments, shards, chooser.driver, chooser.tier, need);
+    pass.prefetch(plan.prefetcher);
     return true;
   }
 

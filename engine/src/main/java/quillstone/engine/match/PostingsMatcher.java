@@ -1,6 +1,7 @@
 package quillstone.engine.match;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import quillstone.engine.io.Prefetcher;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.ImpactScale;
@@ -18,6 +19,8 @@ abstract class PostingsMatcher extends Matcher {
 
   /** Whether the parts' densities add up to the bound. Otherwise the lowest sets it. */
   final boolean addsParts;
+
+  private @Nullable Tier tiers;
 
   PostingsMatcher(
       Postings[] rarestFirst, boolean addsParts, Bm25 bm25, float maxScore, boolean exact) {
@@ -57,12 +60,19 @@ abstract class PostingsMatcher extends Matcher {
   }
 
   /** The rarest part, or the shortest of its tiers that has every posting with this impact. */
-  final Postings source(int minImpact) {
-    Postings source = parts[0];
-    for (Postings tier; (tier = source.best()) != null && tier.minImpact() <= minImpact; ) {
-      source = tier;
+  final Tier source(int minImpact) {
+    Tier source = tiers();
+    while (source.better != null && source.better.minImpact <= minImpact) {
+      source = source.better;
     }
     return source;
+  }
+
+  private Tier tiers() {
+    if (tiers == null) {
+      tiers = new Tier(parts[0]);
+    }
+    return tiers;
   }
 
   /** No document with a lower impact in any part meets the need. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.io.Prefetcher;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.FieldIndex;
 import quillstone.engine.segment.HashedTerm;
@@ -30,6 +31,8 @@ public final class QueryPlan {
 
   /** A field that the mapping lacks has a negative number and no type. */
   private record Field(String name, int number, Mapping.@Nullable Type type, float averageLength) {}
+
+  final Prefetcher prefetcher = new Prefetcher();
 
   private final Archive archive;
   private final Statistics statistics;
@@ -59,7 +62,7 @@ public final class QueryPlan {
 
   /** Makes the searches of these segments, which are about to begin, a little quicker. */
   public void prefetch(List<SegmentView> views) {
-    lookups.prefetch(views);
+    lookups.prefetch(views, prefetcher);
   }
 
   @Nullable Matcher bind(Binding binding, float bar) {

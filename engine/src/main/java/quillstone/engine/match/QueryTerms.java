@@ -1,10 +1,12 @@
 package quillstone.engine.match;
 
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quillstone.engine.io.Prefetcher;
 import quillstone.engine.segment.FieldIndex;
 import quillstone.engine.segment.HashedTerm;
+import quillstone.engine.segment.Segment;
 import quillstone.engine.segment.SegmentView;
 
 /**
@@ -15,10 +17,19 @@ final class QueryTerms {
   /** What was loaded for more would be gone from the cache before it was used. */
   private static final int MAX_TERMS = 256;
 
-  private record Term(int field, HashedTerm text) {}
+  private static final class FieldTerms {
+    final int field;
+    final @Nullable FieldTerms next;
+    HashedTerm[] terms = new HashedTerm[4];
+    int count;
 
-  private final List<Term> terms = new ArrayList<>();
+    FieldTerms(int field, @Nullable FieldTerms next) {
+      this.field = field;
+      this.next = next;
+    }
+  }
 
+  private @Nullable FieldTerms first;
   private int count;
 
   int count() {
@@ -26,21 +37,31 @@ final class QueryTerms {
   }
 
   void add(int field, HashedTerm text) {
-    count++;
-    if (field >= 0 && terms.size() < MAX_TERMS) {
-      terms.add(new Term(field, text));
+    if (field < 0 || ++count > MAX_TERMS) {
+      return;
     }
+    FieldTerms own = first;
+    while (own != null && own.field != field) {
+      own = own.next;
+    }
+    if (own == null) {
+      own = new FieldTerms(field, first);
+      first = own;
+    }
+    if (own.count == own.terms.length) {
+      own.terms = Arrays.copyOf(own.terms, 4 * own.count);
+    }
+    own.terms[own.count++] = text;
   }
 
-  void prefetch(List<SegmentView> views) {
-    var prefetcher = new Prefetcher();
+  void prefetch(List<SegmentView> views, Prefetcher prefetcher) {
     for (int step = 0; step < FieldIndex.PREFETCH_STEPS; step++) {
-      for (SegmentView view : views) {
-        for (int i = 0; i < terms.size(); i++) {
-          Term term = terms.get(i);
-          FieldIndex field = view.segment().field(term.field);
+      for (int i = 0; i < views.size(); i++) {
+        Segment segment = views.get(i).segment();
+        for (FieldTerms own = first; own != null; own = own.next) {
+          FieldIndex field = segment.field(own.field);
           if (field != null) {
-            field.prefetch(term.text, step, prefetcher);
+            field.prefetch(own.terms, own.count, step, prefetcher);
           }
         }
       }

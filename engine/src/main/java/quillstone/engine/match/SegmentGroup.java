@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * GroupMatcher}s, which answer for the segment that is {@link #current}.
  */
 final class SegmentGroup extends Binding {
+  private static final float MOSTLY = 0.25f;
+
   final Scope[] scopes;
 
   /** For each scope, its share of the segment's documents. It is 0 once passes have left it. */
@@ -43,6 +45,11 @@ final class SegmentGroup extends Binding {
 
   boolean isOpen(int scope) {
     return shares[scope] > 0;
+  }
+
+  /** Otherwise most of a short list is of no use. */
+  boolean isMostlySearched() {
+    return shares[largest()] > MOSTLY;
   }
 
   /** The open scope with the most documents. */

@@ -35,7 +35,7 @@ public interface FieldIndex {
   }
 
   /** Asks for what {@link #postings} will read. Each step needs the one before to be loaded. */
-  default void prefetch(HashedTerm term, int step, Prefetcher prefetcher) {}
+  default void prefetch(HashedTerm[] terms, int count, int step, Prefetcher prefetcher) {}
 
   /** The terms from one, included, up to another or to the end, in any order. */
   TermCursor terms(BytesRef from, @Nullable BytesRef to);

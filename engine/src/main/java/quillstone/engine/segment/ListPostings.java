@@ -142,9 +142,18 @@ public abstract class ListPostings implements Postings {
     }
   }
 
-  /** The rank of the first posting at or after the document. It gallops from the last one. */
+  /**
+   * The rank of the first posting at or after the document. It gallops from the last one, or else
+   * from where it would be if the postings were evenly spread.
+   */
   private int seek(int doc) {
-    int low = doc > docOf(entry(size - 1)) ? size : doc == 0 ? 0 : cursor;
+    int last = docOf(entry(size - 1));
+    if (doc == 0 || doc > last) {
+      cursor = doc == 0 ? 0 : size;
+      return cursor;
+    }
+    int guess = (int) ((size - 1) * (doc / (float) last));
+    int low = (long) (guess - cursor) * (guess - cursor) > size ? Math.min(guess, size) : cursor;
     int high = low;
     for (int step = 1; high < size && docOf(entry(high)) < doc; step *= 2) {
       low = high + 1;
