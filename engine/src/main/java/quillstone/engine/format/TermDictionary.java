@@ -3,6 +3,7 @@ package quillstone.engine.format;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.IntFunction;
+import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -156,6 +157,7 @@ final class TermDictionary {
   private final class Cursor implements TermCursor {
     private final @Nullable BytesRef to;
     private final BytesRef term = new BytesRef();
+    private final ByteArrayDataInput copy = new ByteArrayDataInput();
     private @Nullable BytesRef from;
     private long groupOffset;
     private boolean mayEnd;
@@ -208,12 +210,10 @@ final class TermDictionary {
       if (ordinal++ % GROUP_TERMS == 0) {
         copyGroup(ordinal / GROUP_TERMS);
       }
-      var in = new SectionInput(section, groupOffset + position);
-      term.length = in.readVInt();
-      term.offset = (int) (in.position() - groupOffset);
-      in.skip(term.length);
-      var _ = TermEntry.read(in);
-      position = (int) (in.position() - groupOffset);
+      copy.setPosition(position);
+      term.length = copy.readVInt();
+      term.offset = copy.getPosition();
+      position = TermEntry.skip(term.bytes, term.offset + term.length);
     }
 
     private void copyGroup(int group) {
@@ -221,8 +221,9 @@ final class TermDictionary {
       groupOffset = entries + groups.get(group);
       long end = last ? groups.firstBit() / Byte.SIZE : entries + groups.get(group + 1);
       int length = (int) (end - groupOffset);
-      term.bytes = ArrayUtil.growNoCopy(term.bytes, length);
+      term.bytes = ArrayUtil.growNoCopy(term.bytes, length + Long.BYTES);
       section.getBytes(groupOffset, term.bytes, 0, length);
+      copy.reset(term.bytes);
       position = 0;
       mayEnd = to != null && (last || readAndCompare(atGroup(group + 1), to) > 0);
     }

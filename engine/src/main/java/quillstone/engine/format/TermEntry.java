@@ -1,5 +1,7 @@
 package quillstone.engine.format;
 
+import org.apache.lucene.store.ByteArrayDataInput;
+import org.apache.lucene.util.BitUtil;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.io.SectionInput;
 import quillstone.engine.segment.ImpactScale;
@@ -39,6 +41,25 @@ record TermEntry(
     long tiersOffset = in.position();
     in.skip((long) (inline ? size : tiers) * Integer.BYTES);
     return new TermEntry(size, maxImpact, positions, postings, ImpactScale.MIN, tiers, tiersOffset);
+  }
+
+  /** Where an entry in a copy of the dictionary ends. The copy has eight bytes to spare. */
+  static int skip(byte[] copy, int start) {
+    int first = copy[start];
+    boolean inline = first >= 0 && first <= MAX_INLINE_POSTINGS;
+    int sizeEnd = endOfNumber(copy, start);
+    int end = endOfNumber(copy, sizeEnd + 1);
+    if (inline) {
+      return end + first * Integer.BYTES;
+    }
+    end = endOfNumber(copy, end);
+    int size = new ByteArrayDataInput(copy, start, sizeEnd - start).readVInt();
+    return size < MIN_TIERED_POSTINGS ? end : end + 1 + copy[end] * Integer.BYTES;
+  }
+
+  private static int endOfNumber(byte[] copy, int start) {
+    long ends = ~(long) BitUtil.VH_LE_LONG.get(copy, start) & 0x8080_8080_8080_8080L;
+    return start + (Long.numberOfTrailingZeros(ends) >> 3) + 1;
   }
 
   Postings open(FieldData field) {

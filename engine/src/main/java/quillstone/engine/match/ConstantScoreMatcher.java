@@ -17,6 +17,11 @@ final class ConstantScoreMatcher extends Matcher {
   }
 
   @Override
+  void collect(DocWindow among, double need, DocWindow found) {
+    clause.collect(among, 0, found);
+  }
+
+  @Override
   boolean isConstant() {
     return true;
   }

@@ -16,6 +16,9 @@ final class IdOrderRanker {
   /** A try, in which every read misses the cache, costs as much as this many bits of a window. */
   private static final int DOCS_PER_TRY = 512;
 
+  /** The same in matches, whose ranks a window has to read. */
+  private static final int MATCHES_PER_TRY = 12;
+
   /** What passing a hit through the heap costs, with those that it later loses to. */
   private static final int TRIES_PER_HIT = 6;
 
@@ -52,8 +55,10 @@ final class IdOrderRanker {
       return false;
     }
     int end = top.endOfWantedRanks(segment, root.maxScore);
-    long budget = searchedDocs / DOCS_PER_TRY + (long) TRIES_PER_HIT * top.limit();
     double density = Math.min(1, root.estimate / (double) segment.size());
+    double budget =
+        searchedDocs * (1.0 / DOCS_PER_TRY + density / MATCHES_PER_TRY)
+            + (double) TRIES_PER_HIT * top.limit();
     double triesPerMatch = segment.size() / (density * searchedDocs);
     for (int rank = first; rank < end && hits.size() < top.limit(); ) {
       double tries = Math.min(end - rank, (top.limit() - hits.size()) * triesPerMatch);

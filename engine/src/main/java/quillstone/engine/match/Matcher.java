@@ -134,12 +134,13 @@ abstract class Matcher {
    * @param scale the units in a score of 1
    */
   void accumulate(DocWindow among, ScoreSums sums, double scale) {
-    DocWindow found = among.spareCopyOf(among);
-    narrow(found, 0);
+    DocWindow found = among.emptySpare();
+    collect(among, 0, found);
     if (isConstant()) {
       sums.addUnits(found, (int) Math.ceil(maxScore * scale));
       return;
     }
+    found.retainAll(among);
     DocBatch batch = DocBatch.ofThread();
     for (batch.start(); batch.takeNext(found); ) {
       score(batch, Precision.IMPACTS);

@@ -140,6 +140,11 @@ public final class SegmentSearch {
     }
   }
 
+  /** The same for those that may pass the bar. */
+  public void scoreWindow(TieBar bar, ScoreSink sink) {
+    ranker().score(window, bar, sink);
+  }
+
   /** Removes from the window documents that surely do not match with this score or more. */
   public void narrowToScore(float bar) {
     ranker().narrow(window, bar);

@@ -4,11 +4,11 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import quillstone.engine.segment.DocWindow;
-import quillstone.engine.segment.Segment;
 
 /**
- * Removes, without scoring them, documents that can at best tie with the bar and would lose by id,
- * or that tie with one another just below it. It learns of them from the batches that are scored.
+ * Removes, without scoring them, documents that can at best tie with the bar and would lose the
+ * tie, or that tie with one another just below it. It learns of them from the batches that are
+ * scored.
  */
 final class TiePruner {
   /** Fewer candidates are scored sooner than they are compared with a model. */
@@ -27,16 +27,14 @@ final class TiePruner {
   private static final int MAX_FAILURES = 6;
 
   private final Matcher root;
-  private final Segment segment;
   private final List<TieModel> models = new ArrayList<>();
   private int failures;
 
   /** A document of the last batch whose score many others had, or -1. */
   private int typical = -1;
 
-  TiePruner(Matcher root, Segment segment) {
+  TiePruner(Matcher root) {
     this.root = root;
-    this.segment = segment;
   }
 
   /** Looks for a common score in a batch. */
@@ -59,27 +57,27 @@ final class TiePruner {
   }
 
   /** Prunes by all the models that it knows. It uses the thread's batch. */
-  void prune(DocWindow window, TopScores top) {
-    if (root.maxScore == top.barScore()) {
-      top.retainTieWinners(segment, window);
+  void prune(DocWindow window, TieBar bar) {
+    if (root.maxScore == bar.score()) {
+      bar.retainWinners(window);
       return;
     }
     for (Iterator<TieModel> each = models.iterator(); each.hasNext(); ) {
-      if (!pays(each.next(), window, top)) {
+      if (!pays(each.next(), window, bar)) {
         each.remove();
       }
     }
-    pruneByLatest(window, top);
+    pruneByLatest(window, bar);
   }
 
   /** Prunes by the model that the last batch suggests, if any. It uses the thread's batch. */
-  void pruneByLatest(DocWindow window, TopScores top) {
+  void pruneByLatest(DocWindow window, TieBar bar) {
     if (typical < 0 || window.count() < MIN_CANDIDATES) {
       return;
     }
     var model = new TieModel(root, typical);
     typical = -1;
-    if (model.bound > top.barScore() || !pays(model, window, top)) {
+    if (model.bound > bar.score() || !pays(model, window, bar)) {
       failures++;
     } else if (models.size() < MAX_MODELS) {
       models.add(model);
@@ -87,7 +85,7 @@ final class TiePruner {
   }
 
   /** False if the model has proved to be of little use. */
-  private boolean pays(TieModel model, DocWindow window, TopScores top) {
+  private boolean pays(TieModel model, DocWindow window, TieBar bar) {
     int candidates = window.count();
     if (candidates < MIN_CANDIDATES) {
       return true;
@@ -95,9 +93,9 @@ final class TiePruner {
     DocWindow losers = window.spareCopyOf(window);
     model.retainNoBetter(losers);
     int alike = losers.count();
-    if (model.bound == top.barScore()) {
+    if (model.bound == bar.score()) {
       DocWindow winners = losers.spareCopyOf(losers);
-      top.retainTieWinners(segment, winners);
+      bar.retainWinners(winners);
       losers.removeAll(winners);
     }
     window.removeAll(losers);

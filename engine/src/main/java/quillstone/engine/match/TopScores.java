@@ -21,7 +21,8 @@ import quillstone.model.search.ScoreFloor;
  *
  * <p>The hits of the written segment that is being searched are a heap of <em>keys</em>, each a
  * score above the complement of an id's rank. They are <em>settled</em> into a sorted list when
- * another segment begins, so ids are compared only between segments.
+ * another segment begins, so ids are compared only between segments. Until then they raise the bar
+ * only if they are enough by themselves.
  */
 public final class TopScores {
   private static final int FIRST_HEAP_SIZE = 32;
@@ -33,7 +34,6 @@ public final class TopScores {
   private List<ScoredDoc> settled = new ArrayList<>();
   private @Nullable Segment open;
   private float barScore;
-  private boolean barIsKey;
   private int ties;
 
   // The open segment's documents that win a tie with the bar, and those that an earlier page had
@@ -142,7 +142,9 @@ public final class TopScores {
   /** Takes wanted hits that are in order. No keys may be waiting. */
   void settle(List<ScoredDoc> hits) {
     settled = Bisection.merge(settled, hits, ScoredDoc::compare, limit);
-    findBar();
+    if (limit > 0 && settled.size() == limit) {
+      raiseBar(settled.getLast().score());
+    }
   }
 
   @SuppressWarnings("ReferenceEquality") // A buffer compares by content, which is slow.
@@ -179,33 +181,20 @@ public final class TopScores {
       float score = (float) batch.scores[i];
       long key =
           ((long) NumericUtils.floatToSortableInt(score) << 32) | (Integer.MAX_VALUE - ranks[i]);
-      if (keys.size() + settled.size() < limit) {
+      if (keys.size() < limit) {
         keys.push(key);
-      } else if (barIsKey && key > keys.top()) {
+      } else if (key > keys.top()) {
         keys.updateTop(key);
-      } else if (!barIsKey && score >= barScore && beats(key, settled.getLast())) {
-        settled.removeLast();
-        keys.push(key);
-      } else {
-        continue;
       }
-      findBar();
+    }
+    if (keys.size() == limit) {
+      raiseBar(scoreOf(keys.top()));
     }
   }
 
-  private void findBar() {
-    if (limit > 0 && keys.size() + settled.size() == limit) {
-      barIsKey = settled.isEmpty() || (keys.size() > 0 && !beats(keys.top(), settled.getLast()));
-      barScore = barIsKey ? scoreOf(keys.top()) : settled.getLast().score();
-      tieWinners = null;
-    }
-  }
-
-  private boolean beats(long key, ScoredDoc hit) {
-    float score = scoreOf(key);
-    return score != hit.score()
-        ? score > hit.score()
-        : requireNonNull(open).compareId(docOf(key), hit.id()) < 0;
+  private void raiseBar(float score) {
+    barScore = score;
+    tieWinners = null;
   }
 
   private void settleKeys() {
@@ -229,13 +218,13 @@ public final class TopScores {
 
   /** Null if all do. */
   private @Nullable IdLimit tieWinners(Segment segment) {
-    if (tieWinners == null && limit > 0 && keys.size() + settled.size() == limit) {
+    if (tieWinners == null && limit > 0) {
       tieWinners =
-          barIsKey
+          keys.size() == limit
               ? IdLimit.first(segment, rankOf(keys.top()))
-              : IdLimit.upTo(segment, settled.getLast().id());
-    } else if (tieWinners == null) {
-      tieWinners = limitOf(segment, floor);
+              : settled.size() == limit
+                  ? IdLimit.upTo(segment, settled.getLast().id())
+                  : limitOf(segment, floor);
     }
     return tieWinners;
   }

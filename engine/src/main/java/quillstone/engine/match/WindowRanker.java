@@ -1,6 +1,7 @@
 package quillstone.engine.match;
 
 import java.util.List;
+import java.util.function.Consumer;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.Segment;
 import quillstone.model.cluster.ShardSet;
@@ -31,7 +32,7 @@ final class WindowRanker {
     this.root = root;
     this.shards = shards;
     segment = scope.segment();
-    ties = new TiePruner(root, segment);
+    ties = new TiePruner(root);
     scorer = new CandidateScorer(root, scope, ties::study);
     raisesBar = Matchers.flatten(List.of(root), _ -> false).size() >= MANY_LEAVES;
   }
@@ -60,6 +61,22 @@ final class WindowRanker {
     }
   }
 
+  /** Scores those of a window's matches that may pass the bar, which the sink may raise. */
+  void score(DocWindow matches, TieBar bar, SegmentSearch.ScoreSink sink) {
+    ties.prune(matches, bar);
+    forEachBatch(
+        matches,
+        bar,
+        batch -> {
+          root.score(batch, Precision.EXACT);
+          ties.study(batch);
+          batch.retainFrom(bar.score());
+          for (int i = 0; i < batch.size; i++) {
+            sink.accept(batch.docs[i], (float) batch.scores[i]);
+          }
+        });
+  }
+
   /** Removes documents that surely do not match with this score or more. */
   void narrow(DocWindow window, float bar) {
     if (root.needOf(bar) > 0) {
@@ -83,25 +100,28 @@ final class WindowRanker {
       }
     }
     if (!bar.hasRemovedTies) {
-      ties.prune(slice, top);
+      ties.prune(slice, bar);
     }
     offer(slice, top);
   }
 
-  /** The first batch is small, since it may show that most of the others need no score. */
   private void offer(DocWindow window, TopScores top) {
+    forEachBatch(window, new RisingBar(top), batch -> scorer.offer(batch, top));
+  }
+
+  /** The first batch is small, since it may show that most of the others need no score. */
+  private void forEachBatch(DocWindow window, TieBar bar, Consumer<DocBatch> action) {
     DocBatch batch = DocBatch.ofThread();
-    int enough =
-        window.count() > FIRST_BATCH + TiePruner.MIN_CANDIDATES ? FIRST_BATCH : DocBatch.CAPACITY;
-    for (batch.start();
-        batch.takeNext(window, enough);
-        enough = Math.min(DocBatch.CAPACITY, 2 * enough)) {
-      scorer.offer(batch, top);
-      ties.pruneByLatest(window, top);
+    boolean many = window.count() > FIRST_BATCH + TiePruner.MIN_CANDIDATES;
+    int enough = many ? FIRST_BATCH : DocBatch.CAPACITY;
+    for (batch.start(); batch.takeNext(window, enough); ) {
+      action.accept(batch);
+      ties.pruneByLatest(window, bar);
+      enough = Math.min(DocBatch.CAPACITY, 2 * enough);
     }
   }
 
-  private final class RisingBar implements Bar {
+  private final class RisingBar implements Bar, TieBar {
     private final TopScores top;
     boolean hasRemovedTies;
 
@@ -112,6 +132,16 @@ final class WindowRanker {
     @Override
     public double need() {
       return root.needOf(top.barScore());
+    }
+
+    @Override
+    public float score() {
+      return top.barScore();
+    }
+
+    @Override
+    public void retainWinners(DocWindow window) {
+      top.retainTieWinners(segment, window);
     }
 
     @Override
@@ -127,7 +157,7 @@ final class WindowRanker {
     @Override
     public void removeTies(DocWindow window) {
       hasRemovedTies = true;
-      ties.prune(window, top);
+      ties.prune(window, this);
     }
   }
 }

@@ -5,6 +5,7 @@ import java.util.List;
 import org.apache.lucene.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.match.SegmentSearch;
+import quillstone.engine.match.TieBar;
 import quillstone.engine.search.SortColumn.Kind;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.IdOrder;
@@ -97,7 +98,9 @@ final class SegmentSorter {
         narrow(search);
       }
     }
-    if (scoreKey == 0) {
+    if (scoreKey == 0 && first.descending) {
+      search.scoreWindow(new ScoreBar(), (doc, score) -> offer(search, doc, score));
+    } else if (scoreKey == 0) {
       search.scoreWindow((doc, score) -> offer(search, doc, score));
     } else {
       search.window().forEach(doc -> offer(search, doc, Float.NaN));
@@ -126,7 +129,10 @@ final class SegmentSorter {
   }
 
   private void narrowByPlaces(DocWindow window, long last) {
-    NumberRange range = columns[0].between(after[0], last);
+    narrow(window, columns[0].between(after[0], last));
+  }
+
+  private static void narrow(DocWindow window, @Nullable NumberRange range) {
     if (range == null) {
       window.clear();
     } else {
@@ -180,6 +186,21 @@ final class SegmentSorter {
     }
     if (worstFirst.size() == limit) {
       bar = worstFirst.top();
+    }
+  }
+
+  /** The bar of a sort that has the best score first. */
+  private final class ScoreBar implements TieBar {
+    @Override
+    public float score() {
+      return bar[0] < SortColumn.LAST ? columns[0].scoreAt(bar[0]) : 0;
+    }
+
+    @Override
+    public void retainWinners(DocWindow window) {
+      if (bar[1] < SortColumn.LAST && columns[1].kind == Kind.NUMBER) {
+        SegmentSorter.narrow(window, columns[1].between(-SortColumn.LAST, bar[1]));
+      }
     }
   }
 }

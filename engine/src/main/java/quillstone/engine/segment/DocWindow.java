@@ -203,7 +203,7 @@ public final class DocWindow {
   }
 
   public void forEach(IntConsumer action) {
-    for (int i = 0; i < words; i++) {
+    for (int i = nextOccupiedWord(0); i < words; i = nextOccupiedWord(i + 1)) {
       for (long rest = bits[i]; rest != 0; rest &= rest - 1) {
         action.accept(((firstWord + i) << 6) + Long.numberOfTrailingZeros(rest));
       }

@@ -21,6 +21,9 @@ public final class ScoreSums {
   /** A term's <em>curve</em> gives for each impact so many parts of its weight, or fewer. */
   public static final int CURVE_PARTS = 1 << CURVE_BITS;
 
+  /** With fewer documents in a word, they are sooner found one by one. */
+  private static final double FEW_PER_WORD = 0.25;
+
   private static final ThreadLocal<ScoreSums> SUMS = ThreadLocal.withInitial(ScoreSums::new);
 
   private final short[] sums = new short[DocWindow.MAX_DOCS];
@@ -62,6 +65,10 @@ public final class ScoreSums {
 
   /** Adds the same to each document of a window over the same stretch. */
   public void addUnits(DocWindow holders, int units) {
+    if (holders.count() < FEW_PER_WORD * holders.words()) {
+      holders.forEach(doc -> addUnits(doc, units));
+      return;
+    }
     long[] bits = holders.bits();
     for (int word = 0; word < holders.words(); word++) {
       for (int lane = 0; lane < Long.SIZE; lane += SHORTS.length()) {
