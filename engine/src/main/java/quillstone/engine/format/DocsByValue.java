@@ -19,6 +19,8 @@ final class DocsByValue {
   private static final int BLOCK_BITS = 16;
   private static final int BLOCK_DOCS = 1 << BLOCK_BITS;
 
+  private static final int FIRST_STEP = 64;
+
   private final PackedArray entries;
   private final int documents;
 
@@ -46,18 +48,37 @@ final class DocsByValue {
   /**
    * Adds the documents in the window's stretch that have an ordinal from one up to another. Returns
    * false, having added only some, rather than read more than so many entries of a block.
+   *
+   * @param shareBelow about how many of all values are lower than the first
    */
-  boolean addTo(DocWindow found, int from, int to, Column column, int mostEntries) {
+  boolean addTo(
+      DocWindow found, int from, int to, Column column, double shareBelow, int mostEntries) {
     int end = from < to ? Math.min(found.to(), documents) : 0;
     for (int first = found.from() & -BLOCK_DOCS; first < end; first += BLOCK_DOCS) {
       int blockEnd = column.start(Math.min(documents, first + BLOCK_DOCS));
-      int start = Bisection.first(column.start(first), blockEnd, i -> ordinalAt(i) >= from);
+      int start = find(from, column.start(first), blockEnd, shareBelow);
       if (blockEnd - start > mostEntries && ordinalAt(start + mostEntries) < to) {
         return false;
       }
       addRun(found, first, start, blockEnd, (long) to << BLOCK_BITS);
     }
     return true;
+  }
+
+  /** Blocks are alike, since shards are by hash. Each step of a bisection would miss the cache. */
+  private int find(int ordinal, int start, int end, double shareBelow) {
+    int guess = start + (int) (shareBelow * (end - start));
+    int low = guess;
+    int high = guess;
+    for (int step = FIRST_STEP; low > start && ordinalAt(low - 1) >= ordinal; step *= 2) {
+      high = low;
+      low = Math.max(start, low - step);
+    }
+    for (int step = FIRST_STEP; high < end && ordinalAt(high) < ordinal; step *= 2) {
+      low = high;
+      high = Math.min(end, high + step);
+    }
+    return Bisection.first(low, high, i -> ordinalAt(i) >= ordinal);
   }
 
   private void addRun(DocWindow found, int firstDoc, int start, int end, long limit) {

@@ -244,7 +244,12 @@ final class RangeBitmaps {
     }
 
     private boolean addListed(DocWindow found) {
-      return isShortFor(found) && byValue.addTo(found, from, to, column, 2 * mostEntries(found));
+      return isShortFor(found) && addRun(found, from, to, 2 * mostEntries(found));
+    }
+
+    private boolean addRun(DocWindow found, int first, int end, int mostEntries) {
+      double share = first < end ? estimateBelow(first) / valuesBelow[edges.length - 1] : 0;
+      return byValue.addTo(found, first, end, column, share, mostEntries);
     }
 
     private boolean isShortFor(DocWindow window) {
@@ -273,8 +278,7 @@ final class RangeBitmaps {
       DocWindow found = unsure.emptySpare();
       int most = ENTRIES_PER_LOOKUP * lookups;
       int lowEnd = Math.min(low, to);
-      if (!byValue.addTo(found, from, lowEnd, column, most)
-          || !byValue.addTo(found, Math.max(high, lowEnd), to, column, most)) {
+      if (!addRun(found, from, lowEnd, most) || !addRun(found, Math.max(high, lowEnd), to, most)) {
         return false;
       }
       unsure.removeAll(found);

@@ -1,5 +1,6 @@
 package quillstone.engine.match;
 
+import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.DocWindow;
 
 /** What a window's documents have to reach. It may rise while the window is pruned. */
@@ -14,6 +15,11 @@ interface Bar {
 
   /** Scores some of the window's documents ahead of the others, so that the need may rise. */
   default void offerEarly(DocBatch likely) {}
+
+  /** Null unless a document that only ties with the bar may lose. */
+  default @Nullable TieBar ties() {
+    return null;
+  }
 
   /** Removes documents that no bound can tell from hits, if it knows a cheap way. */
   default void removeTies(DocWindow window) {}

@@ -57,8 +57,7 @@ final class ConjunctionMatcher extends Matcher {
   @Override
   void prune(DocWindow window, Bar bar, int segmentSize) {
     for (Matcher only : required) {
-      if (only.maxScore == maxScore) {
-        // The others score nothing, or less than a rounding error.
+      if (only.maxScore == maxScore && isAloneInScoring(only)) {
         if (narrowByRequired(window, 0, only)) {
           exclude(window, true);
           only.prune(window, bar, segmentSize);
@@ -154,6 +153,15 @@ final class ConjunctionMatcher extends Matcher {
     } else {
       checks.add(this, role);
     }
+  }
+
+  private boolean isAloneInScoring(Matcher only) {
+    for (Matcher clause : addends()) {
+      if (clause.maxScore > 0 && !clause.equals(only)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** What the clause must score if the sum is to meet the need. */

@@ -27,6 +27,9 @@ public final class PassRanker {
 
   private static final int MANY_TIES = 16;
 
+  /** For more hits, remembering which have been offered costs more than all the windows. */
+  private static final int MAX_HITS = 1000;
+
   /** A step ends after so many batches, which take some tens of microseconds at most. */
   private static final int BATCHES_PER_STEP = 16;
 
@@ -144,7 +147,7 @@ public final class PassRanker {
     double need = query.needOf(top.barScore());
     chooser.reset(segments.scopes[segments.largest()].ranges.length / 2);
     query.propose(chooser, need, 1);
-    if (chooser.driver == null || chooser.work > budget) {
+    if (chooser.driver == null || chooser.work > budget || top.limit() > MAX_HITS) {
       return false;
     }
     budget -= chooser.work / 2;

@@ -47,6 +47,9 @@ final class SumPruner {
   /** The units of {@link ScoreSums} in a score of 1. Each clause may round up by a few. */
   private final double scale;
 
+  /** The scale is then a power of two, so that a whole sum bounds a score to the last bit. */
+  private final boolean areConstant;
+
   private final Prefetcher prefetcher = new Prefetcher();
 
   /** How many clauses the last window took. The next one will take about as many. */
@@ -63,10 +66,14 @@ final class SumPruner {
         FewItems.sort(Matchers.toArray(list), list.size(), each -> each.estimate / each.maxScore);
     remaining = Matchers.remainingScores(addends);
     double most = 0;
+    boolean constant = true;
     for (Matcher addend : addends) {
       most += addend.maxAccumulated();
+      constant &= addend.isConstant();
     }
-    scale = (0.99 * ScoreSums.MAX - 2 * addends.length) / most;
+    double finest = (0.99 * ScoreSums.MAX - 2 * addends.length) / most;
+    scale = constant && finest > 0 ? Math.scalb(1.0, Math.getExponent(finest)) : finest;
+    areConstant = constant;
   }
 
   void prune(DocWindow window, Bar bar, int segmentSize) {
@@ -117,7 +124,8 @@ final class SumPruner {
       }
       int left = sums.retainFrom(unitsOf(bar.need() - remaining[summed]), window);
       // Copies of a form stay, however many clauses are summed.
-      boolean areCopies = left > STEP * before && left < MAX_COPIES_PER_WORD * window.words();
+      boolean areCopies =
+          !areConstant && left > STEP * before && left < MAX_COPIES_PER_WORD * window.words();
       before = left;
       if (summed == addends.length
           || areCopies
@@ -127,6 +135,16 @@ final class SumPruner {
       goal = Math.max(summed + 1, countUntil(STEP * remaining[summed]));
     }
     lastSummed = summed;
+    TieBar ties = bar.ties();
+    if (areConstant && summed == addends.length && ties != null) {
+      DocWindow better = window.spareCopyOf(window);
+      var _ = sums.retainFrom(unitsOf(ties.score()) + 1, better);
+      DocWindow tied = better.spareCopyOf(window);
+      tied.removeAll(better);
+      ties.retainWinners(tied);
+      better.addAll(tied);
+      window.retainAll(better);
+    }
     bar.removeTies(window);
     probe(window, bar.need(), summed, sums);
   }

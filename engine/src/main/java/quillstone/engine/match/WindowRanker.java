@@ -145,6 +145,11 @@ final class WindowRanker {
     }
 
     @Override
+    public TieBar ties() {
+      return this;
+    }
+
+    @Override
     public int limit() {
       return top.limit();
     }

@@ -102,6 +102,24 @@ class RankingTest {
     }
   }
 
+  /** Most documents tie, whether the scores are whole numbers or not. */
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void sumsOfConstantScores(int seed) {
+    start(seed, Mapping.DEFAULT);
+    segments.apply(corpus.add(3000));
+    segments.flush(0);
+    List<Change> documents = List.copyOf(corpus.documents());
+    for (float step : new float[] {1, 1, 0.5f, 0.1f, 1e-9f}) {
+      List<Query> many =
+          Stream.generate(() -> new Query.ConstantScore(queries.plain()))
+              .<Query>map(query -> new Query.Boost(query, 1 + step * random.nextInt(2)))
+              .limit(random.nextInt(2, 14))
+              .toList();
+      check(new Query.Bool(List.of(), many, List.of(), List.of(), 1), segments.views(), documents);
+    }
+  }
+
   private Query manyAlternatives() {
     List<Query> many =
         Stream.generate(
