@@ -47,6 +47,8 @@ final class Priorities {
   /** Five steps are a factor of three in share. Only a process that may can go below its own. */
   private static final List<Tier> TIERS =
       List.of(
+          // The whole node waits for a collection, while compilers and other programs go on.
+          new Tier("GC Thread|VM Thread", -8),
           // A burst of writes fills the machine, and one thread at a time indexes them all.
           new Tier("index-(put|takedown)", -8),
           new Tier("log-write|index-read|writes-|replica-", -5),
