@@ -1,5 +1,6 @@
 package quillstone.engine.analysis;
 
+import java.util.stream.IntStream;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 
@@ -38,9 +39,11 @@ public final class TermList {
     return bytes[Math.min(starts[term], bytes.length - 1)];
   }
 
-  /** Puts these terms in the order of their bytes. */
-  public void sort(int[] terms) {
+  /** All the terms, in the order of their bytes. */
+  public int[] sorted() {
+    int[] terms = IntStream.range(0, size).toArray();
     TermSorter.sort(terms, this);
+    return terms;
   }
 
   int append(BytesRef text) {

@@ -79,9 +79,7 @@ record BufferedField(
 
   @Override
   public TermCursor sortedTerms() {
-    int[] terms = allTerms();
-    table.list().sort(terms);
-    return new Cursor(terms, this);
+    return new Cursor(table.list().sorted(), this);
   }
 
   @Override
@@ -96,7 +94,7 @@ record BufferedField(
 
   @Override
   public DocumentRows rows() {
-    return new DocumentRows(table.list().size(), table::find, postingsByTerm.rows());
+    return new DocumentRows(table, postingsByTerm.rows());
   }
 
   private int[] allTerms() {

@@ -12,6 +12,11 @@ sealed interface PostingsBuffer permits TermLists, TermRows {
 
   long heapBytes();
 
+  /** What a row takes, with the occurrences that a flush makes of it. */
+  static long heapBytesOf(int[] row) {
+    return 24 + (long) (Integer.BYTES + Long.BYTES) * row.length;
+  }
+
   /** The documents so far. */
   TermPostings snapshot(int docs, int termCount);
 }

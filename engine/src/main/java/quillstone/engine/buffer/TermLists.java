@@ -31,7 +31,6 @@ final class TermLists implements PostingsBuffer {
   private static final int GROWTH = 4;
 
   private static final int POWERS_OF_GROWTH = 0x55555555;
-  private static final int BYTES_PER_ROW = 24;
 
   private final ImpactScale scale;
   private final IntPages pages = new IntPages();
@@ -63,7 +62,7 @@ final class TermLists implements PostingsBuffer {
   public void add(int doc, int[] row, int norm, int termCount) {
     makeRoom(doc, row.length, termCount);
     rows[doc] = row;
-    rowBytes += BYTES_PER_ROW + (long) Integer.BYTES * row.length;
+    rowBytes += PostingsBuffer.heapBytesOf(row);
     touchStates(row);
     int count = countTerms(row);
     touchLists(count);

@@ -1,9 +1,11 @@
 package quillstone.engine.buffer;
 
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.ImpactScale;
+import quillstone.engine.segment.InvertedRows;
 import quillstone.engine.segment.Postings;
 
 /**
@@ -12,10 +14,6 @@ import quillstone.engine.segment.Postings;
  * costs a fraction of growing a list for each term.
  */
 final class TermRows implements PostingsBuffer {
-  /** A row's entry, and the occurrence that is made of it. */
-  private static final int BYTES_PER_TOKEN = Integer.BYTES + Long.BYTES;
-
-  private static final int BYTES_PER_ROW = 24;
 
   private final ImpactScale scale;
   private int[] @Nullable [] rows = new int[0][];
@@ -32,7 +30,7 @@ final class TermRows implements PostingsBuffer {
     norms = ArrayUtil.grow(norms, doc + 1);
     rows[doc] = row;
     norms[doc] = (byte) norm;
-    heapBytes += BYTES_PER_ROW + (long) BYTES_PER_TOKEN * row.length;
+    heapBytes += PostingsBuffer.heapBytesOf(row);
   }
 
   @Override
@@ -52,11 +50,7 @@ final class TermRows implements PostingsBuffer {
     private final int termCount;
     private final ImpactScale scale;
 
-    /** Where each term's occurrences start. It is set last. */
-    private volatile int @Nullable [] starts;
-
-    /** Term after term: a document above a position. */
-    private long[] occurrences = new long[0];
+    private volatile @Nullable InvertedRows inverted;
 
     Inversion(int[] @Nullable [] rows, byte[] norms, int docs, int termCount, ImpactScale scale) {
       this.rows = rows;
@@ -68,14 +62,14 @@ final class TermRows implements PostingsBuffer {
 
     @Override
     public Postings of(int term) {
-      int[] bounds = starts();
-      return GrowingPostings.of(occurrences, bounds[term], bounds[term + 1], norms, scale);
+      InvertedRows all = inverted();
+      return GrowingPostings.of(
+          all.occurrences(), all.starts()[term], all.starts()[term + 1], norms, scale);
     }
 
     @Override
     public int touch(int term) {
-      int start = starts()[term];
-      return (int) occurrences[start];
+      return (int) inverted().occurrences()[inverted().starts()[term]];
     }
 
     @Override
@@ -83,47 +77,18 @@ final class TermRows implements PostingsBuffer {
       return doc -> doc < docs && rows[doc] != null ? rows[doc] : new int[0];
     }
 
-    private int[] starts() {
-      int[] known = starts;
+    private InvertedRows inverted() {
+      InvertedRows known = inverted;
       return known == null ? invert() : known;
     }
 
-    private synchronized int[] invert() {
-      int[] bounds = starts;
-      if (bounds == null) {
-        bounds = new int[termCount + 2];
-        for (int doc = 0; doc < docs; doc++) {
-          count(rows[doc], bounds);
-        }
-        for (int i = 2; i < bounds.length; i++) {
-          bounds[i] += bounds[i - 1];
-        }
-        occurrences = new long[bounds[termCount + 1]];
-        for (int doc = 0; doc < docs; doc++) {
-          scatter(doc, rows[doc], bounds, occurrences);
-        }
-        starts = bounds;
+    private synchronized InvertedRows invert() {
+      InvertedRows known = inverted;
+      if (known == null) {
+        known = InvertedRows.of(docs, rows(), IntStream.range(0, termCount).toArray());
+        inverted = known;
       }
-      return bounds;
-    }
-
-    private static void count(int @Nullable [] row, int[] counts) {
-      for (int i = 0; row != null && i < row.length; i++) {
-        if (row[i] >= 0) {
-          counts[row[i] + 2]++;
-        }
-      }
-    }
-
-    private static void scatter(int doc, int @Nullable [] row, int[] next, long[] occurrences) {
-      long occurrence = (long) doc << Integer.SIZE;
-      for (int i = 0; row != null && i < row.length; i++) {
-        if (row[i] >= 0) {
-          occurrences[next[row[i] + 1]++] = occurrence++;
-        } else {
-          occurrence -= row[i];
-        }
-      }
+      return known;
     }
   }
 }

@@ -3,14 +3,13 @@ package quillstone.engine.format;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.lucene.store.DataOutput;
-import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.io.PackedArray;
 import quillstone.engine.io.SectionOutput;
+import quillstone.engine.segment.DocumentRows;
 import quillstone.engine.segment.FieldIndex;
 import quillstone.engine.segment.ImpactScale;
 import quillstone.engine.segment.ListPostings;
-import quillstone.engine.segment.Positions;
 import quillstone.model.schema.Mapping;
 
 /** Writes one {@link MappedField}. */
@@ -45,14 +44,22 @@ final class FieldWriter {
     scale = new ImpactScale(mapping.b(), type == Mapping.Type.TEXT ? (float) averageLength : 1);
     postings = new PostingsWriter(order.size(), out);
     positions = new PositionsWriter(out);
-    pairs = new PairWriter(order, sources, scale);
+    pairs = new PairWriter(order, sources, norms, scale);
     column = new ColumnWriter(type == Mapping.Type.TEXT ? new int[0] : lengths);
   }
 
   void write(DataOutput directory) throws IOException {
     int[] entries = new int[order.size()];
-    for (var merger = new TermMerger(order, sources); merger.next(); ) {
-      writeTerm(merger, entries);
+    FieldIndex only = sources.length == 1 ? sources[0] : null;
+    DocumentRows rows = only == null ? null : only.rows();
+    TermSource source =
+        rows == null ? new TermMerger(order, sources) : new RowInverter(order, rows);
+    while (source.next()) {
+      if (type == Mapping.Type.TEXT) {
+        writeWord(source, entries);
+      } else {
+        writeKeyword(source, entries);
+      }
     }
     positions.finish(directory);
     DictionaryWriter pairTerms = pairs.write(postings, directory);
@@ -69,34 +76,30 @@ final class FieldWriter {
     directory.writeVLong(out.position());
   }
 
-  private void writeTerm(TermMerger merger, int[] entries) throws IOException {
-    BytesRef term = merger.term();
-    int size = merger.size();
+  private void writeWord(TermSource source, int[] entries) throws IOException {
+    int size = source.size();
+    int[] docs = source.docs();
+    int[] frequencies = source.frequencies();
     long occurrences = 0;
-    int maxFrequency = 1;
     for (int i = 0; i < size; i++) {
-      int doc = merger.doc(i);
-      int frequency = 1;
-      if (type == Mapping.Type.TEXT) {
-        frequency = merger.positions(i).seek(merger.rank(i));
-        maxFrequency = Math.max(maxFrequency, frequency);
-      } else {
-        column.addKeyword(doc, terms.size());
-      }
-      occurrences += frequency;
-      entries[i] =
-          ListPostings.entryOf(doc, scale.impact(frequency, Byte.toUnsignedInt(norms[doc])));
+      occurrences += frequencies[i];
+      entries[i] = entryOf(docs[i], frequencies[i]);
     }
-    long positionsOffset = 0;
-    if (type == Mapping.Type.TEXT) {
-      positions.startTerm(size, occurrences, maxFrequency);
-      for (int i = 0; i < size; i++) {
-        Positions source = merger.positions(i);
-        positions.add(source, source.seek(merger.rank(i)));
-      }
-      positionsOffset = positions.finishTerm();
-      pairs.consider(term, size, occurrences);
+    pairs.consider(source.term(), size, occurrences);
+    long positionsOffset = positions.write(frequencies, size, source);
+    postings.write(entries, size, positionsOffset, terms.add(source.term()));
+  }
+
+  private void writeKeyword(TermSource source, int[] entries) throws IOException {
+    int[] docs = source.docs();
+    for (int i = 0; i < source.size(); i++) {
+      column.addKeyword(docs[i], terms.size());
+      entries[i] = entryOf(docs[i], 1);
     }
-    postings.write(entries, size, positionsOffset, terms.add(term));
+    postings.write(entries, source.size(), 0, terms.add(source.term()));
+  }
+
+  private int entryOf(int doc, int frequency) {
+    return ListPostings.entryOf(doc, scale.impact(frequency, Byte.toUnsignedInt(norms[doc])));
   }
 }

@@ -63,7 +63,7 @@ final class MappedField implements FieldIndex {
   /** About the heap that a {@link FieldWriter} takes to write it again. */
   long writerBytes() {
     long values = type == Mapping.Type.TEXT ? 0 : column.start(documents);
-    return 40L * documents
+    return 48L * documents
         + terms.writerBytes()
         + 5 * pairs.postingCount()
         + (type.isTextual() ? 4 : 32) * values;

@@ -23,7 +23,7 @@ final class PositionExtents {
     }
   }
 
-  /** Takes what {@link PositionsWriter#finishTerm} returned for a term with so many postings. */
+  /** Takes what {@link PositionsWriter#write} returned for a term with so many postings. */
   MappedPositions open(Section section, long place, int size) {
     int shift = (int) place & ((1 << MappedPositions.SHIFT_BITS) - 1);
     return new MappedPositions(section, locate(place >>> MappedPositions.SHIFT_BITS), size, shift);

@@ -7,7 +7,6 @@ import org.apache.lucene.util.ArrayUtil;
 import quillstone.engine.io.BitPacker;
 import quillstone.engine.io.EliasFano;
 import quillstone.engine.io.SectionOutput;
-import quillstone.engine.segment.Positions;
 
 /** Writes {@link MappedPositions}, one term after another, in {@link PositionExtents}. */
 final class PositionsWriter {
@@ -19,6 +18,12 @@ final class PositionsWriter {
   /** A block is gathered on the heap. Only one of a single posting has more. */
   private static final int MAX_BLOCK_POSITIONS = 1 << 18;
 
+  /** Gives one term's positions, posting after posting. */
+  interface Source {
+    /** Copies the next so many, which end with a posting. */
+    void readPositions(int count, int[] into);
+  }
+
   private final SectionOutput out;
   private final BitPacker packer = new BitPacker();
   private final LongArrayList blockStarts = new LongArrayList();
@@ -28,8 +33,6 @@ final class PositionsWriter {
 
   private long drainedBytes;
   private long drainedUpTo = -1;
-
-  private int shift;
 
   // The block at hand: where each posting's positions end, and those.
   private final int[] ends = new int[1 << MappedPositions.MAX_SHIFT];
@@ -44,28 +47,12 @@ final class PositionsWriter {
     this.out = out;
   }
 
-  void startTerm(int postings, long occurrences, int maxFrequency) {
-    long most =
-        Math.min(
-            (long) BLOCK_POSITIONS * postings / occurrences, MAX_BLOCK_POSITIONS / maxFrequency);
-    shift = Math.clamp(BitPacker.widthOf(most) - 1, 0, MappedPositions.MAX_SHIFT);
-  }
-
-  /** Takes the posting that the source has just turned to. */
-  void add(Positions source, int frequency) throws IOException {
-    positions = ArrayUtil.grow(positions, positionCount + frequency);
-    source.read(frequency, positions, positionCount);
-    positionCount += frequency;
-    span += positions[positionCount - 1] + 1L;
-    ends[postingCount] = positionCount;
-    if (++postingCount == 1 << shift) {
-      writeBlock();
-    }
-  }
-
-  /** Returns {@link TermEntry#positions}. Nothing else may be written during a term. */
-  long finishTerm() throws IOException {
-    if (postingCount > 0) {
+  /** Writes a term with so many postings, and returns its {@link TermEntry#positions}. */
+  long write(int[] frequencies, int postings, Source source) throws IOException {
+    int shift = shiftFor(frequencies, postings);
+    for (int from = 0; from < postings; from += postingCount) {
+      postingCount = Math.min(1 << shift, postings - from);
+      readBlock(frequencies, from, source);
       writeBlock();
     }
     long start = blockStarts.get(0);
@@ -93,6 +80,34 @@ final class PositionsWriter {
     return drainedBytes + packer.size();
   }
 
+  private static int shiftFor(int[] frequencies, int postings) {
+    long occurrences = 0;
+    int maxFrequency = 1;
+    for (int i = 0; i < postings; i++) {
+      occurrences += frequencies[i];
+      maxFrequency = Math.max(maxFrequency, frequencies[i]);
+    }
+    long most =
+        Math.min(
+            (long) BLOCK_POSITIONS * postings / occurrences, MAX_BLOCK_POSITIONS / maxFrequency);
+    return Math.clamp(BitPacker.widthOf(most) - 1, 0, MappedPositions.MAX_SHIFT);
+  }
+
+  private void readBlock(int[] frequencies, int from, Source source) {
+    int end = 0;
+    for (int i = 0; i < postingCount; i++) {
+      end += frequencies[from + i];
+      ends[i] = end;
+    }
+    positionCount = end;
+    positions = ArrayUtil.growNoCopy(positions, end);
+    source.readPositions(end, positions);
+    span = postingCount;
+    for (int i = 0; i < postingCount; i++) {
+      span += positions[ends[i] - 1];
+    }
+  }
+
   private void writeBlock() throws IOException {
     int width = EliasFano.lowWidth(positionCount, span - 1);
     blockStarts.add(size());
@@ -100,9 +115,6 @@ final class PositionsWriter {
     writeRepeats();
     writeNumbers(width);
     packer.finish();
-    postingCount = 0;
-    positionCount = 0;
-    span = 0;
     if (packer.size() >= EXTENT_BYTES) {
       drain();
     }

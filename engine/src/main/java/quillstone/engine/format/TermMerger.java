@@ -13,11 +13,8 @@ import quillstone.engine.segment.Positions;
 import quillstone.engine.segment.Postings;
 import quillstone.engine.segment.TermCursor;
 
-/**
- * Walks over the terms of several segments in order, with each term's postings in the new order of
- * documents. It skips the terms that only dropped documents hold.
- */
-final class TermMerger {
+/** The terms of several segments. */
+final class TermMerger implements TermSource {
   private static final int DOC_SHIFT = 40;
   private static final int SOURCE_SHIFT = 24;
 
@@ -39,7 +36,10 @@ final class TermMerger {
   private final long[] keysByDoc;
   private final DocWindow present;
   private final int[] oldDocs;
+  private final int[] docs;
+  private final int[] frequencies;
   private int size;
+  private int nextPosting;
 
   TermMerger(DocOrder order, @Nullable FieldIndex[] fields) {
     this.order = order;
@@ -57,9 +57,12 @@ final class TermMerger {
     keysByDoc = new long[order.size()];
     present = new DocWindow(0, order.size());
     oldDocs = new int[largest];
+    docs = new int[order.size()];
+    frequencies = new int[order.size()];
   }
 
-  boolean next() {
+  @Override
+  public boolean next() {
     size = 0;
     while (size == 0) {
       for (Source source : current) {
@@ -77,29 +80,57 @@ final class TermMerger {
       } while (!ahead.isEmpty() && ahead.element().terms.term().bytesEquals(term()));
     }
     sortKeys();
+    nextPosting = 0;
     return true;
   }
 
-  BytesRef term() {
+  @Override
+  public BytesRef term() {
     return current.getFirst().terms.term();
   }
 
-  /** How many postings the term has. */
-  int size() {
+  @Override
+  public int size() {
     return size;
   }
 
-  int doc(int index) {
+  @Override
+  public int[] docs() {
+    for (int i = 0; i < size; i++) {
+      docs[i] = doc(i);
+    }
+    return docs;
+  }
+
+  @Override
+  public int[] frequencies() {
+    for (int i = 0; i < size; i++) {
+      frequencies[i] = positions(i).seek(rank(i));
+    }
+    return frequencies;
+  }
+
+  @Override
+  public void readPositions(int count, int[] into) {
+    for (int at = 0; at < count; nextPosting++) {
+      Positions source = positions(nextPosting);
+      int frequency = source.seek(rank(nextPosting));
+      source.read(frequency, into, at);
+      at += frequency;
+    }
+  }
+
+  private int doc(int index) {
     return (int) (keys[index] >>> DOC_SHIFT);
   }
 
   /** The rank of a posting in the segment that it comes from. */
-  int rank(int index) {
+  private int rank(int index) {
     return (int) keys[index] & ((1 << SOURCE_SHIFT) - 1);
   }
 
   /** The term's positions in the segment that a posting comes from. */
-  Positions positions(int index) {
+  private Positions positions(int index) {
     int source = (char) (keys[index] >>> SOURCE_SHIFT);
     Positions reader = positions[source];
     if (reader == null) {

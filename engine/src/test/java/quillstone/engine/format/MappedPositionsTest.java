@@ -6,6 +6,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.ValueLayout;
+import java.nio.IntBuffer;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -78,12 +79,10 @@ class MappedPositionsTest {
     var bytes = new ByteArrayOutputStream();
     var out = new SectionOutput(bytes);
     var writer = new PositionsWriter(out);
-    var frequencies = Arrays.stream(postings).mapToInt(own -> own.length).summaryStatistics();
-    writer.startTerm(postings.length, frequencies.getSum(), frequencies.getMax());
-    for (int[] own : postings) {
-      writer.add(new Source(own), own.length);
-    }
-    long place = writer.finishTerm();
+    int[] frequencies = Arrays.stream(postings).mapToInt(own -> own.length).toArray();
+    var all = IntBuffer.wrap(Arrays.stream(postings).flatMapToInt(Arrays::stream).toArray());
+    long place =
+        writer.write(frequencies, postings.length, (count, into) -> all.get(into, 0, count));
     var directory = new ByteBuffersDataOutput();
     writer.finish(directory);
     long root = out.position();
@@ -93,22 +92,5 @@ class MappedPositionsTest {
         new Section(Arena.ofAuto().allocateFrom(ValueLayout.JAVA_BYTE, bytes.toByteArray()));
     var extents = new PositionExtents(new SectionInput(section, root));
     return extents.open(section, place, postings.length);
-  }
-
-  private record Source(int[] own) implements Positions {
-    @Override
-    public int seek(int rank) {
-      return own.length;
-    }
-
-    @Override
-    public void read(int count, int[] into, int at) {
-      System.arraycopy(own, 0, into, at, count);
-    }
-
-    @Override
-    public int retain(int[] starts, int from, int to, int offset, int target) {
-      throw new UnsupportedOperationException();
-    }
   }
 }

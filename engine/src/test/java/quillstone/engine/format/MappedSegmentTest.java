@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import quillstone.engine.TestSegments;
 import quillstone.engine.io.CorruptSectionException;
 import quillstone.engine.segment.Deletions;
+import quillstone.engine.segment.Segment;
 import quillstone.engine.segment.SegmentView;
 import quillstone.model.document.Change;
 import quillstone.model.document.Key;
@@ -104,6 +105,28 @@ class MappedSegmentTest {
     assertThat(rank(grown, pages, merged)).containsExactly("new 1.0");
     assertThat(rank(grown, new Query.Term("title", "order"), merged)).hasSize(2);
     assertThatThrownBy(() -> open(ARCHIVE, merged)).hasMessageContaining("[body.english]");
+  }
+
+  @Test
+  void aFlushWritesTheSameBytesAsAMergeOfTheSameDocuments() {
+    segments.apply(corpus.add(3000));
+    SegmentView buffer = segments.views().getFirst();
+    SegmentView written = open(ARCHIVE, TestSegments.write(Mapping.DEFAULT, List.of(buffer)));
+    for (int doc = 0; doc < 3000; doc += 1 + random.nextInt(20)) {
+      Segment from = buffer.segment();
+      buffer = buffer.without(doc);
+      written = written.without(written.segment().find(from.shard(doc), from.id(doc)));
+    }
+    SegmentView empty = open(ARCHIVE, TestSegments.write(Mapping.DEFAULT, List.of()));
+
+    MemorySegment flushed = TestSegments.write(Mapping.DEFAULT, List.of(buffer));
+
+    assertThat(TestSegments.write(Mapping.DEFAULT, List.of(buffer, empty)).mismatch(flushed))
+        .as("from the buffer's lists")
+        .isEqualTo(-1);
+    assertThat(TestSegments.write(Mapping.DEFAULT, List.of(written)).mismatch(flushed))
+        .as("from a written segment's lists and positions")
+        .isEqualTo(-1);
   }
 
   @Test
