@@ -67,7 +67,6 @@ final class FieldWriter {
     directory.writeVLong(out.position());
     out.writeBytes(norms, norms.length);
     PackedArray.write(lengths.length, doc -> lengths[doc] - FieldIndex.ABSENT, out, directory);
-    MappedSketch.write(order, sources, type == Mapping.Type.TEXT ? lengths : new int[0], out, directory);
     terms.write(out, directory);
     pairTerms.write(out, directory);
     if (!type.isTextual()) {

@@ -39,7 +39,6 @@ final class MappedField implements FieldIndex {
   private final TermDictionary terms;
   private final TermDictionary pairs;
   private final Column column;
-  private final MappedSketch sketch;
   private volatile @Nullable DocWindow withValue;
 
   MappedField(Section section, int documents, Mapping mapping, int field, SectionInput directory) {
@@ -54,7 +53,6 @@ final class MappedField implements FieldIndex {
     scale = new ImpactScale(mapping.b(), Float.intBitsToFloat(directory.readVInt()));
     norms = directory.readVLong();
     lengths = PackedArray.read(section, directory);
-    sketch = new MappedSketch(section, directory);
     terms = new TermDictionary(data, directory);
     pairs = new TermDictionary(data, directory);
     type = mapping.fields().get(field).type();
@@ -157,11 +155,6 @@ final class MappedField implements FieldIndex {
         new HashedTerm(
             PairWriter.key(
                 commonTerms.getOrDefault(first, -1), commonTerms.getOrDefault(second, -1))));
-  }
-
-  @Override
-  public MappedSketch sketch() {
-    return sketch;
   }
 
   @Override

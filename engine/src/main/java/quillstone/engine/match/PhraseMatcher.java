@@ -1,8 +1,6 @@
 package quillstone.engine.match;
 
-import com.carrotsearch.hppc.LongArrayList;
 import java.util.ArrayList;
-import quillstone.engine.segment.NeighbourSketch;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.FieldIndex;
@@ -15,31 +13,24 @@ import quillstone.engine.segment.Postings;
 final class PhraseMatcher extends PostingsMatcher {
   private final PhraseTerms phrase;
   private final Postings[] words;
-
-  /** The keys of the neighbours that are no pair. */
-  private final long[] neighbours;
-
   private @Nullable PhraseCounter counter;
 
   /** If there is just one part, it is the whole phrase. */
-  private PhraseMatcher(PhraseTerms phrase, Postings[] words, Postings[] parts, long[] neighbours, Bm25 bm25) {
+  private PhraseMatcher(PhraseTerms phrase, Postings[] words, Postings[] parts, Bm25 bm25) {
     super(parts, false, bm25, bm25.boundOfImpact(maxImpact(parts)), parts.length == 1);
     this.phrase = phrase;
     this.words = words;
-    this.neighbours = neighbours;
   }
 
   static @Nullable Matcher of(FieldIndex field, PhraseTerms phrase, Postings[] words, Bm25 bm25) {
     var parts = new ArrayList<Postings>();
-    var neighbours = new LongArrayList();
     boolean inPair = false;
     for (int i = 0; i < words.length; i++) {
       BytesRef word = phrase.word(i);
-      boolean followed = i + 1 < words.length && phrase.offsets()[i + 1] == phrase.offsets()[i] + 1;
-      boolean startsPair = followed && field.hasPairs(word, phrase.word(i + 1));
-      if (followed && !startsPair) {
-        neighbours.add(NeighbourSketch.key(NeighbourSketch.hash(word), NeighbourSketch.hash(phrase.word(i + 1))));
-      }
+      boolean startsPair =
+          i + 1 < words.length
+              && phrase.offsets()[i + 1] == phrase.offsets()[i] + 1
+              && field.hasPairs(word, phrase.word(i + 1));
       if (startsPair) {
         Postings pair = field.pair(word, phrase.word(i + 1));
         if (pair == null) {
@@ -51,16 +42,7 @@ final class PhraseMatcher extends PostingsMatcher {
       }
       inPair = startsPair;
     }
-    return new PhraseMatcher(phrase, words, rarestFirst(parts.toArray(new Postings[0])), neighbours.toArray(), bm25);
-  }
-
-  private int retainLikely(DocBatch batch, int present) {
-    NeighbourSketch sketch = bm25.field.sketch();
-    int left = present;
-    for (int i = 0; i < neighbours.length && sketch != null; i++) {
-      left = sketch.retain(neighbours[i], batch.docs, batch.indexes, batch.impacts, left);
-    }
-    return left;
+    return new PhraseMatcher(phrase, words, rarestFirst(parts.toArray(new Postings[0])), bm25);
   }
 
   @Override
@@ -70,7 +52,7 @@ final class PhraseMatcher extends PostingsMatcher {
     } else if (narrowsExactly) {
       bm25.scoreImpacts(batch, present, doc -> counter().frequency(doc));
     } else {
-      counter().score(batch, retainLikely(batch, present), unscored ? null : bm25);
+      counter().score(batch, present, unscored ? null : bm25);
     }
   }
 

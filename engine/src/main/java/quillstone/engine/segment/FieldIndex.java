@@ -49,11 +49,6 @@ public interface FieldIndex {
   /** The postings, without positions, of one term right after another. Null if there are none. */
   @Nullable Postings pair(BytesRef first, BytesRef second);
 
-  /** Null unless it keeps one. */
-  default @Nullable NeighbourSketch sketch() {
-    return null;
-  }
-
   /** Null unless it keeps them. */
   default @Nullable DocumentRows rows() {
     return null;
