@@ -37,6 +37,7 @@ final class PositionsWriter {
   // The block at hand: where each posting's positions end, and those.
   private final int[] ends = new int[1 << MappedPositions.MAX_SHIFT];
   private int[] positions = new int[BLOCK_POSITIONS];
+  private int[] buckets = new int[BLOCK_POSITIONS];
   private int postingCount;
   private int positionCount;
 
@@ -137,19 +138,21 @@ final class PositionsWriter {
     }
   }
 
-  /** Each position gives way to its number's bucket as the lows are written. */
+  /** Each position gives way to its number, of which the low bits are enough. */
   private void writeNumbers(int width) {
-    long number = -1;
-    for (int posting = 0, i = 0; posting < postingCount; posting++) {
-      for (long base = number + 1; i < ends[posting]; i++) {
-        number = base + positions[i];
-        packer.add(number & ((1L << width) - 1), width);
-        positions[i] = (int) (number >> width);
-      }
+    buckets = ArrayUtil.growNoCopy(buckets, positionCount);
+    long base = 0;
+    for (int i = 0, posting = 0; i < positionCount; i++) {
+      long number = base + positions[i];
+      positions[i] = (int) number;
+      buckets[i] = (int) (number >> width);
+      // No processor could predict where a posting ends.
+      int last = (ends[posting] - i - 2) >> 31;
+      base += (number + 1 - base) & last;
+      posting -= last;
     }
-    for (int i = 0, bucket = 0; i < positionCount; bucket = positions[i++]) {
-      packer.addUnary(positions[i] - bucket);
-    }
+    packer.addLows(positions, positionCount, width);
+    packer.addHighs(buckets, positionCount);
   }
 
   private void drain() throws IOException {

@@ -22,9 +22,7 @@ public final class BitPacker {
   }
 
   public void add(long value, int width) {
-    if (size + Long.BYTES > bytes.length) {
-      bytes = ArrayUtil.grow(bytes, 2 * size + Long.BYTES);
-    }
+    makeRoom(0);
     pending |= value << pendingBits;
     pendingBits += width;
     BitUtil.VH_LE_LONG.set(bytes, size, pending);
@@ -33,13 +31,43 @@ public final class BitPacker {
     pendingBits &= 7;
   }
 
-  /** Adds so many zeros and a one. */
-  public void addUnary(int zeros) {
-    int left = zeros;
-    for (; left >= Integer.SIZE; left -= Integer.SIZE) {
-      add(0, Integer.SIZE);
+  /** Adds the lowest bits of the first so many numbers. */
+  public void addLows(int[] numbers, int count, int width) {
+    makeRoom((long) count * width);
+    byte[] target = bytes;
+    int at = size;
+    long word = pending;
+    int filled = pendingBits;
+    for (int i = 0; i < count; i++) {
+      word |= (numbers[i] & ((1L << width) - 1)) << filled;
+      filled += width;
+      BitUtil.VH_LE_LONG.set(target, at, word);
+      at += filled >> 3;
+      word >>>= filled & ~7;
+      filled &= 7;
     }
-    add(1L << left, left + 1);
+    size = at;
+    pending = word;
+    pendingBits = filled;
+  }
+
+  /** Adds the {@link EliasFano} highs of so many numbers in these buckets, up to the last one. */
+  public void addHighs(int[] buckets, int count) {
+    long end = (long) pendingBits + buckets[count - 1] + count;
+    makeRoom(end);
+    long word = pending;
+    int words = 0;
+    for (int i = 0; i < count; i++) {
+      long bit = (long) pendingBits + buckets[i] + i;
+      for (; words < bit >> 6; word = 0) {
+        BitUtil.VH_LE_LONG.set(bytes, size + Long.BYTES * words++, word);
+      }
+      word |= 1L << bit;
+    }
+    BitUtil.VH_LE_LONG.set(bytes, size + Long.BYTES * words, word);
+    size += (int) (end >> 3);
+    pendingBits = (int) end & 7;
+    pending = bytes[size] & ((1 << pendingBits) - 1);
   }
 
   /** Fills the last byte. The packer can then start on other numbers. */
@@ -51,5 +79,12 @@ public final class BitPacker {
   public void drainTo(SectionOutput out) throws IOException {
     out.writeBytes(bytes, size);
     size = 0;
+  }
+
+  private void makeRoom(long bits) {
+    long needed = size + bits / Byte.SIZE + 2 * Long.BYTES;
+    if (needed > bytes.length) {
+      bytes = ArrayUtil.grow(bytes, Math.toIntExact(Math.max(needed, 2L * size)));
+    }
   }
 }
