@@ -31,6 +31,9 @@ public final class Section {
 
   static final int TAIL_BYTES = 2 * Long.BYTES + Integer.BYTES;
 
+  private static final ThreadLocal<byte[]> COPIES =
+      ThreadLocal.withInitial(() -> new byte[BLOCK_BYTES / 4]);
+
   private final MemorySegment memory;
   private final long dataBytes;
 
@@ -180,7 +183,7 @@ public final class Section {
   /** It reads a copy: a failed read of a mapped page inside the JVM's CRC routine is fatal. */
   private static int checksum(MemorySegment bytes, long from, long to) {
     var crc = new CRC32C();
-    byte[] copy = new byte[(int) Math.min(BLOCK_BYTES / 4, to - from)];
+    byte[] copy = COPIES.get();
     for (long at = from; at < to; at += copy.length) {
       int length = (int) Math.min(copy.length, to - at);
       MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, at, copy, 0, length);
