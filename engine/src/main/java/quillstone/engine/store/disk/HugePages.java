@@ -12,6 +12,9 @@ import java.util.List;
 public final class HugePages {
   private static final long PAGE_BYTES = 2 << 20;
 
+  /** A smaller segment is merged away before it has repaid the 5 ms that joining a page takes. */
+  private static final int MIN_JOINED = 16;
+
   private final List<MemorySegment> stretches = new ArrayList<>();
 
   /** Those that the kernel has been asked to join, whatever it answered. */
@@ -37,13 +40,13 @@ public final class HugePages {
   }
 
   public boolean areJoined() {
-    return joined.cardinality() == count();
+    return count() < MIN_JOINED || joined.cardinality() == count();
   }
 
   /** Joins those that are in memory, at up to 5 ms each, until this time. */
   public void join(long deadlineNanos) {
     for (int next = joined.nextClearBit(0);
-        next < count() && System.nanoTime() - deadlineNanos < 0;
+        count() >= MIN_JOINED && next < count() && System.nanoTime() - deadlineNanos < 0;
         next = joined.nextClearBit(next + 1)) {
       if (stretches.get(next).isLoaded()) {
         PageAdvice.joinPages(stretches.get(next));

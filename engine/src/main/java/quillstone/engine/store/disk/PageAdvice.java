@@ -20,6 +20,7 @@ final class PageAdvice {
 
   // Only Linux has these. For a page that is in memory, to populate it only counts as a use.
   private static final int COLD = 20;
+  private static final int PAGE_OUT = 21;
   private static final int POPULATE_READ = 22;
   private static final int COLLAPSE = 25;
 
@@ -54,6 +55,16 @@ final class PageAdvice {
         part.isMapped() && at < end;
         at += READ_STEP_BYTES) {
       advise(at, Math.min(READ_STEP_BYTES, end - at), WILL_NEED);
+    }
+  }
+
+  /** Frees the memory of a part of a mapping. A page that is touched later is read again. */
+  static void evict(MemorySegment part) {
+    long end = part.address() + part.byteSize();
+    for (long at = part.address() & -PAGE_BYTES;
+        part.isMapped() && at < end;
+        at += MARK_STEP_BYTES) {
+      advise(at, Math.min(MARK_STEP_BYTES, end - at), PAGE_OUT);
     }
   }
 

@@ -184,6 +184,18 @@ public final class SegmentFile implements VersionSource {
     searchedParts().forEach(PageAdvice::readAhead);
   }
 
+  /**
+   * Takes the place in memory of the files that it was merged from, if there was no room for both.
+   * Searches would otherwise read it a page at a time, while the pages that they used last, which
+   * are now of no use, stayed until those files were removed.
+   */
+  public void displace(List<SegmentFile> sources) {
+    if (!searchedParts().stream().allMatch(part -> !part.isMapped() || part.isLoaded())) {
+      sources.forEach(source -> source.searchedParts().forEach(PageAdvice::evict));
+      preload();
+    }
+  }
+
   public HugePages hugePages() {
     return hugePages;
   }

@@ -189,11 +189,23 @@ public final class Merger implements AutoCloseable {
       for (MaskedSource source : sources) {
         verify(source.file());
       }
-      state.install(pace.run(urgency, () -> Rewrite.write(sources, files)));
+      install(pace.run(urgency, () -> Rewrite.write(sources, files)), sources);
       versionsWritten.increment(sources.stream().mapToInt(MaskedSource::keptVersions).sum());
       return true;
     } finally {
       release(sources);
+    }
+  }
+
+  /** Once installed, a file may be merged again at any time, so it is held until it is loaded. */
+  private void install(Rewrite rewrite, List<MaskedSource> sources) {
+    rewrite.files().forEach(SegmentFile::retain);
+    try {
+      state.install(rewrite);
+      List<SegmentFile> replaced = sources.stream().map(MaskedSource::file).toList();
+      rewrite.files().forEach(file -> file.displace(replaced));
+    } finally {
+      rewrite.files().forEach(SegmentFile::release);
     }
   }
 
