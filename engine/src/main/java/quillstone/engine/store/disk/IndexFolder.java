@@ -27,6 +27,11 @@ public final class IndexFolder {
 
   private static final ScopedValue<Boolean> BORROWING = ScopedValue.newInstance();
 
+  private static final ScopedValue<Boolean> SPARING = ScopedValue.newInstance();
+
+  /** A merge that spares the cache leaves about so much there. Smaller files stay whole. */
+  private static final int SPARING_STEP_BYTES = 16 << 20;
+
   private final Path path;
   private final DiskGate gate;
   private final IOSupplier<Space> device;
@@ -72,10 +77,24 @@ public final class IndexFolder {
     return ScopedValue.where(BORROWING, true).call(work::get);
   }
 
+  /**
+   * Keeps what this thread writes, and the sources that it copies, from staying in the page cache.
+   * With little memory, a large merge would otherwise evict most of what searches use.
+   */
+  public static <T> T sparingCache(IOSupplier<T> work) throws IOException {
+    return ScopedValue.where(SPARING, true).call(work::get);
+  }
+
+  static boolean sparesCache() {
+    return SPARING.isBound();
+  }
+
   /** The stream has no buffer. */
   OutputStream create(String name) throws IOException {
     pass();
     return new FilterOutputStream(GradualFiles.create(path.resolve(name))) {
+      private long cachedBytes;
+
       @Override
       public void write(byte[] bytes, int offset, int length) throws IOException {
         pass();
@@ -84,6 +103,11 @@ public final class IndexFolder {
           throw new IOException("the disk is full, but for the room that is kept for takedowns");
         }
         out.write(bytes, offset, length);
+        cachedBytes += length;
+        if (cachedBytes >= SPARING_STEP_BYTES && sparesCache()) {
+          PageAdvice.evict(path.resolve(name));
+          cachedBytes = 0;
+        }
       }
     };
   }

@@ -10,6 +10,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class PageAdvice {
   private static final int RANDOM = 1;
   private static final int WILL_NEED = 3;
+  private static final int DONT_NEED = 4;
+  private static final int READ_ONLY = 0;
 
   // Only Linux has these. For a page that is in memory, to populate it only counts as a use.
   private static final int COLD = 20;
@@ -27,6 +30,8 @@ final class PageAdvice {
   /** Linux reads no more for a call than it would read ahead, and this is the usual least. */
   private static final int READ_STEP_BYTES = 128 << 10;
 
+  private static final long LOAD_STEP_BYTES = 256 << 10;
+
   /** A call holds a lock that the process's other mappings need. */
   private static final int MARK_STEP_BYTES = 4 << 20;
 
@@ -34,6 +39,10 @@ final class PageAdvice {
       find("madvise", JAVA_LONG, JAVA_LONG, JAVA_INT);
   private static final @Nullable MethodHandle MINCORE =
       find("mincore", JAVA_LONG, JAVA_LONG, JAVA_LONG);
+  private static final @Nullable MethodHandle FADVISE =
+      find("posix_fadvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+  private static final @Nullable MethodHandle OPEN = find("open", JAVA_LONG, JAVA_INT);
+  private static final @Nullable MethodHandle CLOSE = find("close", JAVA_INT);
   private static final long PAGE_BYTES = pageBytes();
 
   private PageAdvice() {}
@@ -58,6 +67,19 @@ final class PageAdvice {
     }
   }
 
+  /** Reads a part of a mapping, so little at a time that no search's miss waits long behind it. */
+  static void load(MemorySegment part) {
+    for (long at = 0; part.isMapped() && at < part.byteSize(); at += LOAD_STEP_BYTES) {
+      MemorySegment rest = part.asSlice(at);
+      readAhead(rest.asSlice(0, Math.min(2 * LOAD_STEP_BYTES, rest.byteSize())));
+      long skipped = rest.address() % PAGE_BYTES;
+      advise(
+          rest.address() - skipped,
+          skipped + Math.min(LOAD_STEP_BYTES, rest.byteSize()),
+          POPULATE_READ);
+    }
+  }
+
   /** Frees the memory of a part of a mapping. A page that is touched later is read again. */
   static void evict(MemorySegment part) {
     long end = part.address() + part.byteSize();
@@ -65,6 +87,23 @@ final class PageAdvice {
         part.isMapped() && at < end;
         at += MARK_STEP_BYTES) {
       advise(at, Math.min(MARK_STEP_BYTES, end - at), PAGE_OUT);
+    }
+  }
+
+  /** Frees the memory of those pages of a file that are on the disk and are not mapped. */
+  static void evict(Path file) {
+    if (FADVISE == null || OPEN == null || CLOSE == null) {
+      return;
+    }
+    try (var arena = Arena.ofConfined()) {
+      long name = arena.allocateFrom(file.toString()).address();
+      int descriptor = (int) OPEN.invokeExact(name, READ_ONLY);
+      if (descriptor >= 0) {
+        var _ = (int) FADVISE.invokeExact(descriptor, 0L, 0L, DONT_NEED);
+        var _ = (int) CLOSE.invokeExact(descriptor);
+      }
+    } catch (Throwable e) {
+      throw new AssertionError("posix_fadvise cannot throw", e);
     }
   }
 

@@ -184,16 +184,26 @@ public final class SegmentFile implements VersionSource {
     searchedParts().forEach(PageAdvice::readAhead);
   }
 
+  /** Whether more than a tenth of what searches read of it is not in memory, by a sample. */
+  public boolean isCrowdedOut() {
+    return hugePages.countPresent() < 0.9 * hugePages.count();
+  }
+
   /**
    * Takes the place in memory of the files that it was merged from, if there was no room for both.
    * Searches would otherwise read it a page at a time, while the pages that they used last, which
    * are now of no use, stayed until those files were removed.
    */
   public void displace(List<SegmentFile> sources) {
-    if (!searchedParts().stream().allMatch(part -> !part.isMapped() || part.isLoaded())) {
+    if (isCrowdedOut()) {
       sources.forEach(source -> source.searchedParts().forEach(PageAdvice::evict));
-      preload();
+      load();
     }
+  }
+
+  /** Like {@link #preload}, beside searches. It returns when it is done. */
+  void load() {
+    searchedParts().forEach(PageAdvice::load);
   }
 
   public HugePages hugePages() {

@@ -114,6 +114,9 @@ public final class SegmentFiles implements AutoCloseable {
   private static SegmentFile warmed(SegmentFile file) {
     try {
       file.verifyIndex();
+      if (IndexFolder.sparesCache()) {
+        file.load();
+      }
       return file;
     } catch (CorruptSectionException e) {
       file.release();

@@ -58,10 +58,14 @@ final class VersionTable {
       return place.length();
     }
 
-    /** Starts to read so much of the file, from its body on. */
+    /** Starts to read so much of the file, from its body on. As much before is done with. */
     void readAhead(int bytes) {
       MemorySegment rest = table.section.memory().asSlice(place.offset());
       PageAdvice.readAhead(rest.asSlice(0, Math.min(bytes, rest.byteSize())));
+      if (IndexFolder.sparesCache()) {
+        long from = Math.max(0, place.offset() - bytes);
+        PageAdvice.evict(table.section.memory().asSlice(from, place.offset() - from));
+      }
     }
 
     byte[] readPacked() {

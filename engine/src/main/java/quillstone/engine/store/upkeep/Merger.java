@@ -16,6 +16,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.DoubleSupplier;
 import quillstone.engine.io.CorruptSectionException;
 import quillstone.engine.store.StoreSettings;
+import quillstone.engine.store.disk.IndexFolder;
 import quillstone.engine.store.disk.SegmentFile;
 import quillstone.engine.store.disk.SegmentFiles;
 import quillstone.engine.store.state.IndexSnapshot;
@@ -189,12 +190,18 @@ public final class Merger implements AutoCloseable {
       for (MaskedSource source : sources) {
         verify(source.file());
       }
-      install(pace.run(urgency, () -> Rewrite.write(sources, files)), sources);
+      install(pace.run(urgency, () -> rewrite(sources)), sources);
       versionsWritten.increment(sources.stream().mapToInt(MaskedSource::keptVersions).sum());
       return true;
     } finally {
       release(sources);
     }
+  }
+
+  private Rewrite rewrite(List<MaskedSource> sources) throws IOException {
+    return sources.stream().anyMatch(source -> source.file().isCrowdedOut())
+        ? IndexFolder.sparingCache(() -> Rewrite.write(sources, files))
+        : Rewrite.write(sources, files);
   }
 
   /** Once installed, a file may be merged again at any time, so it is held until it is loaded. */
