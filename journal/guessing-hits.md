@@ -30,3 +30,5 @@ merge drops whatever ranks below its end. If fewer than 20 hits remain, the quer
 The first is used until the losers' text would pass 256 KB, by a running average for each kind of
 fetch, and then the third. That threshold is an estimate: we did not time the two against each other.
 Titles stay with the hits at every size that we ran.
+
+The second has since replaced the third, beside a mixture of it and the first: see [text-for-winners.md](text-for-winners.md).

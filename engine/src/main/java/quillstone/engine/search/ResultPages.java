@@ -24,7 +24,7 @@ public final class ResultPages {
 
   private ResultPages() {}
 
-  /** The hits, the total and two facets. The text of the hits comes in a second round. */
+  /** The hits, the total and two facets. The text of the hits is timed apart. */
   public static Search firstRound(Query query, List<SortKey> sort) {
     return new Search(query, HITS, sort, null, Long.MAX_VALUE, FACETS, Fetch.NOTHING);
   }
