@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -141,14 +142,33 @@ class AgainstBruteForceTest {
               : new Task.Rank(RandomQueries.after(search, hit), statistics, 0);
       check(index, next, shards, documents);
     }
-    Fetch some = search.fetch().ofFirst(search.limit() / 2);
-    check(
-        index,
-        new Task.Rank(Search.top(search.query(), search.limit(), some), statistics, 0),
-        shards,
-        documents);
+    checkTextOfFirstHits(index, documents, shards, search, statistics);
     List<Key> keys = truth.stream().skip(first.total()).limit(12).map(Change::key).toList();
     check(index, new Task.Read(keys, search.fetch(), search.query()), shards, documents);
+  }
+
+  /** A search that is split has text for the first hits of each part. */
+  private void checkTextOfFirstHits(
+      TestIndex index,
+      List<Change> documents,
+      ShardSet shards,
+      Search search,
+      Statistics statistics) {
+    IntFunction<Task.Rank> task =
+        hits ->
+            new Task.Rank(
+                Search.top(search.query(), 20, Fetch.SOURCE.ofFirst(hits)), statistics, 0);
+    List<String> withText = Findings.describe(bruteForce.rank(task.apply(20), documents).hits());
+    List<String> stamped = Findings.describe(bruteForce.rank(task.apply(0), documents).hits());
+
+    List<String> found =
+        Findings.describe(((Finding.Ranked) index.run(task.apply(1), shards)).hits());
+
+    assertThat(found).hasSameSizeAs(withText);
+    for (int i = 0; i < found.size(); i++) {
+      assertThat(found.get(i)).isIn(withText.get(i), i == 0 ? "" : stamped.get(i));
+    }
+    assertThat(found.stream().filter(withText::contains)).hasSizeLessThanOrEqualTo(shards.size());
   }
 
   /** The twenty rounds go through all the slices. */

@@ -18,6 +18,14 @@ final class FieldText {
   /** A vector or a long may be read from any place in the text. */
   private static final int PADDING = 2 * Long.SIZE;
 
+  private static final boolean[] STOPS = new boolean[1 << Byte.SIZE];
+
+  static {
+    for (int each = 0; each < STOPS.length; each++) {
+      STOPS[each] = (byte) each <= 0 || ".!?".indexOf(each) >= 0;
+    }
+  }
+
   private byte[] bytes = new byte[PADDING];
 
   /** Defined only where the byte is negative. */
@@ -88,7 +96,12 @@ final class FieldText {
     return end;
   }
 
-  /** The first place before the limit that may end a sentence, or else the limit. */
+  /** Whether the char here may end a sentence. */
+  boolean isStop(int index) {
+    return STOPS[bytes[index] & 0xFF];
+  }
+
+  /** The first such place before the limit, or else the limit. */
   int nextStop(int from, int limit) {
     for (int at = from; at < limit; at += BYTES.length()) {
       var some = ByteVector.fromArray(BYTES, bytes, at);

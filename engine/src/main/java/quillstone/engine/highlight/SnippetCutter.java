@@ -67,7 +67,7 @@ final class SnippetCutter {
 
   private int sentenceStart(int before, int earliest, Span room) {
     for (int at = before - 1; at >= earliest; at--) {
-      int end = sentenceEndAt(at);
+      int end = text.isStop(at) ? sentenceEndAt(at) : NONE;
       if (end != NONE) {
         return text.charAt(at) == BETWEEN_VALUES ? at + 1 : Math.min(end, before);
       }

@@ -33,6 +33,10 @@ final class HitSearch implements SteppedTask {
   private final Search search;
   private final Snapshot snapshot;
   private final ShardSet shards;
+
+  /** Of all the collection's shards. */
+  private final double share;
+
   private final SearchMemory memory;
   private final CpuBudget budget;
   private final BooleanSupplier abandoned;
@@ -71,6 +75,7 @@ final class HitSearch implements SteppedTask {
     this.abandoned = abandoned;
     mapping = context.archive().mapping();
     search = task.search();
+    share = (double) shards.size() / context.archive().shardCount();
     hasFloor = task.floor().score() > 0 || task.floor().lastId() != null;
     memory.add(search.limit() * Finding.ITEM_BYTES);
     plan =
@@ -207,7 +212,7 @@ final class HitSearch implements SteppedTask {
           new HitFetcher(
               mapping,
               search.query(),
-              candidates.isEmpty() ? Fetch.NOTHING : search.fetch(),
+              candidates.isEmpty() ? Fetch.NOTHING : search.fetchFrom(share),
               false,
               candidates,
               snapshot,

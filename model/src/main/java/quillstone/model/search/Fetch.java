@@ -6,7 +6,8 @@ import java.util.List;
  * The text to return with each hit, taken from exactly the version that was ranked.
  *
  * @param includes paths of the source to keep, where * is any text; empty keeps all
- * @param firstHits how many hits of each list get the text. The others have their stamps instead.
+ * @param firstHits at most so many hits of each list get the text, and the others their stamps
+ *     instead. Unless it is below the search's limit, all get it.
  */
 public record Fetch(
     boolean source,

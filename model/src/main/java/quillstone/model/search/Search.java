@@ -44,6 +44,25 @@ public record Search(
     return new Search(query, limit, List.of(), null, 0, List.of(), fetch);
   }
 
+  /**
+   * If the shards are cut into parts of this share, about 19 times in 20 no part holds more of the
+   * best hits than this: 14 of 20 for halves, and 6 for tenths. Ids are hashed to shards, so each
+   * part's number is binomial. This is the Cornish-Fisher approximation of its quantile.
+   */
+  public int likelyWinners(double share) {
+    double deviations = 0.4 + Math.sqrt(-2 * StrictMath.log(share));
+    double spread = Math.sqrt(limit * share * (1 - share));
+    double skew = (deviations * deviations - 1) * (1 - 2 * share) / 6;
+    return (int) Math.min(limit, Math.ceil(limit * share + deviations * spread + skew - 0.5));
+  }
+
+  /** What to fetch from this share of the shards: a few, as in a hedge, have fewer winners. */
+  public Fetch fetchFrom(double share) {
+    return fetch.firstHits() >= limit
+        ? fetch
+        : fetch.ofFirst(Math.min(fetch.firstHits(), likelyWinners(share)));
+  }
+
   /** Whether it wants the best hits by score, and nothing about the other matches. */
   public boolean ranksOnly() {
     return sort.isEmpty() && facets.isEmpty() && countUpTo == 0;

@@ -47,25 +47,12 @@ final class TextPolicy {
     if ((hitsSent - limit) * bytes <= SLIGHT_BYTES) {
       return limit;
     }
-    int likely = Math.min(limit, likelyWinners(limit, leaves));
+    int likely = search.likelyWinners(1.0 / Math.max(1, leaves));
     double withText = Math.min(hitsSent, (double) leaves * likely);
     if ((withText - limit) * bytes > ROUND_BYTES) {
       return 0;
     }
     return withText < hitsSent ? likely : limit;
-  }
-
-  /**
-   * So many of the best hits that about 19 times in 20 no leaf holds more: 14 of 20 with two
-   * leaves, and 6 with ten. Ids are hashed to shards, so each leaf's number is binomial. This is
-   * the Cornish-Fisher approximation of its quantile.
-   */
-  static int likelyWinners(int limit, int leaves) {
-    double share = 1.0 / Math.max(1, leaves);
-    double deviations = 0.4 + Math.sqrt(-2 * StrictMath.log(share));
-    double spread = Math.sqrt(limit * share * (1 - share));
-    double skew = (deviations * deviations - 1) * (1 - 2 * share) / 6;
-    return (int) Math.ceil(limit * share + deviations * spread + skew - 0.5);
   }
 
   private double bytesOfHit(Search search, Statistics statistics) {

@@ -29,9 +29,14 @@ public final class BucketTables {
   }
 
   FacetTables of(Facet facet, boolean numeric) {
-    return byFacet.get(
-        facet,
-        _ ->
-            new FacetTables(facet, numeric, grown -> byFacet.asMap().replace(facet, grown, grown)));
+    // Noting a use would cost as much as counting 10,000 matches.
+    FacetTables known = byFacet.policy().getIfPresentQuietly(facet);
+    return known != null
+        ? known
+        : byFacet.get(
+            facet,
+            _ ->
+                new FacetTables(
+                    facet, numeric, grown -> byFacet.asMap().replace(facet, grown, grown)));
   }
 }

@@ -1,4 +1,4 @@
-package quillstone.scatter.inquiry;
+package quillstone.model.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,12 +7,12 @@ import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class TextPolicyTest {
+class SearchTest {
   @ParameterizedTest(name = "{0} hits on {1} leaves")
   @CsvSource({"20,2", "10,2", "10,3", "20,10", "20,100", "100,30", "1000,2", "1,5"})
   void aLeafSeldomHoldsMoreThanItsLikelyWinnersAndSometimesNearlyAsMany(int limit, int leaves) {
     var random = new Random(1);
-    int likely = TextPolicy.likelyWinners(limit, leaves);
+    int likely = Search.top(new Query.MatchAll(), limit, Fetch.SOURCE).likelyWinners(1.0 / leaves);
     int more = 0;
     int near = 0;
     for (int query = 0; query < 1000; query++) {
