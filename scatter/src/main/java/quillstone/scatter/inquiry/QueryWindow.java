@@ -41,7 +41,10 @@ final class QueryWindow {
   private double atRest = AT_REST;
   private double size = AT_REST;
 
-  /** From a rest until it first narrows, it grows by whole steps, as in TCP's slow start. */
+  /**
+   * From a rest until a queue first stands, it grows by whole steps, as in TCP's slow start. Going
+   * on until answers are slow would let in more than can finish, since those come too late.
+   */
   private boolean opening = true;
 
   /** The longest queue of late, which fades. */
@@ -99,7 +102,7 @@ final class QueryWindow {
     boolean lost = used >= 1 && size > AT_REST / 2;
     double pressure = lost ? slowness : Math.min(slowness, queued);
     double useful = Math.max(recentlyEnded * SLACK_NANOS / MEMORY_NANOS, 2 * running.taken());
-    opening &= pressure < 1;
+    opening &= queued < 1 && !lost;
     size += STEP * Places.sizeOf(timeoutNanos) * (opening ? 1 : Math.max(-1, 1 - pressure));
     size = Math.clamp(size, LEAST, Math.max(atRest / 2, useful));
   }
