@@ -26,7 +26,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has Linux run clients' writes first, then loops, sockets and searches, and last the threads that
+ * Has Linux run clients' writes, loops and sockets first, then searches, and last the threads that
  * compute for long stretches. On a busy node of few cores a deadline would otherwise wait behind a
  * load and merges. Each compiler gets what its {@link CompilerShare} asks for. It goes by the
  * threads' names, since Java's priorities do nothing.
@@ -52,6 +52,9 @@ final class Priorities {
           // A burst of writes fills the machine, and one thread at a time indexes them all.
           new Tier("index-(put|takedown)", -8),
           new Tier("log-write|index-read|writes-|replica-", -5),
+          // On a level with the searches, these would hold overload's queue in the sockets, where
+          // no window counts it and finished answers wait behind it.
+          new Tier("clients-|searches-|relay-|sockets-|control-|raft-|consensus", -5),
           new Tier("index-apply|http-bulk", 5),
           new Tier("index-(flush|merge|scrub)", 10));
 
