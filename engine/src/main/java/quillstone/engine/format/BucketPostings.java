@@ -1,13 +1,8 @@
 package quillstone.engine.format;
 
-import static jdk.incubator.vector.VectorOperators.LSHL;
-import static jdk.incubator.vector.VectorOperators.LSHR;
 import static quillstone.engine.segment.Vectors.INTS;
 
-import java.nio.ByteOrder;
-import jdk.incubator.vector.IntVector;
 import quillstone.engine.io.BitPacker;
-import quillstone.engine.io.EliasFano;
 import quillstone.engine.io.Prefetcher;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.ImpactScale;
@@ -31,8 +26,6 @@ final class BucketPostings extends ImpactArrayPostings {
   // With so few postings for each document of a batch, it is merged with them, or they are loaded.
   private static final int MAX_MERGED_RATIO = 4;
   private static final int MAX_STREAMED_RATIO = 64;
-
-  private static final IntVector LANES = IntVector.zero(INTS).addIndex(1);
 
   private final int documents;
   private final int width;
@@ -217,36 +210,9 @@ final class BucketPostings extends ImpactArrayPostings {
 
   /** Writes so many documents from a rank and its bit on, and may spoil the 15 ints after them. */
   private void decode(int rank, int firstBit, int count, int[] docs, int at) {
-    for (int done = 0, bit = firstBit; done < count; bit = afterLoad(bit)) {
-      long rest = highsAt(bit, count - done);
-      int end = done + Long.bitCount(rest);
-      for (int i = at + done; i < at + end; i += Byte.SIZE) {
-        for (int k = 0; k < Byte.SIZE; k++, rest &= rest - 1) {
-          docs[i + k] = bit + Long.numberOfTrailingZeros(rest);
-        }
-      }
-      done = end;
-    }
-    addLows(rank, count, docs, at);
-  }
-
-  /** Turns bits of the highs into documents. Each low lies in two neighbouring ints of one load. */
-  private void addLows(int rank, int count, int[] docs, int at) {
-    IntVector spacing = LANES.mul(width);
-    for (int done = 0; done < count; done += INTS.length()) {
-      long bit = lows + (long) (rank + done) * width;
-      IntVector starts = spacing.add((int) bit & 7);
-      IntVector places = starts.lanewise(LSHR, 5);
-      var ints =
-          IntVector.fromMemorySegment(INTS, section.memory(), bit >>> 3, ByteOrder.LITTLE_ENDIAN);
-      IntVector upper =
-          places.add(1).selectFrom(ints).lanewise(LSHL, 1).lanewise(LSHL, starts.not());
-      IntVector own = places.selectFrom(ints).lanewise(LSHR, starts).or(upper);
-      IntVector.fromArray(INTS, docs, at + done)
-          .sub(LANES.add(rank + done))
-          .lanewise(LSHL, width)
-          .or(own.and((1 << width) - 1))
-          .intoArray(docs, at + done);
+    if (count > 0) {
+      var _ = EliasFano.readOnes(section, highs + firstBit, count, firstBit - rank, docs, at);
+      EliasFano.addLows(section, lows + (long) rank * width, width, count, 0, docs, at);
     }
   }
 

@@ -1,6 +1,5 @@
 package quillstone.engine.format;
 
-import quillstone.engine.io.EliasFano;
 import quillstone.engine.io.Prefetcher;
 import quillstone.engine.io.Section;
 import quillstone.engine.segment.Positions;
@@ -29,6 +28,8 @@ final class MappedPositions implements Positions {
 
   /** Postings that are closer together are read in order, which needs no prefetching. */
   private static final int DENSE_SPACING = 8;
+
+  private static final int MIN_BY_VECTORS = 3;
 
   private static final int MAX_HEAD_BYTES = Long.BYTES + (Integer.BYTES << MAX_SHIFT);
 
@@ -101,22 +102,32 @@ final class MappedPositions implements Positions {
   public void read(int count, int[] into, int at) {
     moveTo(first);
     long origin = base;
+    long last;
+    if (count >= MIN_BY_VECTORS && at + count + EliasFano.SLACK <= into.length) {
+      last = EliasFano.readOnes(section, nextBit, count, (int) (nextBit - highs) - first, into, at);
+      EliasFano.addLows(section, lows + (long) first * width, width, count, (int) origin, into, at);
+    } else {
+      last = readFew(count, into, at);
+    }
+    next = first + count;
+    nextBit = last + 1;
+    base = origin + into[at + count - 1] + 1;
+  }
+
+  /** Returns where the last one's high is. */
+  private long readFew(int count, int[] into, int at) {
     long offset = nextBit >>> 3;
     long word = section.getLong(offset) & (-1L << (nextBit & 7));
     long bit = 0;
-    long number = 0;
     for (int i = 0; i < count; i++, word &= word - 1) {
       while (word == 0) {
         offset += Long.BYTES;
         word = section.getLong(offset);
       }
       bit = offset * Byte.SIZE + Long.numberOfTrailingZeros(word);
-      number = number(first + i, bit);
-      into[at + i] = (int) (number - origin);
+      into[at + i] = (int) (number(first + i, bit) - base);
     }
-    next = first + count;
-    nextBit = bit + 1;
-    base = number + 1;
+    return bit;
   }
 
   @Override

@@ -5,7 +5,6 @@ import java.io.IOException;
 import org.apache.lucene.store.DataOutput;
 import org.apache.lucene.util.ArrayUtil;
 import quillstone.engine.io.BitPacker;
-import quillstone.engine.io.EliasFano;
 import quillstone.engine.io.SectionOutput;
 
 /** Writes {@link MappedPositions}, one term after another, in {@link PositionExtents}. */

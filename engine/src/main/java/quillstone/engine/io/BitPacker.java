@@ -51,7 +51,7 @@ public final class BitPacker {
     pendingBits = filled;
   }
 
-  /** Adds the {@link EliasFano} highs of so many numbers in these buckets, up to the last one. */
+  /** Adds the Elias-Fano highs of so many numbers in these buckets, up to the last one. */
   public void addHighs(int[] buckets, int count) {
     long end = (long) pendingBits + buckets[count - 1] + count;
     makeRoom(end);

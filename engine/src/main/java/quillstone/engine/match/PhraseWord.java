@@ -1,5 +1,8 @@
 package quillstone.engine.match;
 
+import static quillstone.engine.segment.Vectors.INTS;
+
+import jdk.incubator.vector.IntVector;
 import org.apache.lucene.util.ArrayUtil;
 import quillstone.engine.segment.Positions;
 import quillstone.engine.segment.Postings;
@@ -10,6 +13,12 @@ import quillstone.engine.segment.Postings;
  */
 final class PhraseWord {
   static final int MAX_DOCS = 64;
+
+  /** Searching for one position costs about as much as reading so many. */
+  private static final int SEARCH_COST = 48;
+
+  /** Room for the widest vector after the last position. */
+  private static final int SLACK = 16;
 
   private final Postings postings;
   private final Positions positions;
@@ -44,8 +53,7 @@ final class PhraseWord {
   /** The same, as if it had no more than so many. */
   int turnTo(int located, int limit) {
     int count = Math.min(limit, positions.seek(ranks[located]));
-    own = ArrayUtil.growNoCopy(own, count);
-    positions.read(count, own, 0);
+    var _ = read(count);
     return count;
   }
 
@@ -55,7 +63,27 @@ final class PhraseWord {
 
   /** Keeps the starts that it has too in one of the located documents: see {@link Positions}. */
   int retain(int located, int[] starts, int from, int to, int target) {
-    var _ = positions.seek(ranks[located]);
-    return positions.retain(starts, from, to, offset, target);
+    int frequency = positions.seek(ranks[located]);
+    if (frequency > (long) (to - from) * SEARCH_COST) {
+      return positions.retain(starts, from, to, offset, target);
+    }
+    int[] all = read(frequency);
+    IntVector.broadcast(INTS, Integer.MAX_VALUE).intoArray(all, frequency);
+    int end = target;
+    for (int i = from, at = 0; i < to; i++) {
+      int wanted = starts[i] + offset;
+      while (all[at + INTS.length() - 1] < wanted) {
+        at += INTS.length();
+      }
+      starts[end] = starts[i];
+      end += IntVector.fromArray(INTS, all, at).eq(wanted).trueCount();
+    }
+    return end;
+  }
+
+  private int[] read(int count) {
+    own = ArrayUtil.growNoCopy(own, count + SLACK);
+    positions.read(count, own, 0);
+    return own;
   }
 }

@@ -46,9 +46,10 @@ class MappedPositionsTest {
       int[] own = postings[rank];
       assertThat(positions.seek(rank)).isEqualTo(own.length);
       if (random.nextBoolean()) {
-        int[] read = new int[random.nextBoolean() ? own.length : 1 + random.nextInt(own.length)];
-        positions.read(read.length, read, 0);
-        assertThat(read).isEqualTo(Arrays.copyOf(own, read.length));
+        int count = random.nextBoolean() ? own.length : 1 + random.nextInt(own.length);
+        int[] read = new int[1 + count + (random.nextBoolean() ? EliasFano.SLACK : 0)];
+        positions.read(count, read, 1);
+        assertThat(Arrays.copyOfRange(read, 1, 1 + count)).isEqualTo(Arrays.copyOf(own, count));
       } else {
         checkRetain(positions, own, postings[Math.min(rank + 1, size - 1)]);
       }
