@@ -22,6 +22,7 @@ final class BucketPostings extends ImpactArrayPostings {
   private static final int MAX_WIDTH = 14;
 
   private static final int MIN_BATCH = 6;
+  private static final int MAX_GUESSED_DOCS = 32;
 
   // With so few postings for each document of a batch, it is merged with them, or they are loaded.
   private static final int MAX_MERGED_RATIO = 4;
@@ -67,6 +68,7 @@ final class BucketPostings extends ImpactArrayPostings {
   @Override
   public int find(int[] docs, int count, int[] indexes, int[] ranks) {
     if (count < MIN_BATCH) {
+      touchPlaces(docs, count);
       return lookUp(docs, count, indexes, ranks);
     }
     int from = docs[0];
@@ -83,8 +85,25 @@ final class BucketPostings extends ImpactArrayPostings {
     }
     if (postingsPerDoc < MAX_STREAMED_RATIO) {
       touchStretch(from, to);
+    } else if (count <= MAX_GUESSED_DOCS) {
+      touchPlaces(docs, count);
     }
     return lookUp(docs, count, indexes, ranks);
+  }
+
+  /** The loads of a look-up wait for each other. Those of a guess at its places do not. */
+  private void touchPlaces(int[] docs, int count) {
+    float density = size() / (float) documents;
+    int loaded = 0;
+    for (int i = 0; i < count; i++) {
+      int bucket = docs[i] >> width;
+      long rank = (int) (docs[i] * density);
+      loaded +=
+          section.getByte(groups + (bucket >> 2))
+              + section.getByte((highs + bucket + rank) >>> 3)
+              + section.getByte((lows + rank * width) >>> 3);
+    }
+    Prefetcher.keep(loaded);
   }
 
   /** A look-up takes so many instructions that the misses of only a few overlap. */

@@ -15,7 +15,7 @@ record PhraseTerms(List<HashedTerm> terms, int[] offsets, int slop) {
     var terms = new ArrayList<HashedTerm>(phrase.terms().size());
     int[] offsets = new int[phrase.terms().size()];
     for (int i = 0; i < offsets.length; i++) {
-      terms.add(new HashedTerm(new BytesRef(phrase.terms().get(i))));
+      terms.add(new HashedTerm(phrase.terms().get(i)));
       offsets[i] = phrase.positions().get(i);
     }
     return new PhraseTerms(terms, offsets, phrase.slop());

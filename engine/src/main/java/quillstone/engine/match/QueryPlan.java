@@ -43,8 +43,9 @@ public final class QueryPlan {
   /** How many of its clauses make a bitmap of each segment. */
   private int sets;
 
-  /** A query mostly names one field many times in a row. */
+  // A query mostly names a title and a body by turns.
   private @Nullable Field lastField;
+  private @Nullable Field fieldBefore;
 
   /**
    * Compiles a query.
@@ -105,7 +106,7 @@ public final class QueryPlan {
   }
 
   private Clause term(Query.Term term, float boost) {
-    var text = new HashedTerm(new BytesRef(term.text()));
+    var text = new HashedTerm(term.text());
     Field known = field(term.field());
     lookups.add(known.number, text);
     Bm25.Weight weight = weight(known, boost == 0 ? 0 : boost * statistics.idf(term));
@@ -251,7 +252,11 @@ public final class QueryPlan {
   }
 
   private Field field(String name) {
+    if (fieldBefore != null && fieldBefore.name.equals(name)) {
+      return fieldBefore;
+    }
     if (lastField == null || !lastField.name.equals(name)) {
+      fieldBefore = lastField;
       int number = archive.mapping().numberOf(name);
       Mapping.Type type = number < 0 ? null : archive.mapping().fields().get(number).type();
       lastField = new Field(name, number, type, statistics.averageLength(name));

@@ -1,4 +1,5 @@
 package quillstone.engine.match;
+import java.util.Arrays;
 
 import com.carrotsearch.hppc.IntHashSet;
 import org.jspecify.annotations.Nullable;
@@ -7,6 +8,8 @@ import quillstone.engine.segment.SegmentView;
 
 /** The documents of one segment that a search covers. No others will be asked about. */
 final class Scope extends Binding {
+  private static final int SPARSE_SPACING = 8;
+
   final SegmentView view;
 
   /** Ascending, each a start and an end. */
@@ -38,6 +41,19 @@ final class Scope extends Binding {
 
   int to() {
     return ranges[ranges.length - 1];
+  }
+
+  /** Whether the gaps between its ranges are far longer than those. */
+  boolean isSparse() {
+    return to() - from() > SPARSE_SPACING * (long) docs;
+  }
+
+  /** Whether another scope of its segment is all of this one from some document on. */
+  boolean endsWith(Scope other) {
+    int first = ranges.length - other.ranges.length;
+    return first >= 0
+        && ranges[first] <= other.from()
+        && Arrays.equals(ranges, first + 1, ranges.length, other.ranges, 1, other.ranges.length);
   }
 
   @Override

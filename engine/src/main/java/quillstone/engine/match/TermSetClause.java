@@ -1,4 +1,5 @@
 package quillstone.engine.match;
+import quillstone.engine.segment.ImpactScale;
 
 import java.util.Arrays;
 import java.util.List;
@@ -158,7 +159,7 @@ final class TermSetClause extends LeafClause.OnField {
     }
 
     boolean covers(Scope other) {
-      return scope.from() <= other.from() && other.to() <= scope.to();
+      return scope.endsWith(other);
     }
 
     @Override
@@ -166,8 +167,23 @@ final class TermSetClause extends LeafClause.OnField {
       if (set == null) {
         set = new DocWindow(scope.from(), scope.to());
       }
-      term.addAllTo(set);
+      if (scope.isSparse() && !PassChooser.readsAcrossGaps(term.size(), term.size() / 4, scope.ranges.length / 2)) {
+        addRanges(term, set);
+      } else {
+        term.addAllTo(set);
+      }
       postings += term.size();
+    }
+
+    private void addRanges(Postings term, DocWindow found) {
+      DocBatch batch = DocBatch.ofThread();
+      for (int i = 0; i < scope.ranges.length; i += 2) {
+        for (int from = scope.ranges[i]; from < scope.ranges[i + 1]; ) {
+          batch.size = 0;
+          from = term.read(from, scope.ranges[i + 1], ImpactScale.MIN, batch);
+          batch.addTo(found);
+        }
+      }
     }
   }
 }

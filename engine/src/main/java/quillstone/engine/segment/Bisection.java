@@ -1,4 +1,6 @@
 package quillstone.engine.segment;
+import quillstone.engine.io.Prefetcher;
+import java.util.function.IntUnaryOperator;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -7,6 +9,8 @@ import java.util.function.IntPredicate;
 
 /** Binary search over anything that is numbered and in order. */
 public final class Bisection {
+  private static final int WAYS = 8;
+
   private Bisection() {}
 
   /** The first number from one up to another that passes a test which all later ones pass too. */
@@ -22,6 +26,30 @@ public final class Bisection {
       }
     }
     return low;
+  }
+
+  /**
+   * Like {@link #first}, for a test that misses the cache. It waits for memory once in three steps.
+   *
+   * @param touch loads what the test reads, and returns some number that depends on it
+   */
+  public static int firstInMemory(int from, int to, IntUnaryOperator touch, IntPredicate passes) {
+    int low = from;
+    int high = to;
+    while (high - low > 1) {
+      int start = low;
+      int step = Math.ceilDiv(high - low, WAYS);
+      int pivots = (high - low) / step;
+      int loaded = 0;
+      for (int i = 1; i <= pivots; i++) {
+        loaded += touch.applyAsInt(start + i * step - 1);
+      }
+      Prefetcher.keep(loaded);
+      int failing = first(0, pivots, i -> passes.test(start + (i + 1) * step - 1));
+      low = start + failing * step;
+      high = failing == pivots ? high : low + step - 1;
+    }
+    return low < high && !passes.test(low) ? high : low;
   }
 
   /** Like {@link #first}, and quicker the nearer that number is to the start. */

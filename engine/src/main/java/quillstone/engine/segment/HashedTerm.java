@@ -1,23 +1,41 @@
 package quillstone.engine.segment;
+import org.apache.lucene.util.BitUtil;
+import org.apache.lucene.util.UnicodeUtil;
 
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 
-/** A term that is looked up in many segments, with what those look-ups share. Thread-safe. */
+/** A term that is looked up in many segments, with what those look-ups share. Owned by one thread at a time. */
 public final class HashedTerm {
   private final BytesRef text;
   private final long head;
 
-  /** The last seed that was asked about, above the hash that it gave. */
-  private volatile long seedAndHash;
+  // The last seed that was asked about, if any, and the hash that it gave.
+  private long lastSeed = Long.MAX_VALUE;
+  private int lastHash;
+
+  public HashedTerm(String text) {
+    this(padded(text));
+  }
 
   public HashedTerm(BytesRef text) {
     this.text = text;
+    int length = Math.min(text.length, Long.BYTES);
     long bytes = 0;
-    for (int i = Math.min(text.length, Long.BYTES) - 1; i >= 0; i--) {
-      bytes = bytes << Byte.SIZE | Byte.toUnsignedLong(text.bytes[text.offset + i]);
+    if (text.offset + Long.BYTES <= text.bytes.length) {
+      bytes = (long) BitUtil.VH_LE_LONG.get(text.bytes, text.offset);
+    } else {
+      for (int i = length - 1; i >= 0; i--) {
+        bytes = bytes << Byte.SIZE | Byte.toUnsignedLong(text.bytes[text.offset + i]);
+      }
     }
-    head = bytes;
+    head = bytes & ~(-1L << (4 * length) << (4 * length));
+  }
+
+  /** With room for two longs, whoever reads it needs no loop whose end is hard to predict. */
+  private static BytesRef padded(String text) {
+    byte[] bytes = new byte[Math.max(2 * Long.BYTES, UnicodeUtil.maxUTF8Length(text.length()))];
+    return new BytesRef(bytes, 0, UnicodeUtil.UTF16toUTF8(text, 0, text.length(), bytes));
   }
 
   public static int hash(BytesRef text, int seed) {
@@ -34,11 +52,10 @@ public final class HashedTerm {
   }
 
   public int hash(int seed) {
-    long known = seedAndHash;
-    if (known == 0 || (int) (known >>> Integer.SIZE) != seed) {
-      known = (long) seed << Integer.SIZE | Integer.toUnsignedLong(hash(text, seed));
-      seedAndHash = known;
+    if (lastSeed != seed) {
+      lastSeed = seed;
+      lastHash = hash(text, seed);
     }
-    return (int) known;
+    return lastHash;
   }
 }
