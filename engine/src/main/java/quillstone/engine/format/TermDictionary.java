@@ -109,7 +109,12 @@ final class TermDictionary {
 
   TermCursor terms(BytesRef from, @Nullable BytesRef to) {
     int groupCount = Math.ceilDiv(size, GROUP_TERMS);
-    int later = Bisection.firstInMemory(1, groupCount, group -> section.getByte(entries + groups.get(group)), group -> readAndCompare(atGroup(group), from) > 0);
+    int later =
+        Bisection.firstInMemory(
+            1,
+            groupCount,
+            group -> section.getByte(entries + groups.get(group)),
+            group -> readAndCompare(atGroup(group), from) > 0);
     return new Cursor((later - 1) * GROUP_TERMS, from, to);
   }
 

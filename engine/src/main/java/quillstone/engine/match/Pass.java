@@ -93,21 +93,22 @@ final class Pass {
     prefetcher.load();
   }
 
-  /** Ranks a batch of candidates. False, with the driver's bound lowered, if there are no more. */
-  boolean rankBatch(DocBatch batch, TopScores top) {
+  /** Ranks some candidates, and returns how many. With no more, it lowers the driver's bound. */
+  int rankBatch(DocBatch batch, TopScores top) {
     double need = root.needOf(top.barScore());
     for (; scope < drivers.length; scope++, range = 0, nextDoc = 0) {
       PostingsMatcher clause = driverIn(scope, need);
       while (clause != null && range < group.scopes[scope].ranges.length) {
         read(clause, minImpact(clause, need - others[scope]), batch);
-        if (batch.size > 0) {
+        int candidates = batch.size;
+        if (candidates > 0) {
           rank(clause, batch, need, top);
-          return true;
+          return candidates;
         }
       }
     }
     driver.bound = below < need - checks.sumOfBounds() ? Matcher.NO_MATCH : below;
-    return false;
+    return 0;
   }
 
   private @Nullable PostingsMatcher driverIn(int index, double need) {

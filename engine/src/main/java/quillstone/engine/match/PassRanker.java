@@ -30,8 +30,8 @@ public final class PassRanker {
   /** For more hits, remembering which have been offered costs more than all the windows. */
   private static final int MAX_HITS = 1000;
 
-  /** A step ends after so many batches, which take some tens of microseconds at most. */
-  private static final int BATCHES_PER_STEP = 16;
+  /** A step ends after so many batches, or sooner if they have a full one's candidates. */
+  private static final int BATCHES_PER_STEP = 8;
 
   private final QueryPlan plan;
   private final ShardSet shards;
@@ -85,9 +85,9 @@ public final class PassRanker {
       return false;
     }
     DocBatch batch = DocBatch.ofThread();
-    for (int left = BATCHES_PER_STEP; left > 0 && root != null; left--) {
+    for (int left = DocBatch.CAPACITY; left > 0 && root != null; ) {
       if (pass != null) {
-        goOn(pass, batch);
+        left -= Math.max(goOn(pass, batch), DocBatch.CAPACITY / BATCHES_PER_STEP);
       } else if (root.findBound(false) < root.needOf(top.barScore())) {
         root = null;
       } else if (!startPass(root)) {
@@ -156,13 +156,15 @@ public final class PassRanker {
     return true;
   }
 
-  private void goOn(Pass current, DocBatch batch) {
+  /** Returns how many candidates it read. */
+  private int goOn(Pass current, DocBatch batch) {
     int ties = top.ties();
-    boolean more = current.rankBatch(batch, top);
+    int candidates = current.rankBatch(batch, top);
     if (top.ties() - ties > MANY_TIES) {
       budget -= TIE_COST * (top.ties() - ties);
     }
-    pass = more && budget >= 0 ? current : null;
+    pass = candidates > 0 && budget >= 0 ? current : null;
+    return candidates;
   }
 
   private static List<Scope> scopes(List<SegmentView> views, ShardSet shards) {

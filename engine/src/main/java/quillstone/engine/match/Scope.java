@@ -1,7 +1,7 @@
 package quillstone.engine.match;
-import java.util.Arrays;
 
 import com.carrotsearch.hppc.IntHashSet;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.Segment;
 import quillstone.engine.segment.SegmentView;

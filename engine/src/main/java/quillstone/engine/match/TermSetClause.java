@@ -1,5 +1,4 @@
 package quillstone.engine.match;
-import quillstone.engine.segment.ImpactScale;
 
 import java.util.Arrays;
 import java.util.List;
@@ -15,6 +14,7 @@ import org.apache.lucene.util.automaton.Operations;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.FieldIndex;
+import quillstone.engine.segment.ImpactScale;
 import quillstone.engine.segment.Postings;
 import quillstone.engine.segment.TermCursor;
 import quillstone.model.search.Query;
@@ -167,7 +167,8 @@ final class TermSetClause extends LeafClause.OnField {
       if (set == null) {
         set = new DocWindow(scope.from(), scope.to());
       }
-      if (scope.isSparse() && !PassChooser.readsAcrossGaps(term.size(), term.size() / 4, scope.ranges.length / 2)) {
+      if (scope.isSparse()
+          && !PassChooser.readsAcrossGaps(term.size(), term.size() / 4, scope.ranges.length / 2)) {
         addRanges(term, set);
       } else {
         term.addAllTo(set);

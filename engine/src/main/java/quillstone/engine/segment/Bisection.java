@@ -1,11 +1,11 @@
 package quillstone.engine.segment;
-import quillstone.engine.io.Prefetcher;
-import java.util.function.IntUnaryOperator;
 
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import quillstone.engine.io.Prefetcher;
 
 /** Binary search over anything that is numbered and in order. */
 public final class Bisection {

@@ -1,11 +1,14 @@
 package quillstone.engine.segment;
-import org.apache.lucene.util.BitUtil;
-import org.apache.lucene.util.UnicodeUtil;
 
+import org.apache.lucene.util.BitUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
+import org.apache.lucene.util.UnicodeUtil;
 
-/** A term that is looked up in many segments, with what those look-ups share. Owned by one thread at a time. */
+/**
+ * A term that is looked up in many segments, with what those look-ups share. Owned by one thread at
+ * a time.
+ */
 public final class HashedTerm {
   private final BytesRef text;
   private final long head;

@@ -35,7 +35,10 @@ import quillstone.testkit.search.RandomQueries;
 
 /** Every hit, score and count equals that of reading all documents. */
 class RankingTest {
-  private static final int SHARDS = 12;
+  private int shardCount = 12;
+
+  /** A search of some shards has one in so many. */
+  private int shardSpacing = 3;
 
   private SplittableRandom random;
   private Mapping mapping;
@@ -133,6 +136,35 @@ class RankingTest {
     return new Query.Bool(List.of(), many, List.of(), List.of(), 1);
   }
 
+  /** Their tiers end at different scores, and one pass reads them all. */
+  @Test
+  void severalSegmentsOfALikeSize() {
+    start(Integer.getInteger("seed", 3), Mapping.DEFAULT);
+    addSegments(4, 5000);
+    checkRandomQueries(Integer.getInteger("queries", 60));
+  }
+
+  @Test
+  void aFewOfManyShards() {
+    shardCount = 200;
+    shardSpacing = 40;
+    start(Integer.getInteger("seed", 4), Mapping.DEFAULT);
+    addSegments(2, 5000);
+    checkRandomQueries(Integer.getInteger("queries", 120));
+  }
+
+  @Test
+  void aQueryTooWideToBindToAllSegmentsAtOnce() {
+    start(5, Mapping.DEFAULT);
+    addSegments(8, 60);
+    for (int i = 0; i < 10; i++) {
+      List<Query> many = Stream.generate(queries::plain).limit(300).toList();
+      List<Query> must = i % 2 == 0 ? List.of() : List.of(queries.plain());
+      var query = new Query.Bool(must, many, List.of(), List.of(), 0);
+      check(query, segments.views(), corpus.documents());
+    }
+  }
+
   /** Impacts do not tell such frequencies, and the words of a phrase repeat in every way. */
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
@@ -142,7 +174,7 @@ class RankingTest {
     for (int i = 0; i < 60; i++) {
       String body = String.join(" ", letters(1 + random.nextInt(1 << random.nextInt(2, 12))));
       byte[] source = "{\"body\":\"%s\"}".formatted(body).getBytes(UTF_8);
-      documents.add(new Change(Key.of("d" + i, SHARDS), Version.NONE, source));
+      documents.add(new Change(Key.of("d" + i, shardCount), Version.NONE, source));
     }
     segments.apply(documents.subList(0, 50));
     segments.flush(0);
@@ -169,7 +201,7 @@ class RankingTest {
     var documents = new ArrayList<Change>();
     for (int i = 0; i < 30; i++) {
       byte[] source = "{\"body\":\"%s\"}".formatted(String.join(" ", letters(120))).getBytes(UTF_8);
-      documents.add(new Change(Key.of("d" + i, SHARDS), Version.NONE, source));
+      documents.add(new Change(Key.of("d" + i, shardCount), Version.NONE, source));
     }
     segments.apply(documents);
     segments.flush(0);
@@ -184,9 +216,17 @@ class RankingTest {
     random = new SplittableRandom(seed);
     mapping = chosen;
     bruteForce = new BruteForce(mapping);
-    corpus = new RandomCorpus(random, mapping, SHARDS);
+    corpus = new RandomCorpus(random, mapping, shardCount);
     queries = new RandomQueries(random, corpus);
     segments = new TestSegments(mapping);
+  }
+
+  private void addSegments(int count, int documents) {
+    for (int i = 0; i < count; i++) {
+      segments.apply(corpus.add(documents));
+      segments.flush(0);
+    }
+    segments.apply(corpus.churn(documents / 10));
   }
 
   private List<String> letters(int count) {
@@ -217,8 +257,9 @@ class RankingTest {
   }
 
   private void check(Query query, List<SegmentView> views, Collection<Change> documents) {
-    ShardSet all = ShardSet.range(0, SHARDS);
-    ShardSet shards = random.nextBoolean() ? all : all.filter(_ -> random.nextInt(3) == 0);
+    ShardSet all = ShardSet.range(0, shardCount);
+    ShardSet shards =
+        random.nextBoolean() ? all : all.filter(_ -> random.nextInt(shardSpacing) == 0);
     List<Change> searched =
         documents.stream().filter(change -> shards.contains(change.key().shard())).toList();
     // Statistics may be of other documents than the segments', with another average length.
@@ -238,11 +279,14 @@ class RankingTest {
             .map(hit -> hit.id() + " " + hit.score())
             .toList();
 
-    var plan = new QueryPlan(new Archive("test", SHARDS, mapping), query, statistics, () -> false);
+    var plan =
+        new QueryPlan(new Archive("test", shardCount, mapping), query, statistics, () -> false);
     var ranked = new TopScores(search.limit(), floor);
     var rankedByPasses = new TopScores(search.limit(), floor);
     var rankedAmongMatches = new TopScores(search.limit(), floor);
     var nextPage = new TopScores(search.limit() - hits.size(), ScoreFloor.NONE, floor);
+    var nextPageByPasses = new TopScores(search.limit() - hits.size(), ScoreFloor.NONE, floor);
+    new PassRanker(plan, views, shards, nextPageByPasses).rankAll();
     long total = 0;
     new PassRanker(plan, views, shards, rankedByPasses).rankAll();
     for (SegmentView view : views) {
@@ -273,6 +317,7 @@ class RankingTest {
                 .skip(hits.size())
                 .map(hit -> hit.id() + " " + hit.score())
                 .toList());
+    assertThat(describe(nextPageByPasses)).as("%s", query).isEqualTo(describe(nextPage));
     assertThat(total).as("%s", query).isEqualTo(expected.total());
     assertThat(describe(ranked)).as("%s", query).isEqualTo(hits);
     assertThat(describe(rankedByPasses)).as("%s", query).isEqualTo(hits);

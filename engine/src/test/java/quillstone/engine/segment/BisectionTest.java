@@ -15,7 +15,8 @@ class BisectionTest {
       IntUnaryOperator checked = at -> assertThat(at).isBetween(FROM, end - 1).actual();
       for (int answer = FROM; answer <= to; answer++) {
         int first = answer;
-        assertThat(Bisection.firstInMemory(FROM, to, checked, at -> checked.applyAsInt(at) >= first))
+        assertThat(
+                Bisection.firstInMemory(FROM, to, checked, at -> checked.applyAsInt(at) >= first))
             .isEqualTo(answer);
       }
     }
