@@ -46,8 +46,10 @@ public final class RankingBenchmark implements Callable<Integer> {
     FLOOR,
     /** The top 20 and the exact total. */
     COUNT,
-    /** The top 20 of five scattered shards, as for a hedge. */
-    FEW_SHARDS
+    /** The top 20 of five scattered shards. */
+    FEW_SHARDS,
+    /** The same with the node's 20th best score as the floor, as for a hedge. */
+    HEDGE
   }
 
   private static final int FEW = 5;
@@ -226,12 +228,17 @@ public final class RankingBenchmark implements Callable<Integer> {
       Mode mode, TextQuery drawn, Statistics statistics, EngineIndex ours, Random random) {
     Task.Rank task = task(drawn, mode == Mode.COUNT ? Long.MAX_VALUE : 0, statistics);
     ShardSet searched =
-        mode == Mode.FEW_SHARDS
+        mode == Mode.FEW_SHARDS || mode == Mode.HEDGE
             ? ShardSet.of(random.ints(FEW, 0, shards).toArray())
             : ShardSet.range(0, shards);
-    if (mode == Mode.FLOOR) {
-      float best = ours.search(task, searched).scores().stream().findFirst().orElse(0f);
-      task = new Task.Rank(task.search(), statistics, ScoreFloor.of(best));
+    if (mode == Mode.FLOOR || mode == Mode.HEDGE) {
+      List<Float> scores = ours.search(task, ShardSet.range(0, shards)).scores();
+      int rank = mode == Mode.FLOOR ? 0 : TextQuery.TOP - 1;
+      task =
+          new Task.Rank(
+              task.search(),
+              statistics,
+              ScoreFloor.of(rank < scores.size() ? scores.get(rank) : 0));
     }
     return new Comparison.Job(drawn, task, searched);
   }
