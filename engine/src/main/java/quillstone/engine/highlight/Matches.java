@@ -54,6 +54,10 @@ final class Matches {
     return marked;
   }
 
+  int clauses() {
+    return counts.length;
+  }
+
   /** How often the clause has matched. */
   int count(int clause) {
     return counts[clause];

@@ -43,10 +43,14 @@ final class SnippetChooser {
     weights = new float[words.size()];
     joinsPrevious = new boolean[words.size()];
     shown = new boolean[words.size()];
+    float[] byClause = new float[matches.clauses()];
     for (int i = 0; i < weights.length; i++) {
       Word word = words.get(i);
-      weights[i] =
-          (float) Math.log1p((1 + textLength / PIVOT_CHARS) / matches.count(word.clause()));
+      if (byClause[word.clause()] == 0) {
+        byClause[word.clause()] =
+            (float) Math.log1p((1 + textLength / PIVOT_CHARS) / matches.count(word.clause()));
+      }
+      weights[i] = byClause[word.clause()];
       joinsPrevious[i] = i > 0 && cutter.joins(words.get(i - 1).end, word.start);
     }
   }
