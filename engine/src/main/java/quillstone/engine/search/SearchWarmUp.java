@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import quillstone.engine.search.facet.BucketTables;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Key;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.HeapShare;
 import quillstone.model.schema.Archive;
@@ -86,9 +87,24 @@ public final class SearchWarmUp {
     var budget = new CpuBudget();
     budget.startTurn(Duration.ofDays(1).toNanos());
     try (var memory = new SearchMemory(context.memory())) {
-      return (Finding.Ranked)
-          finish(new HitSearch(context, task, snapshot, shards, memory, budget, () -> false));
+      var ranked =
+          (Finding.Ranked)
+              finish(new HitSearch(context, task, snapshot, shards, memory, budget, () -> false));
+      if (!search.facets().isEmpty()) {
+        readText(search, ranked, memory);
+      }
+      return ranked;
     }
+  }
+
+  /** The second round of a page of results. */
+  private void readText(Search search, Finding.Ranked ranked, SearchMemory memory) {
+    List<Key> keys = ranked.hits().stream().map(hit -> new Key(hit.shard(), hit.id())).toList();
+    var read = new Task.Read(keys, ResultPages.SNIPPETS, search.query());
+    var _ =
+        finish(
+            new TextReader(
+                ARCHIVE.mapping(), read, snapshot, snapshot.held(), memory, () -> false));
   }
 
   private static Finding finish(SteppedTask task) {

@@ -30,9 +30,10 @@ import quillstone.model.document.Version;
 import quillstone.model.schema.Archive;
 import quillstone.model.search.Statistics;
 
-/** A written segment with some deletions and a write buffer, all in memory. */
+/** Two written segments with some deletions and a write buffer, all in memory. */
 final class WarmUpSnapshot implements Snapshot, SnapshotSource {
-  private static final int WRITTEN = 3000;
+  private static final int LARGE = 2700;
+  private static final int SMALL = 300;
   private static final int BUFFERED = 150;
   private static final int DELETED_ONE_IN = 50;
   private static final int AVERAGE_LENGTH = 20;
@@ -46,15 +47,19 @@ final class WarmUpSnapshot implements Snapshot, SnapshotSource {
 
   WarmUpSnapshot(Archive archive, Supplier<byte[]> sources) throws IOException {
     this.archive = archive;
+    views = List.of(written(LARGE, sources), written(SMALL, sources), buffer(BUFFERED, sources));
+  }
+
+  private SegmentView written(int count, Supplier<byte[]> sources) throws IOException {
     var bytes = new ByteArrayOutputStream();
-    var order = new DocOrder(List.of(buffer(WRITTEN, sources)), _ -> true);
+    var order = new DocOrder(List.of(buffer(count, sources)), _ -> true);
     SegmentWriter.write(archive.mapping(), order, bytes);
     var memory = Arena.ofAuto().allocateFrom(ValueLayout.JAVA_BYTE, bytes.toByteArray());
     var written = new SegmentView(new MappedSegment(archive.mapping(), memory), Deletions.NONE);
-    for (int doc = 0; doc < WRITTEN; doc += DELETED_ONE_IN) {
+    for (int doc = 0; doc < count; doc += DELETED_ONE_IN) {
       written = written.without(doc);
     }
-    views = List.of(written, buffer(BUFFERED, sources));
+    return written;
   }
 
   @Override

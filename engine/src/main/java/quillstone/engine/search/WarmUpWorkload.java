@@ -14,6 +14,11 @@ import quillstone.model.search.SortKey;
 /** Random documents of the default mapping, and searches of every kind in about their usual mix. */
 record WarmUpWorkload(SplittableRandom random) {
   private static final int VOCABULARY = 20_000;
+  private static final int SEARCHES_PER_PARAGRAPH = 30;
+  private static final int PARAGRAPH_WORDS = 80;
+
+  /** The last kind of clause. */
+  private static final int ANY_WORD = 11;
 
   byte[] source() {
     return """
@@ -48,6 +53,9 @@ record WarmUpWorkload(SplittableRandom random) {
           case 3 -> List.of(new Query.Ids(some(24, () -> "d" + word())));
           default -> List.of();
         };
+    if (random.nextInt(SEARCHES_PER_PARAGRAPH) == 0) {
+      return inBothFields(some(PARAGRAPH_WORDS, this::word), ANY_WORD);
+    }
     return random.nextInt(4) == 0
         ? new Query.Bool(
             some(2, this::clause), some(2, this::clause), filters, List.of(clause()), 0)
@@ -55,8 +63,10 @@ record WarmUpWorkload(SplittableRandom random) {
   }
 
   private Query clause() {
-    List<String> words = some(3, this::word);
-    int kind = random.nextInt(12);
+    return inBothFields(some(3, this::word), random.nextInt(ANY_WORD + 1));
+  }
+
+  private static Query inBothFields(List<String> words, int kind) {
     return new Query.DisMax(
         List.of(new Query.Boost(inField("title", words, kind), 2), inField("body", words, kind)),
         0);
