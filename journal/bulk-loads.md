@@ -139,4 +139,23 @@ In those seconds all three nodes paused to finish marking, for 51 to 125 ms: the
 
 At `d4f309b`, with a load average of 61 to 109, searches beside numbers were 100, 100 and 99.21% complete. In that miss all three nodes paused to finish marking, for 51 to 125 ms.
 On a machine that ran nothing else, at `09f6d22`, they were 99.78, 99.89 and 100%, and each miss was again a single second. Those runs' pauses were not kept.
-The next things to try are `-XX:-ClassUnloadingWithConcurrentMark`, and a lower ceiling for the pacer, since the replicas of one copyset fill their heaps together.
+
+## The pause that ends a marking
+
+These trials had three nodes on three cores and the clients on a fourth, on a machine that others kept busy. The collector's log of phases named the cause at once.
+Marking ended every 20 s or so beside numbers, since large arrays set it off. Of 2,166 ms in 23 such pauses, 1,979 were *class unloading*, which cleans every compiled method, and a node has 18,000. No class was there to unload.
+The pause's own work is a few ms. Its threads also had only a quarter of a core: 40 ms of processor time took 150.
+
+| change, each by itself | before | after |
+| --- | --- | --- |
+| `-XX:-ClassUnloadingWithConcurrentMark`: that pause's median and longest, ms | 98, 153 | 3.6, 5.3 |
+| Survivors promoted at once, as one node beside another: MB copied in a young pause by its busier thread, median | 43 | 27 |
+| The collector's threads at the highest priority, with [the compiler raised](compiling.md#the-compilers-share): young pauses' median and longest, ms | 94, 254 | 12, 26 |
+
+The last row is of searches with no load. Its second run also had the heap touched beforehand and a quieter machine, so the priority's own part is not known.
+Compiled code is now freed only by a full collection. It came to 34 MB after 100 s, and the compiler goes quiet, so 400 MB of address space are set aside for it.
+
+The other half of the misses was [cold code](compiling.md). A minute of searches had not been enough to compile a node, and a load then brought all the code of flushes and merges. At 2,000 searches a second, the first change alone left 93.7% complete, in a run that a profiler and a heap count disturbed.
+With the compiler's settings too, and the same day's changes to the index, all 88,574 searches and 4,431 removals were in time, and again all 98,825 and 4,942.
+
+A young generation that may shrink to a tenth, with a goal of 20 ms, cut the longest pause from 65 to 40 ms, and paused twice as often. It was left out, since [ordinary writes lost by that](write-latency.md#what-else-a-write-waited-for).

@@ -39,7 +39,20 @@ These came from reading, except for the last.
 - The young generation's fixed quarter was a suspect. But nodes ran with over three quarters of the heap live, so G1 gives that room up when it must, at the price of full collections.
 - The list of common words is bounded, and its walk of a dictionary holds one group of terms.
 
+## One budget
+
+Each part had chosen its own fraction of the heap, and they added up to over twice the heap. `HeapShare` now holds them all, and a test keeps their sum at fifteen sixteenths.
+
+| option | verdict |
+| --- | --- |
+| One pool that all parts draw on | A flood of searches could take the room of takedowns, and every stage would need a way to wait. |
+| Shares that depend on the node's roles | A data node could have more, but an operator could no longer read a limit off a table. |
+| Fixed shares | Chosen. Buffers, merges and uploads kept theirs, since the speed of loads and the size of segments and bulks follow from them. |
+
+The cuts fell on limits that only a failure fills: the links went from 48 parts in 128 to 9, reads by id from 32 to 8, and the four kinds of large search results from 32 to 11.
+The HTTP server and the coordinator count the same bytes of a write, so they have one share.
+
 ## Not bounded
 
-The shares of the links, the coordinator, the searches and the index add up to more than the heap. We rely on their not all being full at once, since a load's bytes pass through a small window.
+Most limits let one last item pass. Requests of up to 16 KiB are bounded only by the connections, and what a node has received is not counted until its loop takes it up.
 A merge's pairs of common words are estimated from those of its sources, and a merge can find more.
