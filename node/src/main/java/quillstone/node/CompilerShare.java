@@ -3,7 +3,7 @@ package quillstone.node;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /**
- * Keeps about half of a core for a thread of the optimizing compiler while it has work. Cold code
+ * Keeps a third of a core for a thread of the optimizing compiler while it has work. Cold code
  * fills a node, a full node has many threads runnable, and as one of them the compiler would get a
  * seventh of a core, so the node would stay cold. A fixed high priority would instead delay
  * searches on a node that has room for both.
@@ -30,7 +30,7 @@ final class CompilerShare {
     long waited = totalWaitedNanos - waitedNanos;
     ranNanos = totalRanNanos;
     waitedNanos = totalWaitedNanos;
-    boolean starved = waited > LONG_WAIT_NANOS && waited > ran * 5 / 4;
+    boolean starved = waited > LONG_WAIT_NANOS && waited > 2 * ran;
     niceness = Math.clamp(niceness + (starved ? -STEP : STEP), LEAST_NICENESS, 0);
     return niceness;
   }

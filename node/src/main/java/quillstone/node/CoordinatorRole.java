@@ -65,7 +65,9 @@ final class CoordinatorRole {
     controllers.reportProblemsFrom(
         Registrar.start(writes, network, means, eraseWithin, metrics)::problems);
     var readiness = new ReadinessProbe(controllers, documents, searches);
-    Thread.ofPlatform().name("rehearsal").daemon().start(readiness::rehearse);
+    // On one core the searches take turns with the compiler and the warm-up.
+    Duration longest = Duration.ofSeconds(machine.cores() == 1 ? 25 : 5);
+    Thread.ofPlatform().name("rehearsal").daemon().start(() -> readiness.rehearse(longest));
     return Stream.of(
             List.of(StatusApi.root(network.self(), readiness::obstacle)),
             CollectionApi.routes(

@@ -2,13 +2,14 @@ package quillstone.node;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import quillstone.control.Controllers;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
@@ -22,13 +23,16 @@ import quillstone.model.search.Searches;
 final class ReadinessProbe {
   private static final long SEARCH_NANOS = MILLISECONDS.toNanos(225);
 
-  /** So many searches in a row must be complete in this time, which leaves room for real work. */
-  private static final int QUICK_SEARCHES = 40;
+  /**
+   * Together with the rounds, enough to take the real sockets, marks and segments out of the
+   * interpreter, which runs a method for its first 200 calls.
+   */
+  private static final int SEARCHES_AT_ONCE = 8;
+
+  /** So many rounds in a row must be complete in this time, which leaves room for real work. */
+  private static final int QUICK_ROUNDS = 40;
 
   private static final long QUICK_NANOS = MILLISECONDS.toNanos(100);
-
-  /** After this the path is warm. What is still missing is missing for every coordinator. */
-  private static final long LONGEST_REHEARSAL_NANOS = SECONDS.toNanos(5);
 
   /** Each of the two questions gets this long, and an answer is good for as long. */
   private static final long CONTACT_NANOS = MILLISECONDS.toNanos(400);
@@ -53,23 +57,40 @@ final class ReadinessProbe {
   /**
    * Searches the cluster until that is quick, and blocks meanwhile. This opens the connections and
    * loads the code of the whole path, here and on the data nodes, at no client's expense.
+   *
+   * @param longest after this, what is still missing is taken to be missing for every coordinator
    */
-  void rehearse() {
+  void rehearse(Duration longest) {
     var made = new RehearsalSearches(controllers.state().archive().mapping());
     long began = System.nanoTime();
     int quick = 0;
-    while (quick < QUICK_SEARCHES && System.nanoTime() - began < LONGEST_REHEARSAL_NANOS) {
+    while (quick < QUICK_ROUNDS && System.nanoTime() - began < longest.toNanos()) {
       long sent = System.nanoTime();
-      Answer answer = searches.search(made.next(), false, sent + SEARCH_NANOS).join();
-      if (answer instanceof Answer.Found found) {
-        made.learnFrom(found);
-      }
-      boolean complete = answer instanceof Answer.Found found && !found.coverage().partial();
+      // A write begins as a read does.
+      var read = documents.get(IDS, CONTACT_NANOS);
+      boolean complete = searchOneRound(made, sent + SEARCH_NANOS);
       quick = complete && System.nanoTime() - sent < QUICK_NANOS ? quick + 1 : 0;
+      var _ = read.join();
       LockSupport.parkNanos(complete ? 0 : QUICK_NANOS);
     }
-    var _ = documents.get(IDS, CONTACT_NANOS).join();
     rehearsed = true;
+  }
+
+  private boolean searchOneRound(RehearsalSearches made, long deadlineNanos) {
+    var answers =
+        Stream.generate(() -> searches.search(made.next(), false, deadlineNanos))
+            .limit(SEARCHES_AT_ONCE)
+            .toList();
+    boolean complete = true;
+    for (CompletableFuture<Answer> answer : answers) {
+      if (answer.join() instanceof Answer.Found found) {
+        made.learnFrom(found);
+        complete &= !found.coverage().partial();
+      } else {
+        complete = false;
+      }
+    }
+    return complete;
   }
 
   /** Why the node should get no requests, if that is so. */

@@ -13,10 +13,10 @@ class CompilerShareTest {
   private int niceness;
 
   @Test
-  void aCompilerAmongManyBusyThreadsGetsAboutHalfOfTheCore() {
-    millisASecondBeside(4);
+  void aCompilerAmongManyBusyThreadsGetsAboutAThirdOfTheCore() {
+    millisASecondBeside(6);
 
-    assertThat(millisASecondBeside(4)).isBetween(400.0, 600.0);
+    assertThat(millisASecondBeside(6)).isBetween(300.0, 400.0);
   }
 
   @Test
