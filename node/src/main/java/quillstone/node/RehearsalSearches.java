@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Fetch;
@@ -21,6 +22,8 @@ import quillstone.model.search.Search;
 final class RehearsalSearches {
   private static final Pattern WORD = Pattern.compile("\\p{L}{3,30}");
   private static final int SAMPLED_BYTES = 4_000;
+  private static final int SEARCHES_PER_PARAGRAPH = 24;
+  private static final int PARAGRAPH_WORDS = 60;
 
   private final List<String> fields;
   private List<String> words = List.of();
@@ -35,21 +38,22 @@ final class RehearsalSearches {
             .toList();
   }
 
-  /** Any, all or a phrase of two words, or any one document while there are no words. */
+  /** Any, all or a phrase of two words, or a paragraph. While there are no words, any document. */
   Search next() {
     turn++;
     if (words.isEmpty() || fields.isEmpty()) {
       return Search.top(new Query.MatchAll(), 1, Fetch.SOURCE);
     }
     var clauses = new ArrayList<Query>();
-    List<String> pair = List.of(word(turn), word(turn + 1));
+    int length = turn % SEARCHES_PER_PARAGRAPH == 0 ? PARAGRAPH_WORDS : 2;
+    List<String> text = IntStream.range(turn, turn + length).mapToObj(this::word).toList();
     for (String field : fields) {
-      List<Query> terms = pair.stream().<Query>map(word -> new Query.Term(field, word)).toList();
+      List<Query> terms = text.stream().<Query>map(word -> new Query.Term(field, word)).toList();
       clauses.add(
-          switch (turn % 3) {
+          switch (length > 2 ? 0 : turn % 3) {
             case 0 -> anyOf(terms);
             case 1 -> new Query.Bool(terms, List.of(), List.of(), List.of(), 0);
-            default -> new Query.Phrase(field, pair, List.of(0, 1), 0);
+            default -> new Query.Phrase(field, text, List.of(0, 1), 0);
           });
     }
     return turn % 2 == 0
