@@ -8,8 +8,12 @@ import org.apache.lucene.util.ArrayUtil;
  * others may read an address that it has handed them safely.
  */
 final class IntPages {
-  private static final int OFFSET_BITS = 16;
-  private static final int MAX_SHARED_INTS = 1 << OFFSET_BITS;
+  private static final int OFFSET_BITS = 19;
+
+  /**
+   * With its header such a page just fills a region of the collector, which then never copies it.
+   */
+  private static final int MAX_SHARED_INTS = (1 << OFFSET_BITS) - 16;
 
   /** A mapping may have thousands of fields that few documents use. */
   private static final int FIRST_INTS = 64;
@@ -22,7 +26,7 @@ final class IntPages {
   private long heapBytes;
 
   static int offsetOf(int address) {
-    return address & (MAX_SHARED_INTS - 1);
+    return address & ((1 << OFFSET_BITS) - 1);
   }
 
   int[] pageOf(int address) {
