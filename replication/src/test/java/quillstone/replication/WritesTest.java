@@ -144,6 +144,28 @@ class WritesTest {
   }
 
   @Test
+  void aLateReplicaIsWaitedForUnlessAMarkHasProvedQuicker() {
+    var trio = new Trio();
+    long lateNanos = 2 * ReplicationSettings.DEFAULT.graceNanos();
+
+    writeWithAStallOfC(trio, lateNanos);
+    assertThat(trio.measured("quillstone.marks")).isZero();
+
+    writeWithAStallOfC(trio, 10 * lateNanos);
+    assertThat(trio.measured("quillstone.marks")).isEqualTo(1);
+
+    writeWithAStallOfC(trio, lateNanos);
+    assertThat(trio.measured("quillstone.marks")).isEqualTo(2);
+  }
+
+  private static void writeWithAStallOfC(Trio trio, long nanos) {
+    trio.drive(C).setStalled(true);
+    trio.world.after(nanos, () -> trio.drive(C).setStalled(false));
+    trio.mustWrite(put("d", "text"));
+    trio.world.runFor(20 * nanos);
+  }
+
+  @Test
   void aSilentReplicaSoonCostsNoGrace() {
     var trio = new Trio();
     trio.drive(C).setStalled(true);

@@ -128,6 +128,9 @@ final class Storing implements Exchanges.Listener {
     }
     heardFrom(from);
     if (stored.size() == REPLICAS) {
+      if (marking && !ended) {
+        quorums.grace.raced(from, /* markWon= */ false);
+      }
       settled();
     } else if (stored.size() == MAJORITY) {
       awaitThird();
@@ -197,7 +200,12 @@ final class Storing implements Exchanges.Listener {
     quorums.marker.commit(
         new MarkInView(batch.scope().view(), mark),
         () -> !ended && !batch.items().stream().allMatch(item -> item.operation.isDone()),
-        this::settled);
+        () -> {
+          if (!ended) {
+            quorums.grace.raced(missing, /* markWon= */ true);
+          }
+          settled();
+        });
   }
 
   private void settled() {
