@@ -29,7 +29,7 @@ final class MappedPositions implements Positions {
   /** Postings that are closer together are read in order, which needs no prefetching. */
   private static final int DENSE_SPACING = 8;
 
-  private static final int MIN_BY_VECTORS = 3;
+  private static final int MIN_BY_VECTORS = 8;
 
   private static final int MAX_HEAD_BYTES = Long.BYTES + (Integer.BYTES << MAX_SHIFT);
 
@@ -92,9 +92,15 @@ final class MappedPositions implements Positions {
       open(rank >> shift);
     }
     int index = rank & ((1 << shift) - 1);
-    int before = repeatsOfFirst(index);
+    long ends = Long.expand(3L << index, repeatHighs);
+    long both = section.getBits(repeatLows + (index - 1L) * repeatWidth, 2 * repeatWidth);
+    // The first posting has no low before its own.
+    int lowBefore = (int) both & ((1 << repeatWidth) - 1) & (-index >> 31);
+    int before = (Long.numberOfTrailingZeros(ends) - index) << repeatWidth | lowBefore;
+    int high = Long.numberOfTrailingZeros(ends & (ends - 1)) - index - 1;
+    int upToEnd = high << repeatWidth | (int) (both >>> repeatWidth);
     first = index + before;
-    frequency = repeatsOfFirst(index + 1) - before + 1;
+    frequency = upToEnd - before + 1;
     return frequency;
   }
 
@@ -180,13 +186,6 @@ final class MappedPositions implements Positions {
     return (bit - highs - index) << width | section.getBits(lows + (long) index * width, width);
   }
 
-  /** The repeats of the first so many postings of the block. */
-  private int repeatsOfFirst(int postings) {
-    int high = Long.numberOfTrailingZeros(Long.expand(1L << postings, repeatHighs)) - postings;
-    long low = section.getBits(repeatLows + Math.max(0, postings - 1L) * repeatWidth, repeatWidth);
-    return high << repeatWidth | ((int) low & (-postings >> 31));
-  }
-
   private void open(int block) {
     int postings = Math.min(1 << shift, size - (block << shift));
     long start = blocks == 1 ? table : startOfBlock(block);
@@ -197,8 +196,9 @@ final class MappedPositions implements Positions {
     repeatHighs = head >>> (2 * WIDTH_BITS - 1) | 1;
     int highBits = Long.numberOfTrailingZeros(Long.expand(1L << postings, repeatHighs));
     repeatLows = start * Byte.SIZE + 2 * WIDTH_BITS + highBits;
-    long count = (long) postings + repeatsOfFirst(postings);
     lows = repeatLows + (long) postings * repeatWidth;
+    long repeats = (long) (highBits - postings) << repeatWidth;
+    long count = postings + repeats + section.getBits(lows - repeatWidth, repeatWidth);
     highs = lows + count * width;
     // There are at most two buckets for each position.
     long end = (highs + 3 * count) / Byte.SIZE + 1;
