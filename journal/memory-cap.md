@@ -31,10 +31,26 @@ Those trials were far below goodput. [At goodput](../docs/performance-store.md#m
 Higher rates bring more writes, whose merges pass through the cache and whose dead documents dilute it. A node under a cap also loses its huge pages.
 The limit is what searches touch: about 1,200 bytes a document within a minute. No policy of eviction can go below that, so the next step is in the format, or in phrases that read fewer positions.
 
+[A smaller index](compact-postings.md) was that step.
+
+## A merge under the cap
+
+One node's index ran in one process and one cgroup, with 400,000 documents, 1,200 queries and 800 writes a second, and 1,000 bytes of cache, on four cores of a busy machine. An erasure then rewrote a segment with 85% of the documents. One run each.
+
+| design | misses for a query while it is written | around the swap |
+| --- | --- | --- |
+| As it was | 3 to 8 | 13 to 25 misses for six seconds, with a p99 of 86 to 169 ms. The old file kept a quarter of the cache until it was removed. |
+| Evict the old file at the swap, and read the new one ahead | 3 to 7 | 16 to 20 misses for four seconds. Copying the sources still flushed the cache. |
+| That, and drop what the merge has copied and written | 2 to 5 | A p99 of 930 ms for two seconds: the new file is wholly cold, and each miss waits behind the read-ahead. |
+| **That, but load it 256 KB at a time, before the swap and again after** | 2 to 3 | Slow for 0.9 s, with a worst answer of 400 ms. |
+
+This is the worst case, since the two files cannot be in memory together. A segment that is a small part of the node should be in memory by the time of the swap, but that was not measured.
+
 ## Huge pages
 
 With ample memory the opposite matters: on 27 virtual machines, `MADV_COLLAPSE` on the segments raised capacity from 15,500 to over 19,500 queries a second. But a huge page stays in memory whole if any part of it is used.
 So a node joins pages while 95% of its indexes are in memory, and splits them all below 85%.
+Joining the short-lived segments of flushes took 40 to 85 µs a write over three nodes, so segments of under 32 MB are left alone.
 
 ## Heap for merges
 

@@ -76,7 +76,7 @@ It is also why a search of five shards gained little: 47 to 60 µs against 54 to
 
 Two of the prototype's ideas were not built. Both add bytes and writing, where the targets for memory, disk and loads are missed too. The gains are estimates.
 
-- **Signatures of neighbouring words.** Phrases are a quarter of the time with a floor, since many have no floor at all, and reading positions takes 200 to 400 ns a document. A byte for each posting of the other words, 100 a document, would spare about four reads in five, and give a ratio near 0.32.
+- **Signatures of neighbouring words.** Phrases are a quarter of the time with a floor, since many have no floor at all, and reading positions takes 200 to 400 ns a document. A byte for each posting of the other words, 100 a document, would spare about four reads in five, and give a ratio near 0.32. A [later trial](compact-postings.md#a-sketch-of-neighbouring-words) found less to gain.
 - **Sorting by date.** Checking dates is under 5% now, and a search of a few shards needs the order by shard.
 
 The prototype also had one segment, no dead documents and no tree, and its 0.1 was without the pilot, which is 0.05 here.

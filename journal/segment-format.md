@@ -39,6 +39,8 @@ So the target of 1,000 bytes is met only if most positions can stay on disk, and
 | standard | 507 | 166 | 72 | 512 | 1,257 |
 | real passages | 172 | 81 | 10 | 298 | 561 |
 
+[Lists and positions](compact-postings.md) were later coded more tightly.
+
 ## Writing
 
 The first write buffer kept each document's positions as the analyzer had grouped them. A flush reads by term, so it took four dependent cache misses for each posting: 44 µs for a real passage, against 12 for a merge.
