@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.model.cluster.ShardSet;
@@ -38,8 +39,16 @@ class ManyTiesTest {
   private static final SortKey BY_ID = new SortKey(SortKey.ID, false);
   private static final SortKey NEWEST = new SortKey("published", true);
   private static final Query FORMS = new Query.Term("kind", "form");
+  private static final List<Query> WORDS =
+      Stream.of("order", "denied", "it", "sealed", "in", "part", "so")
+          .<Query>map(word -> new Query.Term("body", word))
+          .toList();
+  private static final Query ANY_WORD = new Query.Bool(List.of(), WORDS, List.of(), List.of(), 1);
   private static final List<Query> QUERIES =
       List.of(
+          ANY_WORD,
+          new Query.DisMax(List.of(ANY_WORD, FORMS, new Query.Boost(WORDS.get(1), 3)), 0.3f),
+          new Query.Bool(WORDS.subList(0, 2), WORDS.subList(2, 7), List.of(FORMS), List.of(), 0),
           new Query.MatchAll(),
           FORMS,
           new Query.Term("kind", "rare"),

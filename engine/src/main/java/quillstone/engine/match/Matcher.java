@@ -62,10 +62,6 @@ abstract class Matcher {
     return bound == NO_MATCH;
   }
 
-  final boolean isSpentOrWithinSpent() {
-    return isSpent() || (parent != null && parent.isSpentOrWithinSpent());
-  }
-
   /** Whether all of its matches have its highest score. */
   boolean isConstant() {
     return false;

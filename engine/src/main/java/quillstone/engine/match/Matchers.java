@@ -1,8 +1,6 @@
 package quillstone.engine.match;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.DocWindow;
 
@@ -34,18 +32,31 @@ final class Matchers {
     return remaining;
   }
 
-  /** The clauses that can score, each replaced by its addends unless it is to stay whole. */
-  static List<Matcher> flatten(List<Matcher> clauses, Predicate<Matcher> staysWhole) {
-    var flat = new ArrayList<Matcher>();
-    for (Matcher clause : clauses) {
-      List<Matcher> addends = staysWhole.test(clause) ? List.of() : clause.addends();
-      if (!addends.isEmpty()) {
-        flat.addAll(flatten(addends, staysWhole));
-      } else if (clause.maxScore > 0) {
-        flat.add(clause);
+  /**
+   * Adds the clauses that can still score, each replaced by its addends unless it is a conjunction.
+   */
+  static void flatten(List<Matcher> clauses, List<Matcher> flat) {
+    for (int i = 0; i < clauses.size(); i++) {
+      Matcher clause = clauses.get(i);
+      if (clause.maxScore > 0 && !clause.isSpent()) {
+        List<Matcher> addends = clause instanceof ConjunctionMatcher ? List.of() : clause.addends();
+        if (addends.isEmpty()) {
+          flat.add(clause);
+        } else {
+          flatten(addends, flat);
+        }
       }
     }
-    return flat;
+  }
+
+  /** How many of its leaves can score. It may stop counting at so many. */
+  static int countLeaves(Matcher clause, int enough) {
+    List<Matcher> addends = clause.addends();
+    int count = addends.isEmpty() && clause.maxScore > 0 ? 1 : 0;
+    for (int i = 0; i < addends.size() && count < enough; i++) {
+      count += countLeaves(addends.get(i), enough - count);
+    }
+    return count;
   }
 
   /** The library's own way takes the slow path that checks each element's type. */

@@ -42,6 +42,8 @@ public final class QueryPlan {
   /** How many of its clauses make a bitmap of each segment. */
   private int sets;
 
+  private boolean hasPhrases;
+
   // A query mostly names a title and a body by turns.
   private @Nullable Field lastField;
   private @Nullable Field fieldBefore;
@@ -58,6 +60,11 @@ public final class QueryPlan {
     this.statistics = statistics;
     this.abandoned = abandoned;
     root = compile(query, 1);
+  }
+
+  /** Whether a document may cost more than a look at its postings. */
+  public boolean hasPhrases() {
+    return hasPhrases;
   }
 
   /** Makes the searches of these segments, which are about to begin, a little quicker. */
@@ -130,6 +137,7 @@ public final class QueryPlan {
     }
     Bm25.Weight weight = weight(known, boost * (float) idf);
     var phrase = PhraseTerms.of(query);
+    hasPhrases = true;
     phrase.terms().forEach(text -> lookups.add(known.number, text));
     return new LeafClause.OnField(known.number, weight.weight()) {
       @Override

@@ -1,5 +1,6 @@
 package quillstone.engine.match;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,11 +25,14 @@ final class SumPruner {
   /** Probing one document for one clause. */
   private static final int PROBE_COST = 8;
 
+  /** Marking the documents of so many postings in a window costs as much as one probe. */
+  private static final int LISTED_PER_PROBE = 4;
+
   /** Setting up and reading the sums of so many documents costs as much as one posting. */
   private static final int DOCS_PER_POSTING = 16;
 
   /** Between two counts of the documents that are left, the unsummed score falls to this share. */
-  private static final double STEP = 0.7;
+  private static final double STEP = 0.8;
 
   /** With no bar, the clauses that are summed first leave this share of the highest score. */
   private static final double UNSUMMED_AT_FIRST = 0.1;
@@ -55,13 +59,13 @@ final class SumPruner {
   /** How many clauses the last window took. The next one will take about as many. */
   private int lastSummed;
 
-  /** The words of the longest window so far. One no longer has few hits beside the earlier ones. */
+  /** The words of the longest window so far. A window that is no longer adds few hits. */
   private int longest;
 
   SumPruner(List<Matcher> clauses) {
     // An inner conjunction stays whole, since it is in far fewer documents than its clauses.
-    List<Matcher> list = Matchers.flatten(clauses, clause -> clause instanceof ConjunctionMatcher);
-    list.removeIf(Matcher::isSpentOrWithinSpent);
+    var list = new ArrayList<Matcher>();
+    Matchers.flatten(clauses, list);
     addends =
         FewItems.sort(Matchers.toArray(list), list.size(), each -> each.estimate / each.maxScore);
     remaining = Matchers.remainingScores(addends);
@@ -103,7 +107,7 @@ final class SumPruner {
     double share = (window.to() - window.from()) / (double) segmentSize;
     double postings =
         share * Matchers.sumOfEstimates(Arrays.asList(addends).subList(0, essentials));
-    return window.count() * 4 * Math.max(1, essentials / 2) >= postings;
+    return window.count() * LISTED_PER_PROBE * Math.max(1, essentials / 2) >= postings;
   }
 
   /** Sums clauses until so few documents are left that probing the next one costs less. */
@@ -137,16 +141,20 @@ final class SumPruner {
     lastSummed = summed;
     TieBar ties = bar.ties();
     if (areConstant && summed == addends.length && ties != null) {
-      DocWindow better = window.spareCopyOf(window);
-      var _ = sums.retainFrom(unitsOf(ties.score()) + 1, better);
-      DocWindow tied = better.spareCopyOf(window);
-      tied.removeAll(better);
-      ties.retainWinners(tied);
-      better.addAll(tied);
-      window.retainAll(better);
+      removeLosingSums(sums, window, ties);
     }
     bar.removeTies(window);
     probe(window, bar.need(), summed, sums);
+  }
+
+  private void removeLosingSums(ScoreSums sums, DocWindow window, TieBar ties) {
+    DocWindow kept = window.spareCopyOf(window);
+    var _ = sums.retainFrom(unitsOf(ties.score()) + 1, kept);
+    DocWindow tied = kept.spareCopyOf(window);
+    tied.removeAll(kept);
+    ties.retainWinners(tied);
+    kept.addAll(tied);
+    window.retainAll(kept);
   }
 
   /** A list's part of a window is short, so waiting for its start would take most of the time. */

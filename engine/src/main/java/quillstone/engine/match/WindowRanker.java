@@ -1,6 +1,5 @@
 package quillstone.engine.match;
 
-import java.util.List;
 import java.util.function.Consumer;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.Segment;
@@ -34,7 +33,7 @@ final class WindowRanker {
     segment = scope.segment();
     ties = new TiePruner(root);
     scorer = new CandidateScorer(root, scope, ties::study);
-    raisesBar = Matchers.flatten(List.of(root), _ -> false).size() >= MANY_LEAVES;
+    raisesBar = Matchers.countLeaves(root, MANY_LEAVES) >= MANY_LEAVES;
   }
 
   /** Nothing is pruned until the bar has risen, so a search with no floor starts with slices. */

@@ -43,7 +43,7 @@ final class HitSearch implements SteppedTask {
   private final QueryPlan plan;
   private final HitCollector collector;
   private final @Nullable FacetCounter facets;
-  private final WindowSizer windows = new WindowSizer();
+  private final WindowSizer windows;
   private final boolean hasFloor;
 
   private int nextView;
@@ -86,6 +86,8 @@ final class HitSearch implements SteppedTask {
             () -> abandoned.getAsBoolean() || (opening && budget.isSpent()));
     HitCollector byScore = ScoreCollector.of(mapping, search, task.floor());
     collector = byScore == null ? new SortCollector(mapping, search) : byScore;
+    windows =
+        new WindowSizer(wantedDocs(snapshot.views().size()), byScore == null || plan.hasPhrases());
     facets =
         search.facets().isEmpty()
             ? null
