@@ -42,7 +42,7 @@ class RankingBenchmarkTest {
 
   private void assertAgreement(String... corpus) {
     var arguments = new ArrayList<>(List.of(corpus));
-    arguments.addAll(List.of("--queries=400", "--modes=TOP,FLOOR,COUNT"));
+    arguments.addAll(List.of("--queries=400", "--modes=TOP,FLOOR,COUNT,HEDGE"));
 
     assertThat(run(arguments.toArray(String[]::new)))
         .contains("TOP, with every score equal", "COUNT, with every score equal");

@@ -58,7 +58,8 @@ final class CandidateScorer {
   }
 
   private void score(DocBatch batch, TopScores top) {
-    if (batch.size > 0 && !root.narrowsExactly) {
+    // With no bar, closer bounds would rule nothing out.
+    if (batch.size > 0 && !root.narrowsExactly && top.barScore() > 0) {
       root.score(batch, Precision.LENGTHS);
       observer.accept(batch);
       top.retainWanted(segment, batch);
