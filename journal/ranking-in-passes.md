@@ -60,6 +60,8 @@ Mean µs on one shard with the floor, on a busy machine. Only the figures of one
 
 ## The limit
 
+[A later entry](cost-of-a-search.md) has the roofline, and runs each pass over all segments.
+
 With a floor, a query on one shard makes 8.5 passes, reads 2,200 candidates, looks up 3,000, and scores 3. A regression of time on those counts splits 56 µs, without the few queries that need windows:
 
 | | each | in all, µs |

@@ -59,7 +59,7 @@ final class CandidateScorer {
 
   private void score(DocBatch batch, TopScores top) {
     // With no bar, closer bounds would rule nothing out.
-    if (batch.size > 0 && !root.narrowsExactly && top.barScore() > 0) {
+    if (batch.size > 0 && !root.narrowsExactly && (top.barScore() > 0 || top.ties() > 0)) {
       root.score(batch, Precision.LENGTHS);
       observer.accept(batch);
       top.retainWanted(segment, batch);

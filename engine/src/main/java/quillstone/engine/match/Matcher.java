@@ -7,7 +7,8 @@ import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.ScoreSums;
 
 /**
- * One clause of a query, in one segment. Owned by one thread at a time.
+ * One clause of a query, in one segment or in a {@link SegmentGroup}. Owned by one thread at a
+ * time.
  *
  * <p>A <em>need</em> is the score that the clause must give for a document to be of interest. One
  * of 0 or less asks for every match. It has been lowered by more than any rounding error.
