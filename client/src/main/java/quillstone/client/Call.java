@@ -250,7 +250,7 @@ final class Call {
       delivered++;
       router.answered(coordinator, nowNanos);
       if (isRead() && response.ok()) {
-        router.readTook(nowNanos - startNanos);
+        router.readTook(coordinator, nowNanos - startNanos);
       }
       // A 429 is never retried, since that would feed the overload, but it does not beat an
       // attempt that is still awaited.

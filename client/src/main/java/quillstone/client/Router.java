@@ -30,6 +30,9 @@ final class Router {
     /** The place of its last answer among all coordinators' answers, or 0 if it has given none. */
     long lastAnswer;
 
+    /** About how long its last few reads took. */
+    long readNanos;
+
     boolean probed;
     long probedAtNanos;
     boolean failed;
@@ -94,7 +97,9 @@ final class Router {
       return NONE;
     }
     boolean stranded = tried.stream().allMatch(i -> isSilent(coordinators[i], nowNanos));
-    if (!(stranded ? forSilence : forSlowReads).trySpend()) {
+    // Where the target's reads are slow too, the queue is the cluster's, and a hedge lengthens it.
+    boolean futile = !stranded && coordinators[target].readNanos > hedgeDelayNanos() / 2;
+    if (futile || !(stranded ? forSilence : forSlowReads).trySpend()) {
       return NONE;
     }
     hedges.incrementAndGet();
@@ -151,8 +156,10 @@ final class Router {
     coordinator.probed = false;
   }
 
-  /** Nudges the estimate of the median towards this sample. */
-  void readTook(long nanos) {
+  /** Nudges the estimates of the median, and of the coordinator's pace, towards this sample. */
+  void readTook(int index, long nanos) {
+    coordinators[index].readNanos +=
+        (Math.min(nanos, MAX_DELAY_NANOS) - coordinators[index].readNanos) / 4;
     medianNanos *= nanos > medianNanos ? 1.02 : 1 / 1.02;
   }
 

@@ -59,6 +59,19 @@ class RouterTest {
   }
 
   @Test
+  void aSlowReadIsHedgedOnlyWhileAnotherCoordinatorIsQuicker() {
+    IntStream.range(0, 30).forEach(read -> router.readTook(read % 3, Router.MAX_DELAY_NANOS));
+    assertThat(router.pickHedge(tried(0), 0)).isEqualTo(Router.NONE);
+
+    router.sent(0, 0);
+    assertThat(router.pickHedge(tried(0), Router.MAX_DELAY_NANOS)).as("stranded").isIn(1, 2);
+    router.answered(0, 0);
+
+    IntStream.range(0, 30).forEach(read -> router.readTook(1 + read % 2, 1_000_000));
+    assertThat(router.pickHedge(tried(0), 0)).isIn(1, 2);
+  }
+
+  @Test
   void nothingIsHedgedWhenAllAreSilent() {
     IntStream.range(0, 3).forEach(coordinator -> router.sent(coordinator, 0));
 
@@ -93,7 +106,7 @@ class RouterTest {
   @Test
   void oneSickCoordinatorDoesNotPutOffHedging() {
     for (int read = 0; read < 3000; read++) {
-      router.readTook(read % 3 == 0 ? 1_000_000_000 : 2_000_000);
+      router.readTook(read % 3, read % 3 == 0 ? 1_000_000_000 : 2_000_000);
     }
 
     assertThat(router.hedgeDelayNanos()).isEqualTo(Router.MIN_DELAY_NANOS);
