@@ -23,7 +23,7 @@ but hundreds of leaves a second were taken for silent, and some answers covered 
 **The limit is one leaf.** Among 100 copysets, some copyset has two replicas paused 3% of the time, and the third must then take the whole rate.
 It needs 120 to 140 µs for a query in all, so it is full at 7,000 to 8,000. Under slow shards and pauses, 6,000 held for 60 s, and 8,000 was 95% good.
 25,000 needs 30 µs in all, as the stand-in had. Ranking alone takes 22 µs in its benchmark, with warm caches and the node's own best score as the floor.
-On these machines a search took 55 to 125, and messages, decoding and the network's tunnel as much again.
+On these machines a search took 55 to 125, and messages, decoding and the network's tunnel as much again. [leaf-overhead.md](leaf-overhead.md) takes that up.
 
 A second copyset for each node lowers that worst load from three times the usual to twice. But over half of a small leaf's cost is fixed, and each query would pay it twice as often.
 The model below found no gain under pauses, and 15% less without them. We did not try it on these machines, and the default is still two.
