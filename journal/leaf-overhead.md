@@ -40,7 +40,7 @@ Of its 70 points, some 28 go before the first posting is read.
 
 | commit | change | by itself |
 | --- | --- | --- |
-| `8fde05b` | Two loops serve their own connection, and no socket thread is woken. | A paced round trip of 800 bytes between two loops, three times by turns: 317, 292 and 287 µs of processor time before, and 141, 153 and 136 after. It took 324 to 362 µs, and now 123 to 141. On three real nodes, the loops and sockets made 12.5 context switches a query, and now 7. |
+| `8fde05b` | Two loops serve their own connection, and no socket thread is woken. | A paced round trip of 800 bytes between two loops, three times by turns: 317, 292 and 287 µs of processor time before, and 141, 153 and 136 after. It took 324 to 362 µs, and now 123 to 141. On three real nodes, the loops and sockets made 12 to 14 context switches a query, and now 6 to 7. That one pair of runs had four cores full of compiling and merging, and the second was the later in its answers, so it shows no gain in goodput. |
 | `8a6e09b` | A message takes 1.3 ms of work for each two of its leaf's threads. | Six simulated nodes of 12 threads at 12,000 queries a second: 1.08 messages between nodes for each query, and now 0.44. The median rose from 7.2 to 7.7 ms, and the p99 under slow shards from 31 to 39, since a hedge finds fewer messages to share. |
 | `62184b5` | A coordinator prefers its own replica. | The same: 0.44 to 0.27. Under slow shards it saves no message (0.46 to 0.45), since its hedges must go elsewhere, and only spares half of the jobs their encoding. |
 | `9c95bb7`, `855ce5c` | The thread that ran last is woken first, none beyond the cores, and fewer on a busy node. | Not shown: parking and waking were a tenth of the search threads' samples, and the noise was larger than that. |
