@@ -1,6 +1,7 @@
 package quillstone.engine.store.upkeep;
 
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import quillstone.engine.store.state.MaskedSource;
 
@@ -14,8 +15,10 @@ import quillstone.engine.store.state.MaskedSource;
  * matters, and the total cost changes little if that is wrong by half.
  *
  * @param searchesOf how many searches a segment has served
+ * @param crowdedOut whether a segment is partly out of memory. Replacing it would then slow
+ *     searches for seconds, which no such gain is worth.
  */
-record MergePayoff(ToLongFunction<MaskedSource> searchesOf) {
+record MergePayoff(ToLongFunction<MaskedSource> searchesOf, Predicate<MaskedSource> crowdedOut) {
   /** A merge also costs disk writes, page cache and new huge pages. */
   private static final double MARGIN = 2;
 
@@ -32,7 +35,7 @@ record MergePayoff(ToLongFunction<MaskedSource> searchesOf) {
       wasted += searchesOf.applyAsLong(smaller) * searchCost(smaller.file().size());
       documents += smaller.keptVersions();
     }
-    return wasted >= MARGIN * mergeCost(documents);
+    return wasted >= MARGIN * mergeCost(documents) && !crowdedOut.test(largest);
   }
 
   /** The more documents a segment has, the greater the share that a search skips. */

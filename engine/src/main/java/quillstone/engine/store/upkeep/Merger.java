@@ -153,8 +153,8 @@ public final class Merger implements AutoCloseable {
 
   private MergePolicy policy(int fanIn, MergeLimit most) {
     long now = System.currentTimeMillis();
-    return new MergePolicy(
-        fanIn, most, new MergePayoff(this::searchesOf), now - deadTextMillis, now);
+    var payoff = new MergePayoff(this::searchesOf, masked -> masked.file().isCrowdedOut());
+    return new MergePolicy(fanIn, most, payoff, now - deadTextMillis, now);
   }
 
   private List<MaskedSource> firstToRewrite(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,7 @@ class MergePolicyTest {
 
   @TempDir Path folder;
   private ManualIndex index;
+  private Predicate<MaskedSource> crowdedOut = _ -> false;
 
   @BeforeEach
   void flushThreeSegments() throws IOException, InterruptedException {
@@ -48,6 +50,13 @@ class MergePolicyTest {
   }
 
   @Test
+  void noSearchesEarnTheRewritingOfASegmentThatDoesNotFitInMemory() {
+    crowdedOut = segment -> segment.keptVersions() > 10_000;
+
+    assertThat(chosenAfter(1L << 40, ANY, ROOMY)).containsExactly(10, 1_000);
+  }
+
+  @Test
   void aSegmentIsRewrittenAloneOnlyForItsDeadDocuments() throws IOException, InterruptedException {
     index.mergeAll();
     assertThat(chosenAfter(1L << 40, ANY, ROOMY)).isEmpty();
@@ -59,7 +68,7 @@ class MergePolicyTest {
   }
 
   private List<Integer> chosenAfter(long searches, MergeLimit limit, MergeRoom room) {
-    var payoff = new MergePayoff(_ -> searches);
+    var payoff = new MergePayoff(_ -> searches, crowdedOut);
     return new MergePolicy(MergePolicy.SEARCHED_FAN_IN, limit, payoff, 0, Long.MAX_VALUE)
         .choose(index.segments(), room).stream().map(MaskedSource::keptVersions).toList();
   }
