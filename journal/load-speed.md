@@ -40,3 +40,22 @@ Each store's address depended on the loads before it, and we suspect that this v
 ## What is left
 
 The flush is a third of the whole. A fifth of it finds the pairs of common words from positions, which the rows would give directly, and a sixth is compression.
+
+## Inverting in the new order
+
+A flush was 46% of a load. It inverted the rows in the order of arrival, made a list for each term, and gave those to the merger of terms, which sorted each by its new documents and sought each posting's positions twice.
+The counting sort can take documents and terms in any order. So `RowInverter` takes them in the new segment's, and all that follows reads from front to back. Pairs of words are found in that order too, and need no sort.
+A test holds its bytes equal to those of a merge.
+
+| µs for a document, on a shared machine | `509da8f` | afterwards | just before this change | just after |
+| --- | --- | --- | --- | --- |
+| a flush of 32,768 standard documents | 50 | 33 | 26 | 18 |
+| of 2,048 | 56 | 39 | 33 | 25 |
+| of 32,768 real passages | 25 | 20 | | |
+| of 2,048 | 25 | 15 | | |
+| a merge into 65,536 standard documents | 31 | 37 | 22 | 20 |
+| into 65,536 passages | 14 | 25 | | |
+
+Each pair ran side by side, once, and the second pair in a quieter minute. The first also has the new code of positions and the dictionaries of sources, which make merges dearer.
+**A whole load did not show the gain:** 300,000 documents went into three nodes on four shared cores at 12,500 and 12,400 a second, against 11,800 and 12,300. The flush's share fell from 31% to 26%, and the compiler's and the replicas' rose.
+What is left is spread thin. Of a copy's 100 µs, the table of terms takes 10, parsing twice and cutting 8, compression 5, the inversion 5 and positions 5.

@@ -1,6 +1,6 @@
 # How large the derived segments are
 
-Every segment costs every search a look-up for each word, and every merge costs CPU and heap.
+This first part is of the index of `b975c48`. Every segment costs every search a look-up for each word, and every merge costs CPU and heap.
 
 ## On 500,000 documents
 
@@ -39,3 +39,43 @@ Packing was then 11% of a node's CPU in a load, where it had been about a quarte
 
 Counting references would cost each search two contended writes for each segment. Leaving it to the collector would hold gigabytes until an old collection.
 A replaced segment is closed two seconds later. A search that outlasts that gets an exception from the JDK, never freed memory, and goes through Lucene instead.
+
+# What searches pay for segments
+
+This is of today's mapped segments, on a shared machine. Merges went by sizes alone, whatever the searches. But a node of six has 3 searches for each write, one of 27 has 12, and one of 300 has 140.
+
+| documents | 128 | 512 | 2,048 | 8,192 | 32,768 |
+| --- | --- | --- | --- | --- | --- |
+| µs that one more segment adds to a search of 50,000 documents, in two runs | 3.4, 7.5 | 4.9, 7.0 | 7.3, 9.3 | 12, 14 | 27, 30 |
+| the same for a write buffer | 4.9, 10 | 8.0, 13 | 16, 20 | 44, 47 | |
+| µs a document to flush so many | 54 | 37 | 33 | 28 | |
+| to merge four segments into so many | | 61 | 38 | 29 | 18 |
+
+So a segment costs about 2.5 + 0.11 √n µs, dead documents included, and a merge 16 n + 1,150 √n. A model with those costs gave these ms a second, for merges and for what searches pay above an index with nothing to merge:
+
+| documents; puts and searches a second | 500,000; 1,250; 4,333 | 50,000; 48; 8,333 | 2.2 million; 1,060; 16,000 | 500,000; 1,250; 500 |
+| --- | --- | --- | --- | --- |
+| by sizes alone, as it was | 522 | 231 | 3,241 | 232 |
+| always two of a size | 506 | 231 | 3,646 | 241 |
+| a buffer of 1,024; of 4,096 | 502; 479 | 233; 220 | 3,669; 3,701 | 237; 191 |
+| also once searches have paid the merge's cost | 452 | 130 | 1,166 | 232 |
+| **twice its cost** | 488 | 152 | 1,242 | 232 |
+| four times | 522 | 164 | 2,160 | 232 |
+
+We had expected the number of segments in a merge to matter, and it hardly does. On a large node the loss is in dead documents and in segments of middle size, which the old rule left until a third of all was dead.
+`MergePayoff` is the rule for renting skis. Its counts begin again with each new file: carrying them over through merges gained under 5%. Flushing by the same rule gained nothing.
+
+Real indexes then took the same writes and searches in turns, in one process, once. These are µs for a search, with its share of puts, flushes and merges:
+
+| | by sizes | paid 1.5 times | paid 3 times | 1.5 times, and a buffer of 512 | of 4,096 |
+| --- | --- | --- | --- | --- | --- |
+| 50,000 documents, 139 searches a write | 97.4 | 83.7 | 84.8 | 84.0 | |
+| its segments, with the buffer | 5.2 | 3.0 | 3.4 | 3.6 | |
+| documents merged for each write | 2 | 17 | 8 | 12 | |
+| 250,000 documents, 2.8 searches a write | 292 | 284 | | | 269 |
+| its segments | 8.4 | 6.0 | | | 5.6 |
+
+We took twice the cost, and 4,096 documents for a buffer that fills within 4 s. The gain on millions of documents is the model's alone.
+A first comparison in two processes showed no gain at all, since their cores differed by as much.
+
+A segment that is partly out of memory earns no such merge, because replacing it makes searches miss for seconds.

@@ -77,3 +77,5 @@ Election timeouts of 120 to 200 ms, in place of 200 to 350, made that 0.7%. We e
 The timeouts are now 150 to 250 ms. We went no lower, since no shorter ones have been tried on controllers that a thousand nodes keep busy. The next run had 0.07% late and a p99 of 66 ms, but only one change of leader, so it does not measure the gain.
 Both were on the small cluster, with 100,000 documents and 2,500 queries a second.
 A node that woke had reached its marks within 71 ms each time.
+
+The grace and the batching have changed since: see [what a single write costs](cost-of-a-write.md).
