@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.lucene.util.NumericUtils;
+import org.apache.lucene.util.TernaryLongHeap;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.Bisection;
 import quillstone.engine.segment.DocWindow;
@@ -17,16 +19,18 @@ import quillstone.model.search.ScoreFloor;
  * The best hits so far, by score and then by id. Its <em>bar</em> is the floor, or the last of the
  * hits once there are enough. Owned by one thread at a time.
  *
- * <p>The hits of the written segment that is being searched are <em>keys</em>, each a score above
- * the complement of an id's rank. They are <em>settled</em> into a sorted list when another segment
- * begins, so ids are compared only between segments. Until then they raise the bar only if they are
- * enough by themselves.
+ * <p>The hits of the written segment that is being searched are a heap of <em>keys</em>, each a
+ * score above the complement of an id's rank. They are <em>settled</em> into a sorted list when
+ * another segment begins, so ids are compared only between segments. Until then they raise the bar
+ * only if they are enough by themselves.
  */
 public final class TopScores {
+  private static final int FIRST_HEAP_SIZE = 32;
+
   private final int limit;
   private final ScoreFloor floor;
   private final @Nullable ScoreFloor earlierPages;
-  private final BestKeys keys;
+  private final TernaryLongHeap keys = new TernaryLongHeap(FIRST_HEAP_SIZE);
   private List<ScoredDoc> settled = new ArrayList<>();
   private @Nullable Segment open;
   private float barScore;
@@ -48,7 +52,6 @@ public final class TopScores {
   public TopScores(int limit, ScoreFloor floor, @Nullable ScoreFloor earlierPages) {
     this.earlierPages = earlierPages;
     this.limit = limit;
-    keys = new BestKeys(limit);
     this.floor = floor;
     barScore = limit == 0 ? Float.POSITIVE_INFINITY : floor.score();
   }
@@ -178,10 +181,14 @@ public final class TopScores {
       float score = (float) batch.scores[i];
       long key =
           ((long) NumericUtils.floatToSortableInt(score) << 32) | (Integer.MAX_VALUE - ranks[i]);
-      keys.add(key);
+      if (keys.size() < limit) {
+        keys.push(key);
+      } else if (key > keys.top()) {
+        keys.updateTop(key);
+      }
     }
-    if (keys.cutDown()) {
-      raiseBar(scoreOf(keys.least()));
+    if (keys.size() == limit) {
+      raiseBar(scoreOf(keys.top()));
     }
   }
 
@@ -191,8 +198,11 @@ public final class TopScores {
   }
 
   private void settleKeys() {
-    if (!keys.isEmpty()) {
-      long[] sorted = keys.drain();
+    if (keys.size() > 0) {
+      long[] sorted = new long[keys.size()];
+      Arrays.setAll(sorted, i -> keys.get(i + 1));
+      Arrays.sort(sorted);
+      keys.clear();
       var hits = new ArrayList<ScoredDoc>(sorted.length);
       for (int i = sorted.length - 1; i >= 0; i--) {
         hits.add(new ScoredDoc(requireNonNull(open), docOf(sorted[i]), scoreOf(sorted[i])));
@@ -210,8 +220,8 @@ public final class TopScores {
   private @Nullable IdLimit tieWinners(Segment segment) {
     if (tieWinners == null && limit > 0) {
       tieWinners =
-          keys.isFull()
-              ? IdLimit.first(segment, rankOf(keys.least()))
+          keys.size() == limit
+              ? IdLimit.first(segment, rankOf(keys.top()))
               : settled.size() == limit
                   ? IdLimit.upTo(segment, settled.getLast().id())
                   : limitOf(segment, floor);
