@@ -29,7 +29,7 @@ Mean µs of thread CPU on 500,000 standard documents in five segments, on a busy
 The first version was estimated at 10 ns for each document scored and took 200. An OR scored only 690 documents, but each waited in turn for its impact, its lengths and its id.
 In a batch those misses overlap. The same rewrite made each clause score in one way at three precisions, in place of a scorer and a bound.
 
-MaxScore runs over the flattened leaves, not the clauses as written. As one clause, `title:the` and `body:the` have the high bound of the first and the long list of the second.
+Pasted paragraphs have [a journal of their own](long-disjunctions.md). MaxScore runs over the flattened leaves, not the clauses as written. As one clause, `title:the` and `body:the` have the high bound of the first and the long list of the second.
 
 Two later changes came from listing the queries that did worst beside Lucene. Counting a phrase a word at a time over 64 documents took a fifth off phrases' totals.
 `rare -word` in `simple_query_string` gives one score to most documents and took up to 10 ms, so such documents are now dropped by id. Dropping them before the other clauses had narrowed the window made prefixes 2.6 times slower.
