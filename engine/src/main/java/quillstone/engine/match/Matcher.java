@@ -129,8 +129,9 @@ abstract class Matcher {
    * Adds a bound on its score to the sum of each document of the window, and perhaps of others.
    *
    * @param scale the units in a score of 1
+   * @param density about the share of the segment's documents that match
    */
-  void accumulate(DocWindow among, ScoreSums sums, double scale) {
+  void accumulate(DocWindow among, ScoreSums sums, double scale, double density) {
     DocWindow found = among.emptySpare();
     collect(among, 0, found);
     if (isConstant()) {

@@ -121,7 +121,7 @@ final class SumPruner {
             ? lastSummed - 1
             : countUntil(bar.need() > 0 ? bar.need() : UNSUMMED_AT_FIRST * remaining[0]);
     for (int before = Integer.MAX_VALUE; ; ) {
-      accumulate(summed, goal, window, sums);
+      accumulate(summed, goal, window, sums, segmentSize);
       summed = goal;
       if (isFirst) {
         raiseBar(sums, window, bar);
@@ -158,7 +158,7 @@ final class SumPruner {
   }
 
   /** A list's part of a window is short, so waiting for its start would take most of the time. */
-  private void accumulate(int from, int to, DocWindow window, ScoreSums sums) {
+  private void accumulate(int from, int to, DocWindow window, ScoreSums sums, int segmentSize) {
     for (int first = from; first < to; first += PREFETCHED_CLAUSES) {
       int end = Math.min(to, first + PREFETCHED_CLAUSES);
       for (int i = first; i < end; i++) {
@@ -166,7 +166,7 @@ final class SumPruner {
       }
       prefetcher.load();
       for (int i = first; i < end; i++) {
-        addends[i].accumulate(window, sums, scale);
+        addends[i].accumulate(window, sums, scale, densityOf(i, segmentSize));
       }
     }
   }
@@ -210,8 +210,12 @@ final class SumPruner {
   }
 
   private double costOfSumming(int addend, DocWindow window, int segmentSize) {
-    double density = Math.min(1, addends[addend].estimate / (double) segmentSize);
+    double density = densityOf(addend, segmentSize);
     return addends[addend].costOfAccumulating(density) * (window.to() - window.from());
+  }
+
+  private double densityOf(int addend, int segmentSize) {
+    return Math.min(1, addends[addend].estimate / (double) segmentSize);
   }
 
   /** No document with this score has a lower sum. */

@@ -14,6 +14,10 @@ final class TermMatcher extends PostingsMatcher {
   /** Vectors add up a bitmap at the cost of a list that has this share of the documents. */
   private static final double BITMAP_COST = 1 / 12.0;
 
+  // A word that nearly all long texts have occurs dozens of times in each.
+  private static final double NEARLY_ALL = 0.9;
+  private static final int LONG_TEXT = 500;
+
   private final Postings postings;
   private @Nullable Positions positions;
 
@@ -37,9 +41,13 @@ final class TermMatcher extends PostingsMatcher {
   }
 
   @Override
-  void accumulate(DocWindow among, ScoreSums sums, double scale) {
+  void accumulate(DocWindow among, ScoreSums sums, double scale, double density) {
     sums.weigh((int) Math.ceil(bm25.weight * scale), bm25.curve());
-    postings.addTo(sums);
+    if (isSaturated(density)) {
+      sums.addByReading(postings);
+    } else {
+      postings.addTo(sums);
+    }
   }
 
   @Override
@@ -54,7 +62,7 @@ final class TermMatcher extends PostingsMatcher {
 
   @Override
   double costOfAccumulating(double density) {
-    return Math.min(density, BITMAP_COST);
+    return isSaturated(density) ? density : Math.min(density, BITMAP_COST);
   }
 
   /** It spends nothing on the documents that lack the term, which are most in a long query. */
@@ -77,6 +85,11 @@ final class TermMatcher extends PostingsMatcher {
   @Override
   void scorePresent(DocBatch batch, int present, Precision precision, boolean unscored) {
     bm25.scoreImpacts(batch, present, this::frequency);
+  }
+
+  /** Whether its scores are so near its weight that bounds of one byte cannot tell them apart. */
+  private boolean isSaturated(double density) {
+    return density > NEARLY_ALL && bm25.field.impactScale().averageLength() > LONG_TEXT;
   }
 
   /** Never needed for a keyword, whose impact always gives the frequency 1. */
