@@ -3,7 +3,7 @@
 ## The problem
 
 A pasted paragraph is one query in a hundred, and took a fifth to a quarter of all ranking: about 25 times an ordinary query. On [27 machines](real-machines.md) paragraphs were most of the misses at goodput.
-The aim was a third to a fifth of that CPU, with every score exact. **It is missed.** The mean fell to between a half and two thirds, and the slowest in a hundred to between a third and a half.
+The aim was a third to a fifth of that CPU, with every score exact. **It is missed.** The mean fell to about 0.6 of what it was, and the slowest in a hundred to about half.
 
 All times are microseconds of thread CPU on 500,000 documents, on a shared machine that ran at about half its speed. The builds took turns in one process, and a range is over three rounds. Only the figures of one line or one column compare.
 Unless a line says otherwise the JVM had `-XX:UseAVX=2`, since most machines have no more.
@@ -50,7 +50,19 @@ Our first estimate was 0.25 ms. It took a word of a bitmap for 5 cycles, which n
 Passages have no forms, so their line for models shows the noise. The last line has the older lists, which were larger and quicker to sum: lists took 7 to 12% of a paragraph then, and 14 to 19% now.
 A search that neither sorts nor has a phrase also starts with a window of an eighth of its documents, not of 2,048. The ranking benchmark always used whole windows, so that is not in these figures, and it was not timed alone.
 
-RESULTS
+Bounds of one byte are too coarse for a word that nearly every long text has dozens of times. Eight stop words on whole opinions took 2,871 to 4,223, against 693 to 1,162 before, which only the hunt noticed.
+Checking bounds from lengths first did not help (3,035 to 4,088). Such words are now summed a posting at a time, and take 601 to 1,022.
+
+## Results
+
+| paragraphs | 509da8f, mean | after | 509da8f, slowest in 100 | after |
+| --- | --- | --- | --- | --- |
+| standard, no floor | 4,323 to 6,370 | 2,803 to 4,243 | 16,462 | 9,380 |
+| with the 20th score as the floor | 4,446 to 5,223 | 2,553 to 2,938 | 18,770 | 8,060 |
+| with the best score as the floor | 1,373 to 1,637 | 812 to 941 | 9,454 | 5,088 |
+| passages, no floor | 5,084 to 6,404 | 3,177 to 3,860 | 15,049 | 7,002 |
+
+*After* is 74c8095, which also has [passes over all segments](ranking-in-passes.md) and smaller lists. Shards of 2 million documents with the archive's floor were not timed again.
 
 ## What did not pay
 
@@ -72,6 +84,6 @@ We twice took the time for cache misses, and twice a prefetch showed that it was
 ## What is left
 
 The profile of a standard paragraph with no floor is flat: bitmaps 21%, scoring 21%, lists 18%, probes 11%, models 8%, counting 4%, and planning and binding 9%.
-A bar that is known from the start spares only about a quarter, so a better floor will not help much. A byte for each document in the commonest words would make a bitmap nearly free, and take about 100 bytes a document that the target for memory does not have.
+A bar that is known from the start spares only a fifth or less. A byte for each document in the commonest words would make a bitmap nearly free, and take about 100 bytes a document that the target for memory does not have.
 
 Totals, lawyers' queries and prefixes were profiled too, and left alone. A third of a total's time and a quarter of a lawyer's query is positions, and a third of a prefix is joining its lists.
