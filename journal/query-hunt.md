@@ -3,7 +3,7 @@
 The standard workload is the one that the engine was tuned on, so it cannot show where the engine is
 slow. The target is at most twice the CPU of one merged Lucene index for any query. The first hunt was made
 from the API's manual alone, without reading the ranker. It found dozens of kinds at 3 to 400 times, and one kind of phrase that got wrong answers.
-**The target is still missed**: on each corpus 2 to 11 of 249 kinds take over twice Lucene's CPU, and the worst 17 times.
+**The target is still missed**: on each corpus 2 to 7 of 249 kinds take over twice Lucene's CPU, and the worst 4.3 times.
 
 ## Method
 
@@ -98,32 +98,58 @@ Before is 85e9080 and after is 915cbcc, which also has the ranker's passes. They
 | title-phrase/top | forms | 2.4 to 4.3 | 0.9 to 1.1 | 622 | 160 | 152 |
 | has-field/top | forms | 3.1 to 3.8 | 0.6 to 0.6 | 173 | 21 | 34 |
 
-The whole hunt ran once on each corpus at 915cbcc, with `--millis 100`. In those runs and the ones above, none of 683,228 answers differed.
+The whole hunt then had 2 to 11 kinds over twice Lucene's CPU on each corpus, and the worst took 16.9 times. None of 683,228 answers differed.
+
+## Ties of any query
+
+Those designs dropped ties unscored only for a lone term or a constant score. A later page of `title:v` still scored thousands in a pass, and so did any two words of a form.
+
+No score falls when that of a leaf rises. So a document that beats another in no leaf scores no more, whatever the query. `TieModel` takes one scored document whose score is common, and turns it into a norm for each field and a lowest better impact for each leaf.
+Windows test those 64 documents at a time. Passes now leave any query to windows after a few hundred lost ties, which [had not paid](ranking-in-passes.md#the-steps) while windows could not drop them.
+
+The ratios are to Lucene's CPU, from one to three runs of `--only` before and after each change, on a shared machine. They move by a third from run to run.
+
+| kind | change | before | after | kept |
+| --- | --- | --- | --- | --- |
+| title-ties/next, forms | Models (27c8770) | 2.8 that day, 16.9 earlier | 1.7 to 2.4 | yes |
+| keyword-ties/by-score-and-date, forms | The sort's second key decides a model's ties (0fb944e) | 2.3 | under 1.2 | yes |
+| title-ties/by-score-and-date, plain | The same | 1.9 to 2.7 | under 1.2 | yes |
+| title-ties/deep, plain | A later segment's hits no longer displace the earlier ones one by one, each with a comparison of ids (0fb944e) | 4.5 to 7.4 | 3.1 to 3.7 | yes |
+| | No passes for over 1,000 hits (9e16a12) | 3.1 to 3.7 | 2.5 to 3.0 | yes |
+| | A buffer and quickselect in place of the heap (c64bff1, removed in b193a26) | 3.0 to 3.1 | 2.5 to 2.7 | no: nothing else gained |
+| docket-suffix/top, forms; wildcard-marks/top, plain | A walk over the dictionary skips entries without decoding them (0fb944e) | 1.7 to 2.7; 1.8 to 2.0 | under 1.2; 1.7 | yes |
+| days-50/top, plain | Sums of constant scores are exact, so they tell ties. A range's run is found from a guess (9e16a12) | 2.0 to 2.8 | under 1.2 | yes |
+| litigant/top | Trying in order of id is weighed against the matches' ranks too (0fb944e) | 2.9 to 3.7 | 1.8 to 3.6 | yes |
+| | A counting sort of the tried documents | 1.9 | 2.1 | no |
+
+Models at first made `days-50` worse than the rule that they replaced, since its ties are of 50 different leaves.
+
+## The last hunt
+
+The whole hunt ran once on each corpus with `--millis 100`, at 74c8095 and on two cores of a shared machine with AVX-512. None of 407,651 answers differed.
+It found that [stop words on whole opinions](long-disjunctions.md#the-design) had become slow, so that corpus ran again after the fix.
 
 | corpus | median ratio | kinds over twice | worst |
 | --- | --- | --- | --- |
-| plain | 0.43 | 8 | 4.0 |
-| forms | 0.51 | 11 | 16.9 |
-| skewed | 0.51 | 9 | 4.9 |
-| votes | 0.47 | 8 | 8.4 |
-| deleted | 0.42 | 4 | 3.3 |
-| opinions | 0.48 | 2 | 2.3 |
+| plain | 0.37 | 5 | 3.6 |
+| forms | 0.38 | 6 | 2.8 |
+| skewed | 0.40 | 5 | 3.4 |
+| votes | 0.31 | 7 | 4.3 |
+| deleted | 0.40 | 2 | 2.2 |
+| opinions | 0.43 | 2 | 2.7 |
 
 ## What is left
 
-These took over twice Lucene's CPU in some whole run. Those near 2 pass in one run and fail in the next.
+These took over twice Lucene's CPU on some corpus. Those near 2 pass in one run and fail in the next. A lone stop word on opinions took 2.7, and 1.3 in a longer run.
 
-| kinds | worst ratio | ours | the limit |
-| --- | --- | --- | --- |
-| A later page within the ties of a title word or phrase | 16.9 | 0.2 to 1.2 ms | A pass scores thousands of ties before windows drop the rest in bulk, which is 60% of the time. Before passes took that share it was still 2.7 to 4.0. We must read each posting's impact to know that none is better, where Lucene has exact maxima for its blocks. |
-| 10,000 hits within such ties | 5.3 | 5 to 8 ms | Fetching and checking 10,000 rows alone takes about Lucene's whole time, and it reads no version. Ties also arrive in random order of id, so the heap turns over. |
-| By score and then date, within such ties | 3.0 | 0.6 ms | Every tie is scored, since its date may win. |
-| One keyword or one day, top 20, count or newest | 4.2 | 12 to 110 µs | Lucene takes 6 to 41 µs. A job, three segments and 20 rows cost us about 12, and each match of a middling keyword a cache miss for its rank. |
-| Newest first with a third of the corpus on that date | 2.5 | 0.1 to 0.2 ms | Each window goes through the winning ranks. |
-| A wildcard such as `a??e?` or `cv-*123` | 2.9 | 0.4 ms; 7 ms | Every entry under the prefix is decoded, postings' header and all. |
-| Ten constant scores joined by OR | 3.1 | 0.4 ms | Their sums tie, and are not recognized as ties. Only one design was tried. |
-| Long sloppy phrases | 2.5 | 10 to 170 ms | Not worked on here. |
-| Eight histograms, or a unique facet, of few matches | 2.2 | 45 to 75 µs; 8 ms | The tables' fixed cost, and reading the keys. |
+| kinds | worst ratio | ours | designs tried | the limit |
+| --- | --- | --- | --- | --- |
+| The first or a later page within the ties of a title word | 4.3 | 0.1 to 0.2 ms | A term's ties by norm and impact; models | We read every posting's impact and norm to know that none is better. Lucene has exact maxima, and stops after a few blocks. An exact best frequency and length for each term would let us go in order of id, and needs a change of format. |
+| 10,000 hits within ties | 3.6 | 3 to 9 ms | A heap of ranks; a buffer and quickselect | With no ranking at all (`keyword-ties/deep`) it is 1.9 to 3.0, nearly all of it fetching and checking 10,000 rows. Lucene reads no version. |
+| One keyword in 4 to 16% of the documents | 2.7 | 30 to 50 µs | Windows with ranks; trying in order of id, with either sort | Lucene takes 13 to 19 µs, since its first 20 postings are the hits. We try hundreds of documents, and search the write buffer. |
+| One day: top 20, count or newest | 2.6 | 55 to 105 µs | Bitmaps of ranges; runs in order of value, bisected or guessed | Each match is a cache miss for its rank. Lucene's documents are their ranks. |
+| A keyword, newest first, with a third of the corpus on that date | 2.3 | 0.2 ms | Rows of integers; ties dropped by rank | Each window goes through the winning ranks. |
+| Sloppy phrases of stop words, or of 12 to 40 words of a tiny vocabulary | 2.6 | 20 to 260 ms | Our own matcher; Lucene's, where words repeat | Not shown. The time is in the positions, and we did not work on it here. |
 
 ## Result pages
 
