@@ -40,7 +40,7 @@ overloaded, so only processor time means anything. Seconds for each node, in two
 | as it is | 13.1, 12.6 | 99, 101 | 40, 42 |
 | `InlineSmallCode=1000`, `FreqInlineSize=150`, `MaxInlineLevel=9` | 11.8, 11.5 | 89, 89 | 33, 33 |
 
-Neither is used. The cache holds profiles and no compiled code, so the compiler's work comes sooner and hardly shrinks. The incubating vector module
+Neither was used then, and [a later comparison](compiling.md) chose milder limits. The cache holds profiles and no compiled code, so the compiler's work comes sooner and hardly shrinks. The incubating vector module
 also turns off its linking of classes, which we had hoped most from. For a tenth it would need a training run and 72 MB for each build and JDK.
 Less inlining saves as much for nothing, but its cost to the ranker's compiled speed was not measured, and that lasts for good.
 
@@ -57,7 +57,7 @@ With one core a node, "ready" meant little: after a restart of all three, they s
 | No optimizing compiler at all | 1,147 | | |
 
 The last row shows that code which is being profiled is the slow part, and it stays so until the optimizing compiler gets to it. Less inlining lost no capacity on 50,000 documents in two runs each.
-It is still not used, since its cost on large shards is unmeasured.
+[compiling.md](compiling.md) measures its cost.
 
 At 100 queries a second, 73% of the first 8 s were complete. A warm-up of 16 s in place of 2 made that 95%, with nearly all misses in the first second: the rehearsal's words were in no document, so no real postings had been read.
 With 12 s and words from the archive it is 99.4 to 99.5%, in three runs. Counting the common words, which begins with the first queries, takes most of such a node's search thread meanwhile.
