@@ -64,8 +64,9 @@ class ErasureTest {
             .mapToObj(i -> changes.put("d" + i, noise.apply(200) + (i % 4 == 0 ? secret : "")))
             .toList();
     try (var index = new TestIndex(folder, changes.archive, ROOMY)) {
-      for (List<Change> half : List.of(puts.subList(0, 10_000), puts.subList(10_000, 20_000))) {
-        index.apply(half);
+      // Each fits one buffer, so the segments are alike and are all merged into one.
+      for (int from = 0; from < puts.size(); from += 2000) {
+        index.apply(puts.subList(from, from + 2000));
         index.checkpoint();
       }
       await(index.node.tidy());
