@@ -57,5 +57,6 @@ A test holds its bytes equal to those of a merge.
 | into 65,536 passages | 14 | 25 | | |
 
 Each pair ran side by side, once, and the second pair in a quieter minute. The first also has the new code of positions and the dictionaries of sources, which make merges dearer.
-**A whole load did not show the gain:** 300,000 documents went into three nodes on four shared cores at 12,500 and 12,400 a second, against 11,800 and 12,300. The flush's share fell from 31% to 26%, and the compiler's and the replicas' rose.
-What is left is spread thin. Of a copy's 100 µs, the table of terms takes 10, parsing twice and cutting 8, compression 5, the inversion 5 and positions 5.
+**A whole load on shared cores did not show the gain:** 300,000 documents went into three nodes on four shared cores at 12,500 and 12,400 a second, against 11,800 and 12,300. The flush's share fell from 31% to 26%, and the compiler's and the replicas' rose.
+On a quiet machine of 32 cores, with all of that day's changes, one run each gave 62,600 against 53,400, with only 18 cores busy in the nodes. So that load waits for something, and we have not found what.
+The processor's part is spread thin. Of a copy's 100 µs, the table of terms takes 10, parsing twice and cutting 8, compression 5, the inversion 5 and positions 5.
