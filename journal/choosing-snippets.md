@@ -20,3 +20,21 @@ Sentences end by a rule of a few lines. The JDK's iterator also ends one in "Roe
 
 A seeded test holds the skimmed matches equal to those from analyzing all of the text, and checks that each is shown once when enough snippets are asked for.
 Lucene's highlighter is no longer a dependency.
+
+## Searching the bytes
+
+That left 0.5 ms of a 7 ms page: parsing the JSON into a string, folding a copy of it, and searching that for each word.
+The field is now copied straight out of the source, a byte for each character, and searched in place. Jackson still reads arrays, nested fields and keywords, and a test holds the two equal.
+An exact phrase is analyzed only where its next words follow too, so "of the court" no longer stops at each "of".
+
+The figures are the snippets' CPU over that of the titles in the same run of `bin/searcher-benchmark`, by turns on a busy machine.
+
+| finding the words | passages | opinions | |
+| --- | --- | --- | --- |
+| A folded string, and `indexOf` for each word | 3.5 to 3.6 | 9.2 to 10.1 | |
+| Vectors find each word's start, and a table of two letters rules most out (661538f) | 2.9 | 5.2 to 5.6 | Its cost does not grow with the query. |
+| The same, after other changes | 1.4 to 1.5 | 5.4 to 6.0 | |
+| **Vectors compare two letters of each sought word** (9935b6e) | 1.5 | 5.1 to 5.3 | Less code. In profiles of a cluster, where the table was cold, 159 µs of a page became 6, though on shorter documents. |
+| The same with longs in place of vectors (011293f, removed in 7ac0ef1) | 2% slower | 29% slower | One run each, with AVX2. |
+
+We expected the table to win, since it reads the text once. But it takes a branch for every word, and most queries have three words.

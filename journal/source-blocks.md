@@ -1,5 +1,7 @@
 # Short sources share compressed blocks
 
+[Dictionaries](source-dictionaries.md) have since replaced these blocks.
+
 Real passages of 826 bytes took 1.75 times OpenSearch's disk, against a target of 1.3. Each source was compressed alone, and its short members were stored again beside it.
 
 Zstandard at level 1, on passages in the order in which a replica gets them from three bulks at once, on a busy machine:
