@@ -34,7 +34,11 @@ The figures are the snippets' CPU over that of the titles in the same run of `bi
 | A folded string, and `indexOf` for each word | 3.5 to 3.6 | 9.2 to 10.1 | |
 | Vectors find each word's start, and a table of two letters rules most out (661538f) | 2.9 | 5.2 to 5.6 | Its cost does not grow with the query. |
 | The same, after other changes | 1.4 to 1.5 | 5.4 to 6.0 | |
-| **Vectors compare two letters of each sought word** (9935b6e) | 1.5 | 5.1 to 5.3 | Less code. In profiles of a cluster, where the table was cold, 159 µs of a page became 6, though on shorter documents. |
-| The same with longs in place of vectors (011293f, removed in 7ac0ef1) | 2% slower | 29% slower | One run each, with AVX2. |
+| Vectors compare two letters of each sought word (9935b6e, and again in 7ac0ef1) | 1.5 | 5.1 to 5.3 | Less code. In profiles of a cluster, where the table was cold, 159 µs of a page became 6, though on shorter documents. |
+| **The same with longs in place of vectors** (011293f) | 2% slower | 29% slower | One run each, with AVX2. |
 
 We expected the table to win, since it reads the text once. But it takes a branch for every word, and most queries have three words.
+
+We first kept the vectors, for their speed. But until it is compiled, vector code makes an object for every operation, and the warm-up's short texts did not prevent that.
+On a node that had just started, the first page of 20 filings of 500 KB took 188 ms in one run and came back empty at the deadline in another, and the second took 155 to 158 ms.
+With longs they took 84 to 104 ms and 21 to 23 ms, and before all these changes 164 and 101 ms. The deadline counts for more, so the longs are back.

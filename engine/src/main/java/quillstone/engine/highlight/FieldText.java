@@ -1,30 +1,23 @@
 package quillstone.engine.highlight;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static quillstone.engine.segment.Vectors.BYTES;
+import static quillstone.engine.highlight.ByteLanes.beyondAscii;
+import static quillstone.engine.highlight.ByteLanes.equalTo;
+import static quillstone.engine.highlight.ByteLanes.first;
 
 import java.util.Arrays;
-import jdk.incubator.vector.ByteVector;
-import jdk.incubator.vector.VectorOperators;
+import org.apache.lucene.util.BitUtil;
 
 /**
  * The values of one field of a source, with {@link #BETWEEN_VALUES} between them. It has a byte for
- * each char, so that vectors can search it: ASCII as it is, and otherwise the char's {@link
+ * each char, so that eight can be tested at once: ASCII as it is, and otherwise the char's {@link
  * #narrowed} form, with the char itself in a second array. Owned by one thread, and reused.
  */
 final class FieldText {
   static final char BETWEEN_VALUES = '\0';
 
-  /** A vector or a long may be read from any place in the text. */
-  private static final int PADDING = 2 * Long.SIZE;
-
-  private static final boolean[] STOPS = new boolean[1 << Byte.SIZE];
-
-  static {
-    for (int each = 0; each < STOPS.length; each++) {
-      STOPS[each] = (byte) each <= 0 || ".!?".indexOf(each) >= 0;
-    }
-  }
+  /** Two longs may be read from any place in the text. */
+  private static final int PADDING = 2 * Long.BYTES;
 
   private byte[] bytes = new byte[PADDING];
 
@@ -96,23 +89,25 @@ final class FieldText {
     return end;
   }
 
-  /** Whether the char here may end a sentence. */
-  boolean isStop(int index) {
-    return STOPS[bytes[index] & 0xFF];
+  /** The last place that may end a sentence, from the earliest up to another, or else -1. */
+  int previousStop(int earliest, int before) {
+    for (int end = before; end > earliest; end -= Long.BYTES) {
+      int start = Math.max(earliest, end - Long.BYTES);
+      long stops =
+          stopsIn(ByteLanes.read(bytes, start)) << (Byte.SIZE * (start + Long.BYTES - end));
+      if (stops != 0) {
+        return end - 1 - Long.numberOfLeadingZeros(stops) / Byte.SIZE;
+      }
+    }
+    return -1;
   }
 
   /** The first such place before the limit, or else the limit. */
   int nextStop(int from, int limit) {
-    for (int at = from; at < limit; at += BYTES.length()) {
-      var some = ByteVector.fromArray(BYTES, bytes, at);
-      int first =
-          some.compare(VectorOperators.LE, (byte) 0)
-              .or(some.eq((byte) '.'))
-              .or(some.eq((byte) '!'))
-              .or(some.eq((byte) '?'))
-              .firstTrue();
-      if (first < BYTES.length()) {
-        return Math.min(at + first, limit);
+    for (int at = from; at < limit; at += Long.BYTES) {
+      long stops = stopsIn(ByteLanes.read(bytes, at));
+      if (stops != 0) {
+        return Math.min(at + first(stops), limit);
       }
     }
     return limit;
@@ -134,6 +129,14 @@ final class FieldText {
       at = copyAscii(json, json[at] == '\\' ? addEscape(json, at + 1) : addUtf8(json, at));
     }
     bytes[length] = 0;
+  }
+
+  private static long stopsIn(long eight) {
+    return beyondAscii(eight)
+        | equalTo(eight, BETWEEN_VALUES)
+        | equalTo(eight, '.')
+        | equalTo(eight, '!')
+        | equalTo(eight, '?');
   }
 
   private void startValue(int maxChars) {
@@ -163,10 +166,14 @@ final class FieldText {
     }
     int at = from;
     int shift = length - from;
-    for (int run = BYTES.length(); run == BYTES.length() && at + run <= json.length; at += run) {
-      var some = ByteVector.fromArray(BYTES, json, at);
-      some.intoArray(bytes, at + shift);
-      run = some.lt((byte) 0).or(some.eq((byte) '"')).or(some.eq((byte) '\\')).firstTrue();
+    for (byte[] copy = bytes; at + Long.BYTES <= json.length; at += Long.BYTES) {
+      long eight = ByteLanes.read(json, at);
+      BitUtil.VH_LE_LONG.set(copy, at + shift, eight);
+      long ends = beyondAscii(eight) | equalTo(eight, '"') | equalTo(eight, '\\');
+      if (ends != 0) {
+        at += first(ends);
+        break;
+      }
     }
     for (; json[at] >= 0 && json[at] != '"' && json[at] != '\\'; at++) {
       bytes[at + shift] = json[at];

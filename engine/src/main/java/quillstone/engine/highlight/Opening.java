@@ -1,10 +1,9 @@
 package quillstone.engine.highlight;
 
+import static quillstone.engine.highlight.ByteLanes.ONES;
+import static quillstone.engine.highlight.ByteLanes.read;
 import static quillstone.engine.highlight.FieldText.isPlain;
-import static quillstone.engine.segment.Vectors.BYTES;
 
-import jdk.incubator.vector.ByteVector;
-import org.apache.lucene.util.BitUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,21 +47,19 @@ final class Opening {
     this.next = endsRun ? next : null;
   }
 
-  /** The first place where it fits, or else {@code to}. Vectors compare two of its characters. */
+  /**
+   * The first place where it fits, or else {@code to}. It looks first for two of its characters.
+   */
   int find(FieldText text, int from, int to) {
     byte[] bytes = text.bytes();
     int last = Math.min(length, Long.BYTES) - 1;
-    byte firstByte = (byte) head;
-    byte lastByte = (byte) (head >>> (Byte.SIZE * last));
-    for (int chunk = from; chunk < to; chunk += BYTES.length()) {
-      long likely =
-          ByteVector.fromArray(BYTES, bytes, chunk)
-              .and(COMPARED)
-              .eq(firstByte)
-              .and(ByteVector.fromArray(BYTES, bytes, chunk + last).and(COMPARED).eq(lastByte))
-              .toLong();
+    long firsts = (head & COMPARED) * ONES;
+    long lasts = (head >>> (Byte.SIZE * last)) * ONES;
+    for (int chunk = from; chunk < to; chunk += Long.BYTES) {
+      long differences = (read(bytes, chunk) ^ firsts) | (read(bytes, chunk + last) ^ lasts);
+      long likely = ByteLanes.equalTo(differences & (COMPARED * ONES), '\0');
       for (; likely != 0; likely &= likely - 1) {
-        int at = chunk + Long.numberOfTrailingZeros(likely);
+        int at = chunk + ByteLanes.first(likely);
         // No term starts within a run of letters and digits.
         boolean mayStart = at == 0 || !isPlain(bytes[at - 1]) || !isPlain(bytes[at]);
         if (mayStart && fits(bytes, at, text.length())) {
@@ -75,9 +72,7 @@ final class Opening {
 
   private boolean fits(byte[] text, int at, int textEnd) {
     int end = at + length;
-    if (end > textEnd
-        || ((long) BitUtil.VH_LE_LONG.get(text, at) & headMask) != head
-        || (endsRun && isPlain(text[end]))) {
+    if (end > textEnd || (read(text, at) & headMask) != head || (endsRun && isPlain(text[end]))) {
       return false;
     }
     if (next == null) {

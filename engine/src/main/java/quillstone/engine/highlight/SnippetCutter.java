@@ -66,8 +66,10 @@ final class SnippetCutter {
   }
 
   private int sentenceStart(int before, int earliest, Span room) {
-    for (int at = before - 1; at >= earliest; at--) {
-      int end = text.isStop(at) ? sentenceEndAt(at) : NONE;
+    for (int at = text.previousStop(earliest, before);
+        at >= 0;
+        at = text.previousStop(earliest, at)) {
+      int end = sentenceEndAt(at);
       if (end != NONE) {
         return text.charAt(at) == BETWEEN_VALUES ? at + 1 : Math.min(end, before);
       }
