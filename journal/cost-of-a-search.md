@@ -67,6 +67,8 @@ Time after the change, over the time before it. Some are quotients of two such r
 
 On real passages, all that was kept after the first line gave 0.96 for the top 20 and 0.91 for a hedge.
 
+Against 509da8f, with everything else that changed in the engine meanwhile, a hedge takes 0.85 and the top 20 0.94. Without paragraphs those are 0.87 and 0.97 to 1.04, since the smaller lists of Elias and Fano cost 5% of both.
+
 The wrong guess was that one tree for all segments would halve a hedge. Choosing passes and building trees was only a fifth of it. A small segment still needs its dictionary and its lists, and each costs every search 2.3 µs.
 A tree for each segment had also dismissed segments by their own bounds, which is why two segments gain nothing.
 
