@@ -2,7 +2,9 @@ package quillstone.node;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import quillstone.control.ControlClient;
 import quillstone.engine.IndexSettings;
 import quillstone.engine.NodeIndex;
@@ -35,6 +37,13 @@ final class DataRole {
     var index =
         NodeIndex.open(machine.folder().index(), archive, machine.diskGate(), settings, metrics);
 
+    // Replicas may start before the leaf does, and green must mean that they can be searched.
+    var listening = new AtomicBoolean();
+    var cold =
+        HealthProblem.yellow(
+            "%s is warming up, and takes no searches yet.".formatted(network.self()));
+    controllers.reportProblemsFrom(() -> listening.get() ? List.of() : List.of(cold));
+
     // The leaf shares the replica's loop, so that nothing can come between a proof and its search.
     Loop loop = machine.newLoop("replica");
     var log = machine.disk(machine.folder().log());
@@ -55,6 +64,7 @@ final class DataRole {
     // A cold node is a hundred times slower. Until it listens, queries are routed around it.
     warmUp.join();
     SearchLeaf.start(loop, network, replica, machine.withFaults(index.searcher()), metrics);
+    listening.set(true);
     var copies = new Copies(index.store(), replica::inUse, replica::trimLog);
     var eraser =
         Eraser.start(
