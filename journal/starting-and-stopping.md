@@ -26,3 +26,9 @@ gets a 503, which a client may safely send elsewhere. That only moved the window
 the 503 unasked, with `Connection: close`, and the node reads on for 250 ms. A request that crosses it
 takes it for its answer. We did not send it at once, in place of the first second: a client that
 discards bytes on an idle connection is better served by a 503 to a real request.
+
+## Green before the leaf listens
+
+`FaultsTest` once restarted a whole copyset on a busy machine, saw green, and at once got an answer without those shards, after 18 ms. Only replicas that have long been silent are not waited for.
+A data node starts its replicas while it warms up, and listens for searches afterwards, so green could come first. The nodes' logs were gone, so that cause is inferred from the code.
+A node now reports itself as a problem until it listens. An idle coordinator probes every 100 ms, so it can still be that far behind the health.
