@@ -159,3 +159,13 @@ The other half of the misses was [cold code](compiling.md). A minute of searches
 With the compiler's settings too, and the same day's changes to the index, all 88,574 searches and 4,431 removals were in time, and again all 98,825 and 4,942.
 
 A young generation that may shrink to a tenth, with a goal of 20 ms, cut the longest pause from 65 to 40 ms, and paused twice as often. It was left out, since [ordinary writes lost by that](write-latency.md#what-else-a-write-waited-for).
+
+## When three large bodies arrive
+
+On a quiet machine at `6970adc`, 99.97% of 8,000 searches a second were in time beside numbers, and every miss fell in the load's fourth second.
+That is when the senders have made their first bodies. In a trial on three cores, with the machine three times oversubscribed, the three bodies of 32 MB were sent between 3.5 and 3.9 s, and searches due from 3.7 to 4.0 s took 240 to 290 ms. No node collected until 4.1 s.
+So this stall is not the collector's. The likely cause, not confirmed, is that each node reads its body at the speed of loopback on a loop that also serves searches and outranks the search threads, and then parses it whole. The pacer governs neither.
+That trial missed the target: 98.6% of searches and 99.72% of removals were in time. Its other misses came near 30 s, and one safepoint took 245 ms with no collection as long.
+The next thing to try is to pace the reading of large bodies while searches come.
+
+Whether a load needs to be as slow as it is beside searches was not settled. From reading, one young pause of over 45 ms on any node makes a step bad and halves the rate, so pauses may set the pace while cores are idle.
