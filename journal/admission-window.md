@@ -56,3 +56,16 @@ One stall made four searches of a kind late together, which let only one at a ti
 
 - **Ten times would need cheaper refusals.** It needed fewer of them, and fewer puts.
 - **The first late answers were the nodes'.** With two cores for the driver, some were the driver's.
+
+## Opening the window after a rest
+
+`7a966ae` let the window grow by whole steps until it first narrowed, and was not timed. An answer is slow only after the queue behind it has formed, so that overshot.
+Simulated, each cell is the share of the admitted queries that were partial in the first 3 s of three times goodput, as the mean of three seeds. All served 96% of goodput or more.
+
+| whole steps | 12 nodes, from idle | from 60% of goodput | 48 nodes, from idle | from 60% |
+| --- | --- | --- | --- | --- |
+| Never. Slow queries with a short queue are refused for over a second. | 0.57% | 0.24% | 0.87% | 0.74% |
+| Until it narrows (`7a966ae`) | 1.29% | 1.71% | 2.03% | 1.70% |
+| Until a queue of 25 ms stands. Kept. | 0.30% | 0.72% | 1.38% | 1.23% |
+
+At ten times goodput the three were within half a point. With stalls of 100 ms at 85% of goodput, `7a966ae` refused 0.7% and 0.9%, and the other two none and 0.4%.

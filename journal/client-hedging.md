@@ -29,3 +29,8 @@ With a rack stopped, [one search was answered after 6.3 s](real-machines.md), wh
 | Give up at the deadline | The client knows the cluster's default only from some 429s, and does not parse a search's own `timeout`. |
 | Let the budget grow with time | 35 stranded reads would take seconds at any rate that is safe in overload. |
 | Ask the coordinator something trivial, and give up if it stays silent for 100 ms | Kept. It needs no knowledge of the request. Only a read that is stuck sends it, and one probe serves all of them. |
+
+## No hedges into a shared queue
+
+Just past goodput, hedges were 3% of the queries. The budget saves up 2 s of them, and a burst of writes that slows every coordinator spends them all at its peak, in the same queues.
+A read whose own coordinator is answering is now hedged only if the other's last few reads were quick. That follows from the reasoning, and its gain was not measured.

@@ -53,3 +53,24 @@ falls behind, every search has waited, and the door refuses them all.
 | Shed deletes too | Not built. A delete must get through an overload. |
 | Lower the priority of the loops that write | Not built. Leaves share the replica's loop. |
 | Coordinators on machines of their own | Not measured. |
+
+## The loops must outrank the searches
+
+Our client hid how late the nodes were. By their own clocks, 4,000 answers and 5,500 refusals of 293,000 were late in one run from 1,000 to 25,000 a second.
+The kernel's accounts showed why: the HTTP thread had run for 23 s and waited for a core for 150. It had a search thread's share, so the overload queued in the sockets. There no window counts it, and finished answers and the deadline's timers wait behind it.
+
+We gave the loops and socket threads a niceness of -5, and changed it back and forth in running nodes, for about 7 s each. Three nodes shared two or three cores of a busy machine. Each cell is one set of turns.
+
+| offered | late by the nodes' clocks, at 0 | at -5 | complete a second, at 0 | at -5 |
+| --- | --- | --- | --- | --- |
+| 3 times goodput | 83, 246, 80 | 0, 0, 1 | 1,886; 1,985; 1,667 | 1,768; 1,418; 1,351 |
+| the same, with 350,000 documents | 747, 0, 0 | 0, 0, 0 | 1,395; 2,523; 2,753 | 2,322; 2,609; 2,038 |
+| just past capacity | 830, 537, 0 | 16, 0, 0 | 6,920; 5,164; 5,001 | 5,808; 3,539; 5,245 |
+| the same, with 350,000 documents | 591, 76, 356, 11, 36 | 1, 0, 30, 1, 3 | 2,765; 2,833; 2,977; 2,947; 2,443 | 2,745; 2,922; 2,955; 2,468; 2,606 |
+| nodes that were still compiling | 37, 16, 16 | 0, 2, 0 | 1,422; 706; 1,007 | 524; 416; 1,227 |
+
+Late responses fall by 98%, and every refusal is then the window's. **About a tenth less is served in overload,** and less still by cold nodes, probably since a narrow window makes small batches. We kept it: the deadline is a promise, and the rest a rate.
+At -10, with the collector raised too, a third less again was served. A window that narrows less readily once it is small changed nothing in simulation or on cold nodes, and was not kept.
+
+Three cold nodes on two cores served only 100 to 200 a second at either priority, with the compilers taking two fifths of the time. A full node that is cold stays cold for minutes.
+What is still late is probably a collection that meets a query at its cutoff. Collections took up to 130 ms on those shared cores.

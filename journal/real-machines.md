@@ -90,7 +90,7 @@ A query costs 8.7 ms of searching over 20 million documents. 25,000 a second und
 
 With a rack stopped and pauses on, 105 answers came late, one of them after 6.3 s, and nearly all in one second. A coordinator and a controller were then paused, and the stopped rack probably held another of each.
 That answer came when the rack woke. From reading the client, not confirmed: when every coordinator seems silent it picks the least busy, which can be the stopped one,
-and a hedge's 429 then waits for that attempt however long it takes. It should pick the one last heard from, and give up on a silent one.
+and a hedge's 429 then waits for that attempt however long it takes. Both were later [reproduced and fixed](client-hedging.md#a-stopped-coordinator-told-from-a-slow-one).
 
 ## 999 nodes on the 300 machines
 
