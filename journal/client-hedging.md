@@ -34,3 +34,8 @@ With a rack stopped, [one search was answered after 6.3 s](real-machines.md), wh
 
 Just past goodput, hedges were 3% of the queries. The budget saves up 2 s of them, and a burst of writes that slows every coordinator spends them all at its peak, in the same queues.
 A read whose own coordinator is answering is now hedged only if the other's last few reads were quick. That follows from the reasoning, and its gain was not measured.
+
+## A stall in overload
+
+In one overload of cold nodes, over 45,000 refusals came late within 15 s. From reading, not confirmed: the throttle ended 250 ms after the last 429, so a stall of the coordinators released the whole flood.
+It then waited in the client's queues, and was sent even for searches that had been given up. A search that is given up now counts as a refusal, and leaves the queue.

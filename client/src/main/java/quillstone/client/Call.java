@@ -155,7 +155,8 @@ final class Call {
       return;
     }
     if (throttle != null && patienceLeft(nowNanos) <= 0) {
-      result.complete(throttle.refusal());
+      // It counts as a refusal. Otherwise a stall would end the throttle, and release the flood.
+      end(throttle.refusal(), nowNanos);
     }
     if (hasAlternative()) {
       goAround(nowNanos);
@@ -202,6 +203,11 @@ final class Call {
   }
 
   private void end(Response response, long nowNanos) {
+    for (int i = out.size() - 1; i >= 0; i--) {
+      if (pools.get(out.get(i).coordinator).withdraw(out.get(i))) {
+        router.withdrawn(out.remove(i).coordinator);
+      }
+    }
     stopTimerIfIdle();
     if (throttle != null && !result.isDone()) {
       throttle.answered(response, nowNanos);

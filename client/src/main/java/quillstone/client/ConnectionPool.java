@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConnectionPool {
   /** Enough for 2,000 requests a second that each take the whole 250 ms. Others wait. */
-  private static final int MAX_CONNECTIONS = 512;
+  static final int MAX_CONNECTIONS = 512;
 
   /** Past this, a request fails at once, unsent. */
   private static final int MAX_WAITING = 16_384;
@@ -71,6 +71,11 @@ final class ConnectionPool {
     return address;
   }
 
+  /** How many exchanges wait for a connection. */
+  int waiting() {
+    return waiting.size();
+  }
+
   void send(Exchange exchange) {
     Connection connection = idle.pollLast();
     if (connection != null) {
@@ -78,7 +83,7 @@ final class ConnectionPool {
       connection.write();
     } else if (busy.size() < MAX_CONNECTIONS) {
       new Connection().open(exchange);
-    } else if (waiting.size() < MAX_WAITING) {
+    } else if (waiting() < MAX_WAITING) {
       waiting.add(exchange);
     } else {
       exchange.failed("too many requests are waiting", false);
@@ -93,6 +98,11 @@ final class ConnectionPool {
     } else if (waiting.remove(exchange)) {
       exchange.failed(reason, false);
     }
+  }
+
+  /** Drops the exchange if it still waits for a connection, and then never calls it back. */
+  boolean withdraw(Exchange exchange) {
+    return waiting.remove(exchange);
   }
 
   private void sendNextWaiting() {

@@ -1,6 +1,8 @@
 package quillstone.client;
 
-/** A request on its way to one coordinator. Exactly one of the two callbacks is called, once. */
+/**
+ * A request on its way to one coordinator. Unless it is withdrawn, one callback is called, once.
+ */
 interface Exchange {
   Request request();
 

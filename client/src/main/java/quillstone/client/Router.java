@@ -148,6 +148,10 @@ final class Router {
     coordinator.probed = false;
   }
 
+  void withdrawn(int index) {
+    coordinators[index].outstanding--;
+  }
+
   void failed(int index, long nowNanos) {
     Coordinator coordinator = coordinators[index];
     coordinator.outstanding--;

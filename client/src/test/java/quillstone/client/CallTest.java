@@ -1,0 +1,80 @@
+package quillstone.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class CallTest {
+  private static final Response REFUSAL =
+      new Response(429, "{\"default_timeout_millis\":20}".getBytes(UTF_8));
+
+  private final EventLoop loop =
+      new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory()).next();
+  private final Router router = new Router(1, false, new SplittableRandom(1));
+  private final Throttle throttle = new Throttle();
+
+  @AfterEach
+  void stop() {
+    var _ = loop.parent().shutdownGracefully(0, 1, SECONDS);
+  }
+
+  @Test
+  void aSearchThatIsGivenUpInOverloadCountsAsRefusedAndIsNeverSent() throws Exception {
+    try (var stalled = new ServerSocket(0, 1_000, InetAddress.getLoopbackAddress())) {
+      var address = URI.create("http://127.0.0.1:" + stalled.getLocalPort());
+      var sockets = new Bootstrap().group(loop).channel(NioSocketChannel.class);
+      var pool = new ConnectionPool(sockets, address, ClientOptions.of(List.of(address)));
+      // A refusal that never grows old, however slow this machine is.
+      long laterNanos = System.nanoTime() + SECONDS.toNanos(3_600);
+      var result = new CompletableFuture<Response>();
+      loop.execute(
+          () -> {
+            throttle.answered(new Response(200, new byte[0]), laterNanos);
+            while (!throttle.isOn(laterNanos)) {
+              throttle.answered(REFUSAL, laterNanos);
+            }
+            for (int i = 0; i < ConnectionPool.MAX_CONNECTIONS; i++) {
+              new Call(
+                      Request.read("/"),
+                      new BitSet(),
+                      new CompletableFuture<>(),
+                      router,
+                      null,
+                      List.of(pool),
+                      loop)
+                  .start();
+            }
+            new Call(
+                    Request.read("/_search"),
+                    new BitSet(),
+                    result,
+                    router,
+                    throttle,
+                    List.of(pool),
+                    loop)
+                .start();
+          });
+
+      assertThat(result.get(30, SECONDS)).isSameAs(REFUSAL);
+      assertThat(loop.submit(pool::waiting).get()).isZero();
+      assertThat(loop.submit(() -> throttle.isOn(laterNanos)).get())
+          .as("the latest refusal is now this one")
+          .isFalse();
+    }
+  }
+}
