@@ -70,7 +70,11 @@ We gave the loops and socket threads a niceness of -5, and changed it back and f
 | nodes that were still compiling | 37, 16, 16 | 0, 2, 0 | 1,422; 706; 1,007 | 524; 416; 1,227 |
 
 Late responses fall by 98%, and every refusal is then the window's. **About a tenth less is served in overload,** and less still by cold nodes, probably since a narrow window makes small batches. We kept it: the deadline is a promise, and the rest a rate.
-At -10, with the collector raised too, a third less again was served. A window that narrows less readily once it is small changed nothing in simulation or on cold nodes, and was not kept.
+At -10, with the collector raised too, a third less again was served. A window that narrows less readily once it is small served 9% more in five noisy turns, with six times as many partial, and was not kept.
+Coordinators do not share evenly: one had a window of 4 to 25 while another had about 100.
+
+With this and [the client's changes](client-hedging.md#a-stall-in-overload), three nodes on two cores were full at 1,000 to 1,500 a second. In steps of 15 s, they served 1,170 of 5,000 and **540** of 15,000, with under 0.03% partial and the slowest after 231 ms.
+So tenfold overload misses its rate on such nodes. Its deletes and takedowns, which are never shed, are then over twice all the usual writes. A step at 1,500 afterwards had an answer after **266 ms**.
 
 Three cold nodes on two cores served only 100 to 200 a second at either priority, with the compilers taking two fifths of the time. A full node that is cold stays cold for minutes.
 What is still late is probably a collection that meets a query at its cutoff. Collections took up to 130 ms on those shared cores.
