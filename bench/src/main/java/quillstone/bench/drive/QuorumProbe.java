@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import quillstone.bench.check.Violation;
 import quillstone.bench.cluster.ShardMap;
 import quillstone.bench.cluster.Target;
@@ -25,14 +26,19 @@ final class QuorumProbe {
       String id = "quorum-probe-" + i;
       ids.putIfAbsent(Key.of(id, target.shards()).shard(), id);
     }
-    var found = new ArrayList<Violation>();
+    // A refusal takes seconds, so they are all sent at once.
+    var statuses = new TreeMap<Integer, CompletableFuture<Integer>>();
     ids.forEach(
-        (shard, id) -> {
+        (shard, id) ->
+            statuses.put(
+                shard,
+                target.client().delete(id).thenApply(Response::status).exceptionally(_ -> 0)));
+    var found = new ArrayList<Violation>();
+    statuses.forEach(
+        (shard, status) -> {
           int expected = map.needsVictims(shard) ? NO_MAJORITY : ABSENT;
-          int status =
-              target.client().delete(id).thenApply(Response::status).exceptionally(_ -> 0).join();
-          if (status != expected) {
-            String detail = "shard " + shard + " answered " + status + ", not " + expected;
+          if (status.join() != expected) {
+            String detail = "shard " + shard + " answered " + status.join() + ", not " + expected;
             found.add(new Violation(Violation.Kind.WRONG_QUORUM, detail));
           }
         });
