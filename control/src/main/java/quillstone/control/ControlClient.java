@@ -18,6 +18,7 @@ import quillstone.control.client.Submissions;
 import quillstone.control.shards.ShardCommand;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.Command;
+import quillstone.control.state.Delta;
 import quillstone.control.status.ClusterStatus;
 import quillstone.control.wire.Reply;
 import quillstone.control.wire.Request;
@@ -58,6 +59,9 @@ public final class ControlClient implements Controllers {
   private volatile Supplier<List<String>> waits = List::of;
   private volatile LogPosition logEnd = LogPosition.START;
   private long beats;
+
+  /** Whether an operator has accepted the loss of the state that this node holds. */
+  private boolean voided;
 
   private ControlClient(
       Loop loop,
@@ -242,6 +246,13 @@ public final class ControlClient implements Controllers {
   }
 
   private void receive(NodeId from, Reply reply) {
+    if (!voided && voidsState(reply)) {
+      voided = true;
+      stopAfterLoss();
+    }
+    if (voided) {
+      return;
+    }
     switch (reply) {
       case Reply.Update update -> updated(from, update);
       case Reply.Reading reading -> reads.answered(from, reading);
@@ -253,6 +264,31 @@ public final class ControlClient implements Controllers {
           joined.completeExceptionally(new IllegalStateException(why));
     }
     reads.finishThoseReached();
+  }
+
+  private boolean voidsState(Reply reply) {
+    Delta delta =
+        switch (reply) {
+          case Reply.Update update -> update.delta();
+          case Reply.Reading reading -> reading.delta();
+          case Reply.Outcome outcome -> outcome.delta();
+          case Reply.Inspection _, Reply.Foreign _, Reply.Misconfigured _ -> null;
+        };
+    return delta != null && copy.isVoidedBy(delta);
+  }
+
+  /**
+   * A controller may be half of the only majority, so it stays until the other nodes have had time
+   * to hear. It takes no reply meanwhile, and so is like any node that the news has yet to reach.
+   */
+  private void stopAfterLoss() {
+    loop.schedule(
+        self.has(Role.CONTROLLER) ? settings.silenceNanos() : 0,
+        () -> {
+          throw new IllegalStateException(
+              "an operator accepted the loss of controller state that this node has acted on:"
+                  + " start the node again");
+        });
   }
 
   private void updated(NodeId from, Reply.Update update) {

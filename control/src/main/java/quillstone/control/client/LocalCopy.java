@@ -77,14 +77,19 @@ public final class LocalCopy {
     }
   }
 
+  /** Whether the delta shows that an operator has accepted a loss since this state was given. */
+  public boolean isVoidedBy(Delta delta) {
+    return state != null
+        && delta.cluster() == memory.cluster()
+        && delta.position().era() > state().position().era();
+  }
+
   private boolean fits(ClusterState held, Delta delta) {
     if (delta.cluster() != memory.cluster()) {
       return false;
     }
-    if (delta.position().era() > held.position().era()) {
-      throw new IllegalStateException(
-          "an operator accepted the loss of controller state that this node has acted on:"
-              + " start the node again");
+    if (isVoidedBy(delta)) {
+      throw new IllegalStateException("a state from before an accepted loss cannot be advanced");
     }
     // The controllers may still know this node by the roles that it had before a restart.
     return held.isAdvancedBy(delta) && (delta.complete() || !self.has(Role.COORDINATOR));
