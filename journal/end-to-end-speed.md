@@ -144,3 +144,20 @@ OpenSearch with 1, 6 and 12 shards held 684, 1,057 and 905 *busy*, and 645, 1,25
 - **A 3 s trial flatters.** Two of three 60 s holds failed at the trial's rate, and were met 7% lower. One run with faults failed all three of its holds. It was not repeated.
 - **Result pages did not gain:** 3,360 against 3,200, at 7 ms of CPU against 6.4, on different machines.
 - **We gave OpenSearch too little time.** Its *pages* came last in each run, and was cut off with 6 shards and with 1. Twenty-four shards served under half of what 6 did.
+
+## Figures that later runs replaced
+
+- **Result pages at `dcdbe5a`** held 3,360, 3,400 and 2,720 a second for 10 s, at 7.1, 6.8 and 7.3 ms of CPU a query and a write p99 of 26 to 34 ms. OpenSearch with 24 shards was 99% good at 102, and missed 84.
+- **Beside bulk loads at `09f6d22`,** at 8,000 searches a second, searches beside numbers were 99.78, 99.89 and 100% complete, and all else was 100%. The loads went at 2.7 to 7.2 MB a second.
+- **Full-size shards at `0f4d42a`,** on the narrow mix with `--pilot-rank 5`, took 245 µs with the floor, 697 with none and 715 for `b975c48`: a ratio of 0.375 to 0.396 with the pilot.
+  `1cf032d` has a worse ratio with `--pilot-rank 2` on another machine. The build, the floors and the machine all differ, so the cause is not known.
+
+## Measuring 1cf032d on a busy host
+
+[Six alternating runs](../docs/performance.md#on-a-busy-host) were meant to show what the cheaper queries gain in goodput. They cannot, since the host took 1.6 to 32% of the cores' time, and a different share in each run.
+Ten minutes earlier, another such machine had lost 0.2%.
+
+- **Read the steal time before the long runs begin.** We read it only at their end, when no time was left.
+- **Four trials cannot recover from a guess that is too high.** The strides grow, so 18,000 went to 14,400, 9,216 and 4,719, and two runs report that last rate.
+- **The quietest run is not explained.** With 1.6% of steal on average, `509da8f` held no clean rate down to 10,079. Its warming was 20 s shorter than `dcdbe5a`'s, and steal was not recorded for each hold.
+- **The driver ran out of open files** once, after three trials far above goodput, and could not save its ledger. Which files it held was not established.
