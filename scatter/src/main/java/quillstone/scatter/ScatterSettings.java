@@ -5,6 +5,15 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 /**
  * The settings of the query path. None affects what an answer may contain.
  *
+ * <p>Relays are off until some nodes are given that role, since they need machines of their own and
+ * add a hop. They spare the coordinators' networks: 300 one-core machines were full at 14,500
+ * queries a second with 16 relays, and at 12,400 without. Add them when {@link #relaysFor} asks for
+ * any, or coordinators' networks are full. See journal/real-machines.md.
+ *
+ * <p>The pilot is off below {@code pilotLeaves}. Its floor halves a leaf's ranking, but it costs a
+ * round and a search, which a few leaves do not earn back. Lower the setting only to try the pilot
+ * on a small cluster. See journal/pilot.md.
+ *
  * @param tickNanos the time between a busy node's messages to one copyset, or {@link #AUTOMATIC}
  * @param cellLeaves the most data nodes that one relay should send a query to
  * @param pilotLeaves a query that reaches this many data nodes first guesses a floor from a sample

@@ -14,7 +14,11 @@ import quillstone.model.wire.MalformedException;
  * that speak of files, sockets, memory and our own invariants.
  */
 public final class RedactedFailure extends Exception {
-  /** Whether the operator has asked for searched words and whole messages in the log. */
+  /**
+   * Whether the operator has asked for searched words and whole messages in the log, which show why
+   * a query was slow or failed. It is off because a log outlasts an erasure. Turn it on only to
+   * debug, and delete the log afterwards. See journal/text-in-logs.md.
+   */
   public static final boolean LOG_USER_TEXT = Boolean.getBoolean("quillstone.logUserText");
 
   /** Causes can form a cycle. */
