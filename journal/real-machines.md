@@ -99,6 +99,30 @@ Three or four processes on each core were green 56 s after their start, on contr
 We did not profile it. The likely cause is three or four cold Java processes compiling on one core, since one alone needs two minutes. So it says little of 1,000 real machines,
 and the rehearsal is still to be done, with a longer warm-up or fewer processes on each core.
 
+## Thirty machines, before and after the work on costs
+
+This was the first rehearsal of `benchmarks/many-hosts`. [The manual](../docs/performance-faults.md#30-machines-of-one-core) has the layout and the rows.
+`509da8f` then went through the same steps on the same machines, once. Between the two lie the changes to [leaves](leaf-overhead.md), [searches](cost-of-a-search.md), [writes](cost-of-a-write.md) and [compiling](compiling.md), which were not timed apart here.
+
+| offered | `509da8f` | `b912da3` |
+| --- | --- | --- |
+| 8,000 a second, a minute after the load | 76% good | 92% |
+| 8,000, two minutes later | 99.99%, median 46 ms | 100%, median 21 ms |
+| 10,000; 12,000 | 76%; 60% | 100%; 98.9% |
+| 6,000; 8,000, with slow shards and pauses | 65%; 56% | 91.5%; 92.4% |
+
+**Where a leaf's core goes.** At 6,000 a second under slow shards each leaf answered 2,000, and its machine spent 240 to 400 µs on each: 105 to 163 in the search thread, 38 to 74 in the loop,
+14 in the injected fault, and most of the rest outside the node, which we take to be the network's tunnel. With 100 shards on a leaf, two jobs in three have a slow one, so this is not the cost among 300 machines.
+A leaf is then 60% busy, and 90% when a peer is paused. That explains the misses at 8,000. It may also explain the survivor of two killed nodes failing at 4,000, with ten times a wide cluster's writes, which we did not profile.
+
+Three things are not want of capacity, and are not fixed:
+
+- **The first slow shards meet cold code,** as far as we can tell. The fault starts with the measured step, and for 12 s a third of the queries were refused. The same rate was then 99.98% good. The warm-up has stand-in slow shards, but no real search of a few shards through real sockets.
+- **Refusals outlast their cause.** After a bad second, the next often refused a fifth to a half of the queries at a normal median. Either the window or the client's throttle reopens too slowly. We did not tell them apart.
+- **Several copysets went missing at once** in three seconds of 120. One leaf cannot do that, so we suspect a paused coordinator or controller.
+
+The script had one fault. Its probe of dead shards waited 5 s for each of a hundred in turn, so that driver was stopped, and the probe has passed only on nine local nodes, before it was made to ask all at once.
+
 ## Wrong guesses
 
 - **Fixed costs limit large nodes too.** Halving the searches of a query there changed nothing.
@@ -108,4 +132,7 @@ and the rehearsal is still to be done, with a longer warm-up or fewer processes 
 ## Loss of power
 
 On 30 machines at `85e9080`, under 1,500 writes a second, one data node lost power, then all of them, and then all of them with the controllers. Unsynced writes were dropped each time.
-The cluster came back green. None of 72,913 answers was stale, and 129 agreed with exhaustive search. This was `bench`'s check, not the promise checker's, and segments have changed format since.
+The cluster came back green. None of 72,913 answers was stale, and 129 agreed with exhaustive search. This was `bench`'s check, not the promise checker's.
+
+It was repeated at `b912da3`, with today's segments. All data nodes and controllers lost power together, once at rest and once under 1,000 writes a second. None of 27,524 answers was stale, and 193 agreed with exhaustive search, 100 of them at rest afterwards.
+Searches were answered again 30 s after the loss, and all were complete after 53 s.
