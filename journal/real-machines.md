@@ -117,7 +117,7 @@ A leaf is then 60% busy, and 90% when a peer is paused. That explains the misses
 
 Three things are not want of capacity, and are not fixed:
 
-- **The first slow shards meet cold code,** as far as we can tell. The fault starts with the measured step, and for 12 s a third of the queries were refused. The same rate was then 99.98% good. The warm-up has stand-in slow shards, but no real search of a few shards through real sockets.
+- **The first slow shards meet cold code,** as far as we can tell. The fault starts with the measured step, and for 12 s over a quarter of the queries were refused. The same rate was then 99.98% good. The warm-up has stand-in slow shards, but no real search of a few shards through real sockets.
 - **Refusals outlast their cause.** After a bad second, the next often refused a fifth to a half of the queries at a normal median. Either the window or the client's throttle reopens too slowly. We did not tell them apart.
 - **Several copysets went missing at once** in three seconds of 120. One leaf cannot do that, so we suspect a paused coordinator or controller.
 
