@@ -21,3 +21,18 @@ With `dfs_query_then_fetch` on 100,000 documents in 3 shards, 999 of 1,000 answe
 ## Several drivers
 
 Merging the drivers' histories by wall clock would judge every hit, but would raise false alarms whenever clocks differ. Each driver judges only its own documents instead, and asks for one in ten of them right after writing it.
+
+## Under load with several drivers
+
+An audit under load must know every write and when it was acknowledged. Each of several drivers knew only its own, so runs on many machines were never audited. Only the last option was built.
+
+| option | against it |
+| --- | --- |
+| Merge the ledgers afterwards, by wall clock | The check would rest on the clocks' agreement, and the bounds would widen by their skew. |
+| Treat other drivers' documents as unknown | The statistics could not be bounded, so no score could be checked. |
+| One driver sends every write (`--one-writer`) | It needs the cores for them all, so it is off by default, and does not suit tenfold overload. |
+
+Of n drivers, one then judges every document in its nth of the answers, where each judged an nth of the documents in all of its own. So a stale hit is as likely to be caught.
+On 30 machines, at 12,000 queries and 290 writes a second, the writer took 0.98 cores and the other driver 0.75. It has not been tried at 6,000 writes a second.
+
+Audits on a timetable wait until its end, but the ledger dropped history after four minutes, and then took a document for its loaded revision. We found that by reading. It now keeps all history while an audit is deferred.

@@ -59,3 +59,14 @@ Removing the timer made the override endless, which `DisksTest` found: it stops 
 joined, and that one then waited for the absent one. So an overridden controller now tells askers whom
 the operator wrote off, until it hears from them. It keeps that in memory only. On disk, an old copy
 could bring the operator's word back after the absent one had returned.
+
+## Telling every node of an accepted loss
+
+Each joined node exits when it hears of the override. In one run of `ControllersTest` on an overloaded machine, two of four never did. The logs show that a controller had exited, which left the other with no majority, and only a controller with a leader sends the news.
+We infer that it led, and heard itself before its messages had left. Only the last option was built.
+
+| option | against it |
+| --- | --- |
+| A controller with no leader tells nodes, from the era of its term | One that is cut off from the other controllers could make nodes restart again and again. |
+| The leader tells its own node last | That node also hears through reads and commands, so each of those would need the rule. |
+| A controller's node ignores all replies, and exits 2 s later | It is a timer, so a node that is cut off for longer still exits only after the controller's restart. Safety does not rest on it: meanwhile the node is like any that has not heard. |
