@@ -2,11 +2,14 @@ package quillstone.http;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
@@ -17,6 +20,7 @@ import quillstone.model.document.Outcome;
 import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
 import quillstone.model.document.Write;
+import quillstone.model.document.WriteTerms;
 import quillstone.model.schema.Archive;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Coverage;
@@ -38,6 +42,11 @@ final class MemoryArchive implements Documents, Searches {
 
   /** If set, what every write and read comes to. */
   volatile Outcome forcedOutcome;
+
+  /** Writes ask for their client, and take effect, once this completes. */
+  volatile CompletableFuture<Void> survey = completedFuture(null);
+
+  final Queue<CompletableFuture<List<Outcome>>> calls = new ConcurrentLinkedQueue<>();
 
   /** If set, writes take effect at once and are answered when this completes. */
   volatile CompletableFuture<Void> slowness;
@@ -63,15 +72,33 @@ final class MemoryArchive implements Documents, Searches {
   }
 
   @Override
-  public synchronized CompletableFuture<List<Outcome>> write(List<Write> writes, long timeout) {
-    lastWriteTimeoutNanos = timeout;
+  public CompletableFuture<List<Outcome>> write(List<Write> writes, WriteTerms terms) {
+    lastWriteTimeoutNanos = terms.timeoutNanos();
+    List<Outcome> gone =
+        Collections.nCopies(writes.size(), new Outcome.Refused(Outcome.Reason.OVERLOADED, "gone"));
+    CompletableFuture<List<Outcome>> outcomes =
+        survey
+            .thenCompose(_ -> terms.requester().stillWaits())
+            .thenCompose(waits -> waits ? store(writes, terms) : completedFuture(gone));
+    calls.add(outcomes);
+    return outcomes;
+  }
+
+  private synchronized CompletableFuture<List<Outcome>> store(
+      List<Write> writes, WriteTerms terms) {
     List<Outcome> outcomes =
         writes.stream().map(write -> forcedOutcome == null ? apply(write) : forcedOutcome).toList();
     if (slowness == null) {
       return completedFuture(outcomes);
     }
-    slowWrites.add(slowness.thenApply(_ -> outcomes));
-    return slowWrites.getLast();
+    CompletableFuture<List<Outcome>> slow = slowness.thenApply(_ -> outcomes);
+    terms.requester().onHangUp(() -> slow.cancel(false));
+    slowWrites.add(slow);
+    return slow;
+  }
+
+  synchronized int size() {
+    return changes.size();
   }
 
   @Override

@@ -94,6 +94,11 @@ final class RawClient implements AutoCloseable {
     return new String(in.readAllBytes(), UTF_8);
   }
 
+  /** Waits for the next byte. */
+  int readByte() throws IOException {
+    return in.read();
+  }
+
   boolean closedByServer() throws IOException {
     return in.read() < 0;
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.UnaryOperator;
 import quillstone.http.mapping.MappingJson;
@@ -75,6 +76,27 @@ final class Served implements AutoCloseable {
                   return null;
                 });
     began.await();
+  }
+
+  /** Something that is held up until it is closed. */
+  interface Hold extends AutoCloseable {
+    @Override
+    void close();
+  }
+
+  /** Keeps the event loop from reading, from the moment that it returns. */
+  Hold holdLoop() {
+    var began = new CompletableFuture<Void>();
+    var released = new CompletableFuture<Void>();
+    threads
+        .group()
+        .execute(
+            () -> {
+              began.complete(null);
+              released.join();
+            });
+    began.join();
+    return () -> released.complete(null);
   }
 
   RawClient connect() throws IOException {

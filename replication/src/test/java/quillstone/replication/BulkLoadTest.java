@@ -24,6 +24,7 @@ import quillstone.model.document.Action;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Outcome.Reason;
 import quillstone.model.document.Write;
+import quillstone.model.document.WriteTerms;
 import quillstone.model.runtime.Protocol.Traffic;
 import quillstone.replication.message.Protocols;
 import quillstone.replication.message.Request;
@@ -31,6 +32,7 @@ import quillstone.testkit.world.MemoryStore;
 
 /** A load waits at its coordinator, and nothing else waits for it. All times are simulated. */
 class BulkLoadTest {
+  private static final WriteTerms PATIENTLY = WriteTerms.within(TIMEOUT_NANOS).patiently();
   private static final int DOCUMENT_BYTES = 10_000;
   private static final long WINDOW_BYTES = ReplicationSettings.DEFAULT.windowBytes();
 
@@ -58,7 +60,7 @@ class BulkLoadTest {
   @Test
   void aLoadCrawlsBesideSlowSearchesAndFailsNoItem() {
     search(/* slow= */ true, SECONDS);
-    var load = trio.documents.load(documents("d", (4 << 20) / DOCUMENT_BYTES), TIMEOUT_NANOS);
+    var load = trio.documents.write(documents("d", (4 << 20) / DOCUMENT_BYTES), PATIENTLY);
 
     search(/* slow= */ true, 8 * SECONDS);
     assertThat(load).isNotDone();
@@ -70,7 +72,7 @@ class BulkLoadTest {
   @Test
   void aLoadSpeedsUpBesideQuickSearches() {
     search(/* slow= */ true, SECONDS);
-    var load = trio.documents.load(documents("d", (4 << 20) / DOCUMENT_BYTES), TIMEOUT_NANOS);
+    var load = trio.documents.write(documents("d", (4 << 20) / DOCUMENT_BYTES), PATIENTLY);
     search(/* slow= */ false, 6 * SECONDS);
     assertThat(load).isDone();
   }
@@ -78,7 +80,7 @@ class BulkLoadTest {
   @Test
   void aLoadGoesAtFullSpeedOnceSearchesEnd() {
     search(/* slow= */ true, SECONDS);
-    var load = trio.documents.load(documents("d", (4 << 20) / DOCUMENT_BYTES), TIMEOUT_NANOS);
+    var load = trio.documents.write(documents("d", (4 << 20) / DOCUMENT_BYTES), PATIENTLY);
     trio.world.runFor(3 * SECONDS);
     assertThat(load).isDone();
   }
@@ -87,7 +89,7 @@ class BulkLoadTest {
   void oneLargeDocumentDoesNotWaitForTheLoadsPace() {
     search(/* slow= */ true, SECONDS);
     var large = List.of(put("a", "x".repeat(500_000)), put("b", "x".repeat(500_000)));
-    var load = trio.documents.load(large, TIMEOUT_NANOS);
+    var load = trio.documents.write(large, PATIENTLY);
     var put = trio.documents.write(List.of(put("c", "x".repeat(100_000))), TIMEOUT_NANOS);
 
     search(/* slow= */ true, 200 * MILLIS);
@@ -113,10 +115,11 @@ class BulkLoadTest {
   void aLoadThatItsCallerAbandonsBeginsNoMoreWrites() {
     holdPuts(true, A, B, C);
     var writes = documents("d", 500);
-    var load = trio.documents.load(writes, TIMEOUT_NANOS);
+    var client = new FakeRequester();
+    var _ = trio.documents.write(writes, PATIENTLY.onBehalfOf(client));
     trio.world.runFor(50 * MILLIS);
 
-    load.cancel(false);
+    client.hangUp();
     holdPuts(false, A, B, C);
     trio.world.runFor(10 * SECONDS);
 
@@ -129,7 +132,7 @@ class BulkLoadTest {
     holdPuts(true, A, B, C);
     var writes = new ArrayList<>(documents("d", 500));
     writes.add(takedown("sealed"));
-    var _ = trio.documents.load(writes, TIMEOUT_NANOS);
+    var _ = trio.documents.write(writes, PATIENTLY);
     trio.world.runFor(50 * MILLIS);
     assertThat(trio.heldBy(A, "sealed").action()).isEqualTo(Action.TAKEDOWN);
   }
@@ -138,7 +141,7 @@ class BulkLoadTest {
   void removalsGetPastACoordinatorAndReplicasThatAreFullOfPuts() {
     var small = new Trio(Trio.SMALL);
     List.of(A, B, C).forEach(node -> small.machine(node).boot().store().holdPuts(true));
-    var _ = small.documents.load(documents("d", 200), TIMEOUT_NANOS);
+    var _ = small.documents.write(documents("d", 200), PATIENTLY);
     small.world.runFor(SECONDS);
 
     assertThat(reason(small.write(put("late", "text")))).isEqualTo(Reason.OVERLOADED);
@@ -150,7 +153,7 @@ class BulkLoadTest {
   void aRemovalIsLoggedAheadOfThePutsThatWaitForTheDisk() {
     List.of(A, B, C).forEach(node -> trio.drive(node).setStalled(true));
     for (int i = 0; i < 8; i++) {
-      var _ = trio.coordinator("y" + i).load(documents(i + "-", 100), TIMEOUT_NANOS);
+      var _ = trio.coordinator("y" + i).write(documents(i + "-", 100), PATIENTLY);
       trio.world.runFor(20 * MILLIS);
     }
     var _ = trio.documents.write(List.of(takedown("sealed")), TIMEOUT_NANOS);
@@ -285,7 +288,7 @@ class BulkLoadTest {
   }
 
   private CompletableFuture<List<Outcome>> load(String prefix, int count) {
-    return trio.documents.load(documents(prefix, count), TIMEOUT_NANOS);
+    return trio.documents.write(documents(prefix, count), PATIENTLY);
   }
 
   private static List<Write> documents(String prefix, int count) {

@@ -12,7 +12,6 @@ import quillstone.http.document.BulkParser.Invalid;
 import quillstone.http.document.BulkParser.Item;
 import quillstone.http.document.BulkParser.Valid;
 import quillstone.http.server.Access;
-import quillstone.http.server.ApiException;
 import quillstone.http.server.Request;
 import quillstone.http.server.Response;
 import quillstone.http.server.Route;
@@ -20,6 +19,7 @@ import quillstone.http.server.Sender;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
+import quillstone.model.document.WriteTerms;
 import quillstone.model.schema.Archive;
 
 /** {@code _bulk}. */
@@ -81,17 +81,9 @@ public final class BulkApi {
         .keepWaiting()
         .thenCompose(
             _ -> {
-              var outcomes =
-                  patient
-                      ? documents.load(writes, nanos)
-                      : documents.write(writes, nanos - (System.nanoTime() - askedNanos));
-              var _ = sender.hungUp().thenRun(() -> outcomes.completeExceptionally(abandoned()));
-              return outcomes;
+              long leftNanos = patient ? nanos : nanos - (System.nanoTime() - askedNanos);
+              return documents.write(writes, new WriteTerms(leftNanos, patient, sender));
             });
-  }
-
-  private static ApiException abandoned() {
-    return new ApiException(500, "write_outcome_unknown_exception", "the client hung up");
   }
 
   private List<Row> rows(List<Item> items, Iterator<Outcome> outcomes) {

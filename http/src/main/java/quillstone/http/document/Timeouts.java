@@ -3,6 +3,10 @@ package quillstone.http.document;
 import java.time.Duration;
 import quillstone.http.server.ApiException;
 import quillstone.http.server.Request;
+import quillstone.http.server.Sender;
+import quillstone.model.document.Action;
+import quillstone.model.document.Write;
+import quillstone.model.document.WriteTerms;
 
 /** How long the replicas may take over a request's writes or reads. */
 public final class Timeouts {
@@ -14,6 +18,9 @@ public final class Timeouts {
   /** The stock npm and Java clients send a request again after 30 s of silence. */
   private static final Duration BEFORE_A_RESEND = Duration.ofSeconds(25);
 
+  /** The stock Python client gives up after 10 s. */
+  private static final Duration BEFORE_ANY_GIVES_UP = Duration.ofSeconds(9);
+
   private Timeouts() {}
 
   /** What is left of the request's timeout. If nothing is, the request is refused untried. */
@@ -23,10 +30,25 @@ public final class Timeouts {
     return requireLeft(timeoutNanos - timeoutNanos / MARGIN_DIVISOR - spentNanos);
   }
 
-  /** What is left for a write that would be stored twice if its client sent it again. */
-  static long remainingBeforeResendNanos(Request request) {
-    long untilResendNanos = BEFORE_A_RESEND.toNanos() - request.sender().silentNanos();
-    return requireLeft(Math.min(remainingNanos(request, 1), untilResendNanos));
+  /** The terms of a put, delete or takedown that is a request of its own. */
+  static WriteTerms termsOfOne(Request request, Write write) {
+    Sender sender = request.sender();
+    long nanos = remainingNanos(request, 1);
+    if (write.action() == Action.TAKEDOWN) {
+      // It does the same however late it comes.
+      return WriteTerms.within(nanos).onBehalfOf(sender);
+    }
+    if (request.parameters().text("id") == null) {
+      // It would be stored twice if its client sent it again.
+      nanos = requireLeft(Math.min(nanos, BEFORE_A_RESEND.toNanos() - sender.silentNanos()));
+    }
+    long silenceNanos =
+        Math.clamp(
+            request.parameters().timeout(byDefault(request, 1)).toNanos(),
+            BEFORE_ANY_GIVES_UP.toNanos(),
+            BEFORE_A_RESEND.toNanos());
+    return WriteTerms.within(nanos)
+        .onBehalfOf(sender.givingUpAfter(Duration.ofNanos(silenceNanos)));
   }
 
   private static long requireLeft(long remainingNanos) {

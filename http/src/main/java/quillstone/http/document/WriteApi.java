@@ -83,12 +83,8 @@ public final class WriteApi {
   }
 
   private CompletableFuture<Response> submit(Request request, Write write) {
-    long timeoutNanos =
-        request.parameters().text("id") == null
-            ? Timeouts.remainingBeforeResendNanos(request)
-            : Timeouts.remainingNanos(request, 1);
     return documents
-        .write(List.of(write), timeoutNanos)
+        .write(List.of(write), Timeouts.termsOfOne(request, write))
         .thenApply(outcomes -> respond(write, outcomes.getFirst()));
   }
 

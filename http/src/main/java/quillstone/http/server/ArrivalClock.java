@@ -30,6 +30,11 @@ final class ArrivalClock {
     return System.nanoTime() - waitedNanos;
   }
 
+  /** Whether {@link #nanos} is the kernel's word. */
+  boolean isExact() {
+    return channel instanceof EpollSocketChannel;
+  }
+
   /** Whether the kernel has sent data this recently. Only epoll knows, and elsewhere it has not. */
   boolean sentWithin(Duration time) {
     return refresh() && info.lastDataSent() + TICK_MILLIS < time.toMillis();

@@ -158,7 +158,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       try {
         upload.add(content.content(), last);
         if (last) {
-          exchange.stage = new Waiting(pass, upload, arrivalClock.nanos());
+          exchange.stage = arrived(exchange, pass, upload);
         }
       } catch (ApiException refusal) {
         upload.release();
@@ -168,6 +168,18 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (last) {
       incoming = null;
     }
+  }
+
+  private Waiting arrived(Exchange exchange, HeadCheck.Pass pass, Upload upload) {
+    long arrivalNanos = arrivalClock.nanos();
+    long silentSinceNanos = Math.min(arrivalNanos, upload.firstWaitNanos().orElse(arrivalNanos));
+    // A small request lay whole in the socket through any pause, so the kernel has dated it.
+    if (upload.isLarge() || !arrivalClock.isExact()) {
+      PauseWatch pauses = resources.paced(channel.eventLoop()).pauses;
+      silentSinceNanos =
+          Math.min(silentSinceNanos, pauses.heldUpSince(exchange.headNanos, System.nanoTime()));
+    }
+    return new Waiting(pass, upload, arrivalNanos, silentSinceNanos);
   }
 
   /** Nothing after bytes that are not HTTP can be trusted, so this answer is the last. */
@@ -281,13 +293,14 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     int place = 0;
     for (Exchange exchange : unanswered) {
       if (exchange.stage
-          instanceof Waiting(HeadCheck.Pass pass, Upload upload, long arrivalNanos)) {
+          instanceof
+          Waiting(HeadCheck.Pass pass, Upload upload, long arrivalNanos, long silentSinceNanos)) {
         boolean safe = pass.route().isSafe();
         if (!safe && place > 0) {
           return;
         }
         exchange.stage = new Running(safe);
-        var sender = new Sender(channel, exchange, upload.firstWaitNanos().orElse(arrivalNanos));
+        var sender = new Sender(channel, exchange, silentSinceNanos);
         exchange.sender = sender;
         new Call(
                 pass,

@@ -15,12 +15,14 @@ final class Exchange {
 
   record Receiving(HeadCheck.Pass pass, Upload upload) implements Stage {}
 
-  record Waiting(HeadCheck.Pass pass, Upload upload, long arrivalNanos) implements Stage {}
+  record Waiting(HeadCheck.Pass pass, Upload upload, long arrivalNanos, long silentSinceNanos)
+      implements Stage {}
 
   record Running(boolean safe) implements Stage {}
 
   record Answered(Call.Reply reply) implements Stage {}
 
+  final long headNanos = System.nanoTime();
   final HttpVersion version;
   final boolean headOnly;
   boolean keepAlive;

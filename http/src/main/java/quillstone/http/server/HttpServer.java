@@ -81,7 +81,7 @@ public final class HttpServer implements AutoCloseable {
     InetAddress host = settings.address().resolve().getAddress();
     boolean guardedByLoopback = settings.tls() == null && host != null && host.isLoopbackAddress();
     this.headCheck = new HeadCheck(routeTable, settings.authenticator(), guardedByLoopback);
-    this.resources = new Resources(settings.bytesInFlight(), meters);
+    this.resources = new Resources(settings.bytesInFlight(), threads.group(), meters);
     this.connections = new DefaultChannelGroup(threads.group().next(), true);
     meters.gauge("quillstone.http.connections", connections, ChannelGroup::size);
     ChannelFuture bound =

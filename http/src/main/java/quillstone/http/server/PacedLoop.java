@@ -5,6 +5,8 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Has an event loop rest between rounds, as its {@link RoundPacer} says. Owned by that loop. */
 final class PacedLoop {
+  final PauseWatch pauses = new PauseWatch(System.nanoTime());
+
   private final SingleThreadEventLoop loop;
   private final RoundPacer pacer = new RoundPacer(System.nanoTime());
   private final Runnable rest = this::rest;

@@ -3,10 +3,14 @@ package quillstone.http.server;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SingleThreadEventLoop;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +33,11 @@ final class Resources implements AutoCloseable {
   private final ThreadPoolExecutor writers = pool("http-write-", 4);
   private final ThreadPoolExecutor bulkWriters = pool("http-bulk-", 4);
 
-  Resources(long bytesInFlight, MeterRegistry meters) {
+  private final List<Future<?>> ticks = new ArrayList<>();
+
+  Resources(long bytesInFlight, EventLoopGroup group, MeterRegistry meters) {
+    // Every loop from the start: a connection's first request may have waited through a pause.
+    group.forEach(loop -> watchForPauses((EventLoop) loop));
     modestUploads = new UploadBudget("modest requests", bytesInFlight / 4, meters);
     largeUploads = new UploadBudget("requests", bytesInFlight, meters);
     responseBytes = new ByteBudget("responses", bytesInFlight, meters);
@@ -41,6 +49,13 @@ final class Resources implements AutoCloseable {
     return loops.computeIfAbsent((SingleThreadEventLoop) loop, PacedLoop::new);
   }
 
+  private void watchForPauses(EventLoop loop) {
+    PauseWatch pauses = paced(loop).pauses;
+    ticks.add(
+        loop.scheduleWithFixedDelay(
+            () -> pauses.tick(System.nanoTime()), 0, PauseWatch.TICK_NANOS, TimeUnit.NANOSECONDS));
+  }
+
   Executor workers(Route route, Upload upload) {
     if (route.isSafe()) {
       return readers;
@@ -50,6 +65,7 @@ final class Resources implements AutoCloseable {
 
   @Override
   public void close() {
+    ticks.forEach(tick -> tick.cancel(false));
     readers.shutdown();
     writers.shutdown();
     bulkWriters.shutdown();

@@ -5,20 +5,15 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * A coordinator's writes and linearizable reads. Any thread may call it. Each future completes
- * normally within the timeout, with one outcome for each item, in order. A caller that has lost
- * interest may fail the future, and writes that have not begun may then be dropped.
+ * normally within the timeout, with one outcome for each item, in order.
  */
 public interface Documents {
-  /** Writes of one id apply in the order given. */
-  CompletableFuture<List<Outcome>> write(List<Write> writes, long timeoutNanos);
+  /** Writes of one id apply in the order given. None begins once its requester has gone. */
+  CompletableFuture<List<Outcome>> write(List<Write> writes, WriteTerms terms);
 
-  /**
-   * Like {@link #write}, but the time may start again whenever the replicas are seen to be working
-   * on these writes or those ahead of them. So a load slows down where it would have failed, and
-   * still fails in time where a majority is lost.
-   */
-  default CompletableFuture<List<Outcome>> load(List<Write> writes, long patienceNanos) {
-    return write(writes, patienceNanos);
+  /** Writes for the node itself. */
+  default CompletableFuture<List<Outcome>> write(List<Write> writes, long timeoutNanos) {
+    return write(writes, WriteTerms.within(timeoutNanos));
   }
 
   /** Each outcome is {@link Outcome.Found} or {@link Outcome.Refused}. */

@@ -19,6 +19,7 @@ import quillstone.model.document.Action;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
+import quillstone.model.document.WriteTerms;
 import quillstone.model.schema.Archive;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.SourceParser;
@@ -88,9 +89,11 @@ public final class RestoreApi {
       throw ApiException.badRequest(Ledger.NOT_RESTORING);
     }
     Bundle bundle = decode(request.body());
-    long nanos = Timeouts.remainingNanos(request, bundle.writes().size());
+    WriteTerms terms =
+        WriteTerms.within(Timeouts.remainingNanos(request, bundle.writes().size()))
+            .onBehalfOf(request.sender());
     if (url.text("backup") == null && bundle.count(Action.TAKEDOWN) == bundle.writes().size()) {
-      return documents.write(bundle.writes(), nanos).thenApply(RestoreApi::respond);
+      return documents.write(bundle.writes(), terms).thenApply(RestoreApi::respond);
     }
     var place =
         new BundleWriter.Place(
@@ -98,7 +101,7 @@ public final class RestoreApi {
             number(url, "part", 0, ShardSet.MAX_SHARDS - 1),
             number(url, "bundle", 0, Integer.MAX_VALUE - 1));
     return new BundleWriter(documents, progress)
-        .write(place, bundle, nanos)
+        .write(place, bundle, terms)
         .thenApply(RestoreApi::respond)
         .exceptionally(ControlFailures::explain);
   }

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import quillstone.control.RestoreProgress;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
+import quillstone.model.document.WriteTerms;
 
 /** Makes the writes of a backup's bundles, and has the controllers count those that are settled. */
 public record BundleWriter(Documents documents, RestoreProgress progress) {
@@ -24,10 +25,10 @@ public record BundleWriter(Documents documents, RestoreProgress progress) {
    * Gives each write's outcome, and fails as {@link RestoreProgress} does. The bundle must be sent
    * again unless all are settled.
    */
-  public CompletableFuture<List<Outcome>> write(Place place, Bundle bundle, long timeoutNanos) {
+  public CompletableFuture<List<Outcome>> write(Place place, Bundle bundle, WriteTerms terms) {
     return progress
         .admit(place.backup, place.part, place.bundle)
-        .thenCompose(_ -> documents.write(bundle.writes(), timeoutNanos))
+        .thenCompose(_ -> documents.write(bundle.writes(), terms))
         .thenCompose(
             outcomes ->
                 outcomes.stream().allMatch(BundleWriter::isSettled)

@@ -10,6 +10,7 @@ import quillstone.control.state.ClusterState;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
+import quillstone.model.document.WriteTerms;
 
 /**
  * Refuses plain writes until the cluster's restore has ended. One that found its id absent would
@@ -25,25 +26,18 @@ public record RestoreGate(Documents documents, Controllers controllers) implemen
           "the cluster was created with --restoring, and takes a put or delete without a version only once `quillstone restore` has ended");
 
   @Override
-  public CompletableFuture<List<Outcome>> write(List<Write> writes, long timeoutNanos) {
+  public CompletableFuture<List<Outcome>> write(List<Write> writes, WriteTerms terms) {
     if (!controllers.state().restoring() || writes.stream().noneMatch(Write::isPlain)) {
-      return documents.write(writes, timeoutNanos);
+      return documents.write(writes, terms);
     }
     // The restore may just have ended, through another coordinator.
-    long halfNanos = timeoutNanos / 2;
+    long halfNanos = terms.timeoutNanos() / 2;
+    WriteTerms rest = terms.patient() ? terms : terms.withTimeout(halfNanos);
     return controllers
         .read(halfNanos)
         .thenApply(ClusterState::restoring)
         .exceptionally(_ -> true)
-        .thenCompose(
-            shut -> shut ? writeOthers(writes, halfNanos) : documents.write(writes, halfNanos));
-  }
-
-  @Override
-  public CompletableFuture<List<Outcome>> load(List<Write> writes, long patienceNanos) {
-    return controllers.state().restoring()
-        ? write(writes, patienceNanos)
-        : documents.load(writes, patienceNanos);
+        .thenCompose(shut -> shut ? writeOthers(writes, rest) : documents.write(writes, rest));
   }
 
   @Override
@@ -51,10 +45,10 @@ public record RestoreGate(Documents documents, Controllers controllers) implemen
     return documents.get(ids, timeoutNanos);
   }
 
-  private CompletableFuture<List<Outcome>> writeOthers(List<Write> writes, long timeoutNanos) {
+  private CompletableFuture<List<Outcome>> writeOthers(List<Write> writes, WriteTerms terms) {
     List<Write> others = writes.stream().filter(write -> !write.isPlain()).toList();
     CompletableFuture<List<Outcome>> written =
-        others.isEmpty() ? completedFuture(List.of()) : documents.write(others, timeoutNanos);
+        others.isEmpty() ? completedFuture(List.of()) : documents.write(others, terms);
     return written.thenApply(
         outcomes -> {
           Iterator<Outcome> next = outcomes.iterator();

@@ -18,7 +18,9 @@ import quillstone.control.state.ClusterState;
 import quillstone.model.document.Action;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
+import quillstone.model.document.Requester;
 import quillstone.model.document.Write;
+import quillstone.model.document.WriteTerms;
 import quillstone.model.freshness.LogPosition;
 import quillstone.model.runtime.Loop;
 import quillstone.model.schema.Archive;
@@ -35,6 +37,7 @@ class RestoreGateTest {
           new Write(Action.TAKEDOWN, "takedown", 0, new byte[0]));
 
   private final List<String> passed = new ArrayList<>();
+  private final List<WriteTerms> passedTerms = new ArrayList<>();
 
   @Test
   void onlyPlainWritesAreRefusedDuringARestoreAndEachOutcomeKeepsItsPlace() {
@@ -60,6 +63,27 @@ class RestoreGateTest {
     assertThat(send(false, SILENCE)).containsExactly("put", "versioned", "delete", "takedown");
   }
 
+  @Test
+  void aLoadKeepsItsPatienceAndItsRequesterDuringARestore() {
+    var gone =
+        new Requester() {
+          @Override
+          public CompletableFuture<Boolean> stillWaits() {
+            return completedFuture(false);
+          }
+
+          @Override
+          public void onHangUp(Runnable listener) {}
+        };
+    WriteTerms terms = WriteTerms.within(1_000).patiently().onBehalfOf(gone);
+    var gate = new RestoreGate(new Echo(), new Told(state(true), SILENCE));
+
+    gate.write(WRITES, terms).join();
+    gate.write(WRITES.subList(1, 2), terms).join();
+
+    assertThat(passedTerms).containsExactly(terms, terms);
+  }
+
   /** Gives the reason of each write that is refused, and the id of each that is passed on. */
   private List<String> send(boolean lastHeard, CompletableFuture<ClusterState> answer) {
     return new RestoreGate(new Echo(), new Told(state(lastHeard), answer))
@@ -80,7 +104,8 @@ class RestoreGateTest {
 
   private final class Echo implements Documents {
     @Override
-    public CompletableFuture<List<Outcome>> write(List<Write> writes, long timeoutNanos) {
+    public CompletableFuture<List<Outcome>> write(List<Write> writes, WriteTerms terms) {
+      passedTerms.add(terms);
       writes.forEach(write -> passed.add(write.id()));
       return completedFuture(
           writes.stream().<Outcome>map(write -> new Outcome.Unknown(write.id())).toList());

@@ -15,6 +15,7 @@ import quillstone.model.document.Action;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
+import quillstone.model.document.WriteTerms;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
@@ -85,13 +86,14 @@ public final class Coordinator implements Documents {
   }
 
   @Override
-  public CompletableFuture<List<Outcome>> write(List<Write> writes, long timeoutNanos) {
-    return write(writes, new Deadline(loop, timeoutNanos, /* patient= */ false));
-  }
-
-  @Override
-  public CompletableFuture<List<Outcome>> load(List<Write> writes, long patienceNanos) {
-    return write(writes, new Deadline(loop, patienceNanos, /* patient= */ true));
+  public CompletableFuture<List<Outcome>> write(List<Write> writes, WriteTerms terms) {
+    var deadline = new Deadline(loop, terms.timeoutNanos(), terms.patient());
+    boolean anyPut = writes.stream().anyMatch(write -> write.action() == Action.PUT);
+    Allowance allowance = allowance(anyPut ? Intent.PUT : Intent.REMOVE);
+    var errand = Errand.toWrite(writes, archive, allowance, deadline, terms.requester());
+    return errand.requestBytes() > largeCallBytes
+        ? admit(errand, loop, Quorums::enqueue)
+        : admitSmall(errand);
   }
 
   @Override
@@ -99,15 +101,6 @@ public final class Coordinator implements Documents {
     var deadline = new Deadline(loop, timeoutNanos, /* patient= */ false);
     var errand = Errand.toRead(ids, archive, allowance(Intent.READ), deadline);
     return admitSmall(errand);
-  }
-
-  private CompletableFuture<List<Outcome>> write(List<Write> writes, Deadline deadline) {
-    boolean anyPut = writes.stream().anyMatch(write -> write.action() == Action.PUT);
-    var errand =
-        Errand.toWrite(writes, archive, allowance(anyPut ? Intent.PUT : Intent.REMOVE), deadline);
-    return errand.requestBytes() > largeCallBytes
-        ? admit(errand, loop, Quorums::enqueue)
-        : admitSmall(errand);
   }
 
   private Allowance allowance(Intent intent) {
@@ -127,15 +120,7 @@ public final class Coordinator implements Documents {
       Errand errand, Executor onLoop, BiConsumer<Quorums, Operation> begin) {
     if (errand.admit()) {
       onLoop.execute(() -> errand.start(loop, next -> begin.accept(quorums.resultNow(), next)));
-      var _ =
-          errand
-              .outcomes()
-              .whenComplete(
-                  (_, abandoned) -> {
-                    if (abandoned != null) {
-                      onLoop.execute(errand::giveUp);
-                    }
-                  });
+      errand.requester().onHangUp(() -> onLoop.execute(errand::giveUp));
     } else {
       errand.giveUp();
     }

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
+import quillstone.model.document.Requester;
 import quillstone.model.document.Write;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.Loop;
@@ -24,6 +25,7 @@ final class Errand {
 
   private final Allowance allowance;
   private final Deadline deadline;
+  private final Requester requester;
   private final Outcome[] outcomes;
   private final List<Operation> operations = new ArrayList<>();
   private final List<Operation> firstOfEachId = new ArrayList<>();
@@ -34,14 +36,15 @@ final class Errand {
   private long requestBytes;
   private long heldBytes;
 
-  private Errand(int size, Allowance allowance, Deadline deadline) {
+  private Errand(int size, Allowance allowance, Deadline deadline, Requester requester) {
+    this.requester = requester;
     this.allowance = allowance;
     this.deadline = deadline;
     this.outcomes = new Outcome[size];
   }
 
   static Errand toRead(List<String> ids, Archive archive, Allowance allowance, Deadline deadline) {
-    var errand = new Errand(ids.size(), allowance, deadline);
+    var errand = new Errand(ids.size(), allowance, deadline, Requester.INSIDE);
     for (int i = 0; i < ids.size(); i++) {
       errand.firstOfEachId.add(errand.add(archive.keyOf(ids.get(i)), i, null));
     }
@@ -49,8 +52,12 @@ final class Errand {
   }
 
   static Errand toWrite(
-      List<Write> writes, Archive archive, Allowance allowance, Deadline deadline) {
-    var errand = new Errand(writes.size(), allowance, deadline);
+      List<Write> writes,
+      Archive archive,
+      Allowance allowance,
+      Deadline deadline,
+      Requester requester) {
+    var errand = new Errand(writes.size(), allowance, deadline, requester);
     var lastOfId = new HashMap<String, Operation>();
     for (int i = 0; i < writes.size(); i++) {
       Write write = writes.get(i);
@@ -99,6 +106,10 @@ final class Errand {
 
   long requestBytes() {
     return requestBytes;
+  }
+
+  Requester requester() {
+    return requester;
   }
 
   Deadline deadline() {

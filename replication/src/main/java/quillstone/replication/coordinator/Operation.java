@@ -30,6 +30,7 @@ final class Operation {
   private BulkWindows.@Nullable Window window;
   private Reason obstacle = Reason.OVERLOADED;
   private int surveys;
+  private int surveysWhenAwaited;
   private boolean exposed;
   private boolean done;
 
@@ -129,6 +130,16 @@ final class Operation {
 
   int surveys() {
     return surveys;
+  }
+
+  /** Notes that the client was still waiting after this write's stamp was fixed. */
+  void noteAwaited() {
+    surveysWhenAwaited = surveys;
+  }
+
+  /** A new survey gives a new stamp, of which the client's earlier presence says nothing. */
+  boolean wasAwaitedSinceItsStamp() {
+    return surveysWhenAwaited == surveys;
   }
 
   /** Names the reason to give if time runs out now. */

@@ -43,6 +43,7 @@ final class Quorums {
     this.grace = new Grace(loop, settings.graceNanos());
     this.marker = new Marker(loop, controllers, meters);
     this.windows = new BulkWindows(loop, placement, settings.windowBytes(), pacer, this::survey);
+    var presence = new PresenceCheck(loop, this::store);
     long storeBytes = Math.min(settings.batchBytes(), settings.windowBytes() / BATCHES_PER_WINDOW);
     for (Storing.Kind kind : Storing.Kind.values()) {
       var store =
@@ -50,7 +51,7 @@ final class Quorums {
               Storing.Item::operation,
               item -> Operation.OVERHEAD_BYTES + item.change().body().length,
               Math.max(1, storeBytes),
-              batch -> new Storing(this, kind, batch).start());
+              batch -> new Storing(this, kind, presence.screen(batch)).start());
       stores.put(kind, new Batcher<>(loop, placement, settings, store));
     }
     var survey =

@@ -10,6 +10,7 @@ import java.util.function.Supplier;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
+import quillstone.model.document.WriteTerms;
 import quillstone.model.freshness.Evidence;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Search;
@@ -52,12 +53,12 @@ public final class Client implements Documents {
   }
 
   @Override
-  public CompletableFuture<List<Outcome>> write(List<Write> writes, long timeoutNanos) {
+  public CompletableFuture<List<Outcome>> write(List<Write> writes, WriteTerms terms) {
     return call(
         () -> writes.stream().map(Describe::write).toList().toString(),
         oracle.write(writes),
-        front.documents().write(writes, timeoutNanos),
-        timeoutNanos);
+        front.documents().write(writes, terms),
+        terms.timeoutNanos());
   }
 
   @Override

@@ -14,6 +14,7 @@ import quillstone.model.document.Action;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
+import quillstone.model.document.WriteTerms;
 import quillstone.records.backup.Bundle;
 import quillstone.records.backup.BundleWriter;
 import quillstone.simulation.Dice;
@@ -112,7 +113,8 @@ public final class RestoreDriver {
         progress
             .begin(OTHER_BACKUP, 1, List.of())
             .handle((_, _) -> place)
-            .thenCompose(_ -> writer.write(place, new Bundle(List.of(), true), SECONDS));
+            .thenCompose(
+                _ -> writer.write(place, new Bundle(List.of(), true), WriteTerms.within(SECONDS)));
   }
 
   private void send(Client client, RestoreProgress progress, Piece piece) {
@@ -120,7 +122,7 @@ public final class RestoreDriver {
     var bundle = new Bundle(piece.entries.stream().map(this::write).toList(), piece.last);
     var _ =
         new BundleWriter(watching(client, piece), progress)
-            .write(place, bundle, dice.nanos(TIMEOUT));
+            .write(place, bundle, WriteTerms.within(dice.nanos(TIMEOUT)));
   }
 
   /** Each try has a body of its own, by which the oracle tells them apart. */
@@ -134,9 +136,9 @@ public final class RestoreDriver {
   private Documents watching(Client client, Piece piece) {
     return new Documents() {
       @Override
-      public CompletableFuture<List<Outcome>> write(List<Write> writes, long timeoutNanos) {
+      public CompletableFuture<List<Outcome>> write(List<Write> writes, WriteTerms terms) {
         return client
-            .write(writes, timeoutNanos)
+            .write(writes, terms)
             .thenApply(
                 outcomes -> {
                   if (outcomes.stream().allMatch(RestoreDriver::isFinal)) {

@@ -1,0 +1,28 @@
+package quillstone.model.document;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Whoever waits for the outcome of some writes. A client that gives up may send them again
+ * elsewhere and go on to later ones, so the first try must not take effect after that. Any thread
+ * may call it.
+ */
+public interface Requester {
+  /** A caller inside the node, which takes whatever outcome comes. */
+  Requester INSIDE =
+      new Requester() {
+        @Override
+        public CompletableFuture<Boolean> stillWaits() {
+          return CompletableFuture.completedFuture(true);
+        }
+
+        @Override
+        public void onHangUp(Runnable listener) {}
+      };
+
+  /** Completes with true if it is seen to be waiting at some moment after this call. */
+  CompletableFuture<Boolean> stillWaits();
+
+  /** The listener runs on any thread, and at once if it has hung up already. */
+  void onHangUp(Runnable listener);
+}

@@ -1,0 +1,73 @@
+package quillstone.replication;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.replication.Trio.A;
+import static quillstone.replication.Trio.delete;
+import static quillstone.replication.Trio.put;
+import static quillstone.testkit.world.Delay.SECONDS;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.document.Action;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Write;
+import quillstone.model.document.WriteTerms;
+import quillstone.replication.coordinator.Coordinator;
+
+/** A write whose client has given up must not undo what that client wrote next. */
+class LateWriteTest {
+  private final Trio trio = new Trio();
+  private final Coordinator slow = trio.coordinator("slow");
+  private final FakeRequester client = new FakeRequester();
+
+  @Test
+  void aPutWhoseClientLeftUnnoticedWhileItsCoordinatorWasCutOffIsNotStored() {
+    var cut = trio.world.fabric().isolate(new NodeId("slow"));
+    var late = send(List.of(put("d", "old")));
+    trio.world.runFor(SECONDS);
+    client.answer = () -> completedFuture(false);
+    trio.mustWrite(put("d", "old"));
+    trio.mustWrite(delete("d"));
+
+    cut.lift();
+
+    assertThat(trio.world.await(late)).hasOnlyElementsOfType(Outcome.Refused.class);
+    assertThat(trio.get("d").action()).isEqualTo(Action.DELETE);
+  }
+
+  @Test
+  void aPutWhoseClientLeftJustAfterItWasSeenLosesToThatClientsNextWrite() {
+    var seen = new CompletableFuture<Boolean>();
+    client.answer = () -> seen;
+    var late = send(List.of(put("d", "old")));
+    trio.world.runFor(SECONDS);
+    trio.mustWrite(delete("d"));
+
+    seen.complete(true);
+
+    assertThat(trio.world.await(late)).hasOnlyElementsOfType(Outcome.Written.class);
+    assertThat(trio.get("d").action()).isEqualTo(Action.DELETE);
+  }
+
+  @Test
+  void aClientThatIsSlowToShowItselfHoldsUpNoOtherWrite() {
+    var seen = new CompletableFuture<Boolean>();
+    client.answer = () -> seen;
+    var late = send(Trio.puts("d", 500));
+    var other = slow.write(Trio.puts("e", 500), 60 * SECONDS);
+
+    assertThat(trio.world.await(other)).hasOnlyElementsOfType(Outcome.Written.class);
+    seen.complete(false);
+
+    assertThat(trio.world.await(late)).hasOnlyElementsOfType(Outcome.Refused.class);
+    assertThat(trio.documentsOn(A)).isEqualTo(500);
+    assertThat(trio.measured("quillstone.coordinator.held.bytes")).isZero();
+  }
+
+  private CompletableFuture<List<Outcome>> send(List<Write> writes) {
+    return slow.write(writes, WriteTerms.within(60 * SECONDS).onBehalfOf(client));
+  }
+}
