@@ -1,16 +1,17 @@
 package quillstone.http.server;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.core.util.ByteArrayBuilder;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.Locale;
 import java.util.OptionalLong;
-import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,14 +97,20 @@ final class Upload {
     if (!gzip || sent.length == 0) {
       return sent;
     }
-    try (var in = new GZIPInputStream(new ByteArrayInputStream(sent), Limits.SMALL_REQUEST_BYTES)) {
+    // The JDK's own reader takes anything unreadable after a member for the end of the input.
+    try (var in =
+        GzipCompressorInputStream.builder()
+            .setByteArray(sent)
+            .setDecompressConcatenated(true)
+            .get()) {
       byte[] step;
       do {
         step = in.readNBytes(INFLATE_STEP_BYTES);
         append(step, /* compressed= */ false, /* moreToRead= */ false);
       } while (step.length > 0);
     } catch (IOException e) {
-      throw ApiException.badRequest("the body is not valid gzip: " + e.getMessage());
+      throw ApiException.badRequest(
+          "the body is not valid gzip: " + requireNonNullElse(e.getMessage(), "it is cut off"));
     }
     return drain();
   }
