@@ -33,12 +33,17 @@ import quillstone.model.store.ShardExport;
 import quillstone.model.store.ShardImport;
 import quillstone.testkit.search.BruteForce;
 import quillstone.testkit.search.Findings;
+import quillstone.testkit.search.OddDocuments;
 import quillstone.testkit.search.RandomCorpus;
 import quillstone.testkit.search.RandomQueries;
 
 class AgainstBruteForceTest {
   @TempDir Path folder;
-  private final BruteForce bruteForce = new BruteForce(RandomCorpus.RICH_MAPPING);
+  private BruteForce bruteForce = new BruteForce(RandomCorpus.RICH_MAPPING);
+
+  static IntStream oddSeeds() {
+    return IntStream.range(0, Integer.getInteger("seeds", 6));
+  }
 
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("seeds", 12));
@@ -82,6 +87,51 @@ class AgainstBruteForceTest {
           checkSearch(index, corpus.documents(), some, search, random);
         }
       }
+    }
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("oddSeeds")
+  void oddDocumentsAreRightInAnEmptyBufferAndWhereverTheyGoNext(int seed) throws IOException {
+    var random = new SplittableRandom(seed);
+    var archive = new Archive("a", 1 + random.nextInt(2), OddDocuments.mapping(random));
+    bruteForce = new BruteForce(archive.mapping());
+    var corpus = RandomCorpus.odd(random, archive.mapping(), archive.shardCount());
+    try (var index = new TestIndex(folder.resolve("new"), archive, TestIndex.ROOMY)) {
+      for (int round = 0; round < 20; round++) {
+        List<Change> one = round % 4 == 3 ? corpus.churn(1) : corpus.add(1);
+        index.apply(one);
+        checkAll(index, corpus, random);
+        switch (random.nextInt(6)) {
+          case 0 -> {
+            index.restart();
+            index.apply(one);
+          }
+          case 1 -> moveAwayAndBack(index, one.getFirst().key().shard());
+          case 2 -> await(index.node.tidy());
+          default -> {}
+        }
+        index.checkpoint();
+        checkAll(index, corpus, random);
+      }
+      index.apply(corpus.churn(100));
+      await(index.store().erase(index.all, 0));
+      await(index.node.tidy());
+      checkAll(index, corpus, random);
+    }
+    FirstReleaseFolder.write(folder.resolve("old"), archive, corpus.documents());
+    try (var migrated =
+        new TestIndex(folder.resolve("old"), archive, 1 << random.nextInt(10, 24))) {
+      checkAll(migrated, corpus, random);
+    }
+  }
+
+  private void checkAll(TestIndex index, RandomCorpus corpus, SplittableRandom random) {
+    var queries = new RandomQueries(random, corpus);
+    checkStore(index, corpus.documents(), 50);
+    checkWords(index, corpus.documents(), index.all, random.nextInt(20));
+    for (int i = 0; i < 4; i++) {
+      checkSearch(index, corpus.documents(), index.all, queries.search(queries.any()), random);
     }
   }
 

@@ -37,7 +37,7 @@ public final class TokenList implements AnalyzedDocument.Field {
 
   /**
    * Makes a <em>row</em> of the numbers that stand for its tokens. A negative entry in a row leaves
-   * that many positions empty.
+   * that many positions empty, and a term always follows it.
    */
   public int[] rowOf(int[] numbers) {
     if (gaps.isEmpty()) {
@@ -94,8 +94,10 @@ public final class TokenList implements AnalyzedDocument.Field {
         return false;
       }
     }
-    closeGap();
-    size = count;
+    if (count > size) {
+      closeGap();
+      size = count;
+    }
     return true;
   }
 

@@ -1,5 +1,6 @@
 package quillstone.engine.buffer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -11,9 +12,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.engine.TestSegments;
+import quillstone.engine.analysis.DocumentAnalyzer;
 import quillstone.engine.segment.SegmentView;
 import quillstone.model.document.Change;
+import quillstone.model.document.Key;
 import quillstone.model.schema.Archive;
+import quillstone.model.schema.Mapping;
 import quillstone.model.search.Query;
 import quillstone.testkit.search.RandomCorpus;
 import quillstone.testkit.search.RandomQueries;
@@ -22,6 +26,20 @@ class WriteBufferTest {
   private static final Archive ARCHIVE = new Archive("test", 4, RandomCorpus.RICH_MAPPING);
 
   private record Observation(Query query, List<SegmentView> views, List<String> hits) {}
+
+  @ParameterizedTest(name = "for a load: {0}")
+  @ValueSource(booleans = {false, true})
+  void anEmptyBufferTakesValuesWithoutAWord(boolean forLoad) {
+    var buffer =
+        forLoad
+            ? WriteBuffer.forLoad(Mapping.DEFAULT, null)
+            : new WriteBuffer(Mapping.DEFAULT, null);
+    byte[] source = "{\"title\":[\"-\",\"-\"]}".getBytes(UTF_8);
+
+    buffer.add(new Key(0, "odd"), new DocumentAnalyzer(Mapping.DEFAULT).analyze(source));
+
+    assertThat(buffer.snapshot().find(0, "odd".getBytes(UTF_8))).isZero();
+  }
 
   @ParameterizedTest(name = "for a load: {0}")
   @ValueSource(booleans = {false, true})

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
@@ -46,6 +47,7 @@ public final class RandomCorpus {
   private final List<String> ids = new ArrayList<>();
   private final List<byte[]> sources = new ArrayList<>();
   private final Map<String, Change> greatest = new LinkedHashMap<>();
+  private Supplier<byte[]> maker = this::prose;
   private long clock;
 
   public RandomCorpus(RandomGenerator random, Mapping mapping, int shardCount) {
@@ -53,6 +55,13 @@ public final class RandomCorpus {
     this.mapping = mapping;
     this.shardCount = shardCount;
     this.vocabulary = 4 << random.nextInt(8);
+  }
+
+  /** A corpus of {@link OddDocuments}. */
+  public static RandomCorpus odd(RandomGenerator random, Mapping mapping, int shardCount) {
+    var corpus = new RandomCorpus(random, mapping, shardCount);
+    corpus.maker = new OddDocuments(random, mapping)::source;
+    return corpus;
   }
 
   /** The greatest change of every id so far, as a live view. */
@@ -102,6 +111,10 @@ public final class RandomCorpus {
 
   /** A JSON source that fits the mapping. */
   public byte[] source() {
+    return maker.get();
+  }
+
+  private byte[] prose() {
     if (!sources.isEmpty() && random.nextInt(5) == 0) {
       return pick(sources);
     }
