@@ -7,16 +7,13 @@ import static quillstone.engine.TestIndex.await;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.zip.CRC32;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
@@ -32,7 +29,6 @@ import quillstone.model.document.Change;
 import quillstone.model.document.Head;
 import quillstone.model.document.Key;
 import quillstone.model.runtime.Disk.Space;
-import quillstone.model.runtime.DiskGate;
 import quillstone.model.search.Query;
 
 class DurabilityTest {
@@ -75,37 +71,6 @@ class DurabilityTest {
           .isEqualTo(before);
       small.apply(List.of(folded.getLast(), changes.takedown("d0")));
       assertThat(small.ids(SEALED)).hasSize(9);
-    }
-  }
-
-  @Test
-  void aSegmentThatCannotBeOpenedForItsSyncIsNotLost(@TempDir Path own) throws IOException {
-    var armed = new AtomicBoolean(true);
-    Path aside = own.resolve("aside");
-    Path segment = own.resolve("1.segment");
-    DiskGate obstructing =
-        () -> {
-          boolean syncs =
-              StackWalker.getInstance()
-                  .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("sync")));
-          if (syncs && Files.exists(segment) && armed.getAndSet(false)) {
-            // Opening it now fails as it does in a process that is out of file handles.
-            assertThat(segment.toFile().renameTo(aside.toFile())).isTrue();
-            assertThat(segment.toFile().mkdir()).isTrue();
-          }
-        };
-    var one = new Changes(1);
-    try (var index =
-        new TestIndex(own, one.archive, TestIndex.settings(1, TestIndex.ROOMY), obstructing)) {
-      index.apply(one.puts(10, "sealed"));
-
-      assertThatThrownBy(index::checkpoint).hasCauseInstanceOf(FileSystemException.class);
-      assertThat(index.store().shards()).isEqualTo(index.all);
-
-      Files.move(aside, segment, StandardCopyOption.REPLACE_EXISTING);
-      index.checkpoint();
-      index.restart();
-      assertThat(index.scan(0, 100)).hasSize(10);
     }
   }
 

@@ -37,6 +37,8 @@ final class DataRole {
     var index =
         NodeIndex.open(machine.folder().index(), archive, machine.diskGate(), settings, metrics);
 
+    controllers.reportProblemsFrom(index.store()::problems);
+
     // Replicas may start before the leaf does, and green must mean that they can be searched.
     var listening = new AtomicBoolean();
     var cold =

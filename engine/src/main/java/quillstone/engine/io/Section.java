@@ -2,6 +2,7 @@ package quillstone.engine.io;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
@@ -33,6 +34,15 @@ public final class Section {
 
   private static final ThreadLocal<byte[]> COPIES =
       ThreadLocal.withInitial(() -> new byte[BLOCK_BYTES / 4]);
+
+  /** The most that a {@link Reader} is asked for at once. */
+  public static final int MAX_READ_BYTES = 1 << 20;
+
+  /** Reads parts of a section from its file, where an error cannot pass for wrong bytes. */
+  public interface Reader {
+    /** The result is good until the next call. */
+    MemorySegment read(MemorySegment part) throws IOException;
+  }
 
   private final MemorySegment memory;
   private final long dataBytes;
@@ -104,25 +114,44 @@ public final class Section {
 
   /** Checks a block, even one that has passed before. */
   public void verify(int block) {
-    verify(block, memory, 0);
+    verify(block, memory, 0, getInt(sumOffset(block)));
   }
 
-  /** Where a range of blocks lies. */
-  public MemorySegment blocks(int from, int to) {
-    long start = (long) from * BLOCK_BYTES;
-    return memory.asSlice(start, Math.min(dataBytes, (long) to * BLOCK_BYTES) - start);
-  }
-
-  /** Checks a range of blocks by a copy of them. */
-  public void verify(int from, int to, MemorySegment copy) {
-    for (int block = from; block < to; block++) {
-      verify(block, copy, (long) from * BLOCK_BYTES);
+  /** Checks a range of blocks by what the reader gives. It reads nothing else. */
+  public void verify(int from, int to, Reader reader) throws IOException {
+    int step = MAX_READ_BYTES / BLOCK_BYTES;
+    for (int first = from; first < to; first += step) {
+      int count = Math.min(step, to - first);
+      int[] sums =
+          reader.read(memory.asSlice(sumOffset(first), (long) count * Integer.BYTES)).toArray(INT);
+      long start = (long) first * BLOCK_BYTES;
+      long bytes = Math.min((long) count * BLOCK_BYTES, dataBytes - start);
+      MemorySegment copy = reader.read(memory.asSlice(start, bytes));
+      for (int i = 0; i < count; i++) {
+        verify(first + i, copy, start, sums[i]);
+      }
     }
   }
 
-  private void verify(int block, MemorySegment bytes, long offset) {
+  /** Likewise for the table of checksums and the tail, which belong to no block. */
+  public void verifyEnd(Reader reader) throws IOException {
+    var crc = new CRC32C();
+    long end = memory.byteSize() - Integer.BYTES;
+    for (long at = dataBytes; at < end; at += MAX_READ_BYTES) {
+      MemorySegment part = memory.asSlice(at, Math.min(MAX_READ_BYTES, end - at));
+      crc.update(reader.read(part).toArray(ValueLayout.JAVA_BYTE));
+    }
+    if ((int) crc.getValue() != reader.read(memory.asSlice(end)).get(INT, 0)) {
+      throw new CorruptSectionException("the end of the section is damaged");
+    }
+  }
+
+  private long sumOffset(int block) {
+    return dataBytes + (long) block * Integer.BYTES;
+  }
+
+  private void verify(int block, MemorySegment bytes, long offset, int expected) {
     long from = (long) block * BLOCK_BYTES;
-    int expected = getInt(dataBytes + (long) block * Integer.BYTES);
     if (checksum(bytes, from - offset, Math.min(dataBytes, from + BLOCK_BYTES) - offset)
         == expected) {
       WORDS.getAndBitwiseOr(verified, block >> 6, 1L << block);

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,7 @@ import quillstone.engine.store.upkeep.CatalogLoader;
 import quillstone.engine.store.upkeep.Pace;
 import quillstone.engine.store.upkeep.Upkeep;
 import quillstone.engine.store.upkeep.Workers;
+import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Head;
@@ -47,6 +49,7 @@ import quillstone.model.store.ShardStore;
 /** The shards in one folder. Each call moves off the caller's thread, and reads pass writes. */
 public final class SegmentStore implements ShardStore, SnapshotSource, AutoCloseable {
   private static final int READ_THREADS = 2;
+  private static final Duration REMOVAL_PAUSE = Duration.ofSeconds(5);
 
   private final DiskGate gate;
   private final StoreSettings settings;
@@ -88,12 +91,14 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
       LegacyMigration.run(archive, files, settings);
       var limits =
           new BufferLimits(settings.bufferBytes(), settings.flushThreads(), pace::isSearched);
-      state = new IndexState(archive, new CatalogLoader(archive, files).load(), limits);
+      var loader = new CatalogLoader(archive, files, settings.badSectorAge());
+      state = new IndexState(archive, loader.load(), limits);
     } catch (IOException | RuntimeException e) {
       janitor.close();
       files.close();
       throw e;
     }
+    janitor.repeat(REMOVAL_PAUSE, files::retryRemovals);
     upkeep = Upkeep.start(archive, state, files, pace, settings, meters);
     applier = new ChangeApplier(state, new DocumentAnalyzer(archive.mapping()), pace, settings);
     importAnalysts = new Workers("index-apply-import", settings.applyThreads());
@@ -242,6 +247,17 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
   @Override
   public long erasureBytes() {
     return upkeep.eraser().neededBytes();
+  }
+
+  /** What an operator should know of the disk. Any thread may call it. */
+  public List<HealthProblem> problems() {
+    List<String> unreadable = upkeep.inspector().unreadable();
+    return unreadable.isEmpty()
+        ? List.of()
+        : List.of(
+            HealthProblem.yellow(
+                "the disk fails to read %d of the index's files, such as %s"
+                    .formatted(unreadable.size(), unreadable.getFirst())));
   }
 
   /** Merges now what the node would merge once writes had slowed. */

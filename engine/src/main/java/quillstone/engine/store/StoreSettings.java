@@ -4,7 +4,7 @@ import java.time.Duration;
 import quillstone.model.runtime.HeapShare;
 
 /**
- * What a store may use. Besides these threads it has ten that are mostly idle.
+ * What a store may use. Besides these threads it has a dozen that are mostly idle.
  *
  * @param applyThreads analyze and compress the documents written
  * @param flushThreads all but one are used only when writes come faster than one can flush
@@ -13,6 +13,7 @@ import quillstone.model.runtime.HeapShare;
  * @param bufferBytes the heap for write buffers, frozen ones included
  * @param mergeBytes the heap for merges, which bounds the size of a segment
  * @param deadTextAge how long superseded text stays in a segment before that is rewritten
+ * @param badSectorAge how long a read must fail, on a disk that otherwise works, to count as damage
  */
 public record StoreSettings(
     int applyThreads,
@@ -21,9 +22,31 @@ public record StoreSettings(
     double upkeepShare,
     long bufferBytes,
     long mergeBytes,
-    Duration deadTextAge) {
+    Duration deadTextAge,
+    Duration badSectorAge) {
   /** It leaves four hours of the promised day for the rewriting. */
   private static final Duration DEAD_TEXT_AGE = Duration.ofHours(20);
+
+  private static final Duration BAD_SECTOR_AGE = Duration.ofSeconds(30);
+
+  public StoreSettings(
+      int applyThreads,
+      int flushThreads,
+      int threadsBesideSearches,
+      double upkeepShare,
+      long bufferBytes,
+      long mergeBytes,
+      Duration deadTextAge) {
+    this(
+        applyThreads,
+        flushThreads,
+        threadsBesideSearches,
+        upkeepShare,
+        bufferBytes,
+        mergeBytes,
+        deadTextAge,
+        BAD_SECTOR_AGE);
+  }
 
   public StoreSettings {
     if (applyThreads < 1 || flushThreads < 1 || threadsBesideSearches < 1) {

@@ -32,7 +32,10 @@ public final class GradualFiles {
 
   private GradualFiles() {}
 
-  /** A new file that is never more than a step ahead of the device. The stream has no buffer. */
+  /**
+   * A new file that is never more than a step ahead of the device, and is synced when it is closed.
+   * If any call fails, the kernel may have dropped some of it. The stream has no buffer.
+   */
   public static OutputStream create(Path file) throws IOException {
     return new SyncingStream(FileChannel.open(file, CREATE_NEW, WRITE));
   }
@@ -120,7 +123,11 @@ public final class GradualFiles {
 
     @Override
     public void close() throws IOException {
-      channel.close();
+      try (channel) {
+        if (channel.isOpen()) {
+          channel.force(true);
+        }
+      }
     }
   }
 }

@@ -10,9 +10,11 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import org.apache.lucene.store.AlreadyClosedException;
 import org.apache.lucene.util.IOSupplier;
 import org.apache.lucene.util.IOUtils;
+import quillstone.engine.io.CorruptSectionException;
 import quillstone.model.runtime.Disk.Space;
 import quillstone.model.runtime.DiskGate;
 import quillstone.model.runtime.DurableFiles;
@@ -29,8 +31,13 @@ public final class IndexFolder {
 
   private static final ScopedValue<Boolean> SPARING = ScopedValue.newInstance();
 
+  private static final ScopedValue<Boolean> PACKING = ScopedValue.newInstance();
+
   /** A merge that spares the cache leaves about so much there. Smaller files stay whole. */
   private static final int SPARING_STEP_BYTES = 16 << 20;
+
+  private static final String PROBE = "probe";
+  private static final int PROBE_BYTES = 64 << 10;
 
   private final Path path;
   private final DiskGate gate;
@@ -85,11 +92,20 @@ public final class IndexFolder {
     return ScopedValue.where(SPARING, true).call(work::get);
   }
 
+  /** Has this thread compress short sources even in small segments, which no merge may follow. */
+  public static <T> T packingTightly(IOSupplier<T> work) throws IOException {
+    return ScopedValue.where(PACKING, true).call(work::get);
+  }
+
+  static boolean packsTightly() {
+    return PACKING.isBound();
+  }
+
   static boolean sparesCache() {
     return SPARING.isBound();
   }
 
-  /** The stream has no buffer. */
+  /** The stream has no buffer. Closing it syncs the file. */
   OutputStream create(String name) throws IOException {
     pass();
     return new FilterOutputStream(GradualFiles.create(path.resolve(name))) {
@@ -112,9 +128,29 @@ public final class IndexFolder {
     };
   }
 
-  public void sync(String name) throws IOException {
+  /** Reads all of a file, and so fails if any of it cannot be read. */
+  public void readThrough(String name) throws IOException {
+    try (var in = Files.newInputStream(path.resolve(name))) {
+      in.transferTo(OutputStream.nullOutputStream());
+    }
+  }
+
+  /** Whether a new file can be written, synced and read back from the device. */
+  public synchronized boolean passesProbe() {
     pass();
-    IOUtils.fsync(path.resolve(name), false);
+    Path probe = path.resolve(PROBE);
+    byte[] bytes = new byte[PROBE_BYTES];
+    ThreadLocalRandom.current().nextBytes(bytes);
+    try (var reader = new UncachedReader(probe, MemorySegment.NULL)) {
+      Files.write(probe, bytes);
+      IOUtils.fsync(probe, false);
+      PageAdvice.evict(probe);
+      return reader.read(0, bytes.length).mismatch(MemorySegment.ofArray(bytes)) < 0;
+    } catch (IOException | CorruptSectionException _) {
+      return false;
+    } finally {
+      IOUtils.deleteFilesIgnoringExceptions(probe);
+    }
   }
 
   /** Makes the creation and removal of files durable. */

@@ -62,7 +62,7 @@ public record Manifest(Archive archive, ShardSet held, List<Entry> segments) {
 
   public static Manifest of(Frame frame) throws IOException {
     if (frame.version() != VERSION) {
-      throw new IOException(unknownVersion("the index's manifest", frame.version(), VERSION));
+      throw new UnknownVersionException("the index's manifest", frame.version(), VERSION);
     }
     return CODEC.decode(frame.content());
   }
@@ -85,11 +85,6 @@ public record Manifest(Archive archive, ShardSet held, List<Entry> segments) {
       throw new IOException(
           "%s was made for %s, and cannot serve %s".formatted(folder.path(), stored, wanted));
     }
-  }
-
-  static String unknownVersion(String file, int found, int known) {
-    return "%s has format version %d, and this release writes version %d"
-        .formatted(file, found, known);
   }
 
   private static long checksum(byte[] file) {

@@ -27,7 +27,8 @@ import quillstone.model.schema.Mapping;
  * one reference, and its file is removed when the last is released.
  *
  * <p>Any read may throw {@link CorruptSectionException}, or an {@link InternalError}, which is how
- * the JVM reports a mapped page that the disk cannot deliver.
+ * the JVM reports a mapped page that the disk cannot deliver. Neither proves damage: only {@link
+ * #verify} does.
  */
 public final class SegmentFile implements VersionSource {
   static final int VERSION = 4;
@@ -76,7 +77,7 @@ public final class SegmentFile implements VersionSource {
     var directory = new SectionInput(versions, versions.root());
     int version = directory.readVInt();
     if (version != VERSION) {
-      throw new IOException(Manifest.unknownVersion(name, version, VERSION));
+      throw new UnknownVersionException(name, version, VERSION);
     }
     identity = directory.readVLong();
     var summaries = SummaryPacker.read(directory);
@@ -159,23 +160,26 @@ public final class SegmentFile implements VersionSource {
     return versions.blockCount() + (index == null ? 0 : index.section().blockCount());
   }
 
-  /** Reads a range of blocks, and throws {@link CorruptSectionException} if one has changed. */
-  public void verify(int from, int to) {
+  /**
+   * Reads a range of blocks from the file. Unlike any other read, it tells damage from an error.
+   *
+   * @throws CorruptSectionException if bytes were read and are wrong, or the file is cut short
+   * @throws IOException if they could not be read, which may pass
+   */
+  public void verify(int from, int to) throws IOException {
     int inVersions = versions.blockCount();
     try (var reader = new UncachedReader(path, memory)) {
-      verify(versions, from, Math.min(to, inVersions), reader);
+      versions.verify(from, Math.min(to, inVersions), reader);
       if (index != null) {
-        verify(index.section(), Math.max(0, from - inVersions), to - inVersions, reader);
+        index.section().verify(Math.max(0, from - inVersions), to - inVersions, reader);
       }
       if (to == blockCount()) {
-        verifyEnds();
+        verifyEnds(reader);
       }
-    } catch (InternalError _) {
-      throw new CorruptSectionException(name + " is cut short or unreadable");
     }
   }
 
-  public void verify() {
+  public void verify() throws IOException {
     verify(0, blockCount());
   }
 
@@ -229,28 +233,16 @@ public final class SegmentFile implements VersionSource {
     }
   }
 
-  private static void verify(Section section, int from, int to, UncachedReader reader) {
-    int step = UncachedReader.MAX_BYTES / Section.BLOCK_BYTES;
-    for (int start = from; start < to; start += step) {
-      int end = Math.min(to, start + step);
-      section.verify(start, end, reader.read(section.blocks(start, end)));
-    }
-  }
-
   /** The sections' tables of checksums and the file's last bytes belong to no block. */
-  private void verifyEnds() {
+  private void verifyEnds(UncachedReader reader) throws IOException {
     long indexBytes = index == null ? 0 : index.section().memory().byteSize();
-    var _ = new Section(versions.memory());
+    versions.verifyEnd(reader);
     if (index != null) {
-      var _ = new Section(index.section().memory());
+      index.section().verifyEnd(reader);
     }
-    if (memory.get(Section.LONG, bytes - Long.BYTES) != indexBytes) {
+    if (reader.read(memory.asSlice(bytes - Long.BYTES)).get(Section.LONG, 0) != indexBytes) {
       throw new CorruptSectionException("the end of the file is damaged");
     }
-  }
-
-  void verifyIndex() {
-    verify(versions.blockCount(), blockCount());
   }
 
   /** Takes another reference. The caller must already be keeping the file alive. */
@@ -277,7 +269,7 @@ public final class SegmentFile implements VersionSource {
     return retired;
   }
 
-  /** Completes once the file has left the folder. */
+  /** Completes once the file is unused, and has left the folder unless the disk refused. */
   public CompletableFuture<Void> removed() {
     return removed;
   }

@@ -11,13 +11,20 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import org.apache.lucene.store.AlreadyClosedException;
+import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quillstone.engine.io.CorruptSectionException;
+import quillstone.model.runtime.RedactedFailure;
 import quillstone.model.schema.Mapping;
 
-/** The segments of one folder: names them, writes them, opens them and removes them. */
+/**
+ * The segments of one folder: names them, writes them, opens them and removes them.
+ *
+ * <p>Invariant: a segment is wanted from before its file is made until its last reference is
+ * released, and every manifest that may be on the disk holds a reference. A name is never used
+ * again. So a segment in the folder that is not wanted, a <em>stray</em>, can always be removed.
+ */
 public final class SegmentFiles implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentFiles.class);
 
@@ -29,6 +36,11 @@ public final class SegmentFiles implements AutoCloseable {
   private final AtomicLong lastNumber = new AtomicLong();
   private final Set<SegmentFile> open = ConcurrentHashMap.newKeySet();
 
+  /** Until {@link #keepOnly} says otherwise, all that the folder had at the start is among them. */
+  private final Set<String> wanted = ConcurrentHashMap.newKeySet();
+
+  private volatile boolean mayHaveStrays;
+
   /** The janitor removes files, so that whoever releases a segment never waits for the disk. */
   public SegmentFiles(IndexFolder folder, Mapping mapping, Executor janitor) throws IOException {
     this.folder = folder;
@@ -38,6 +50,7 @@ public final class SegmentFiles implements AutoCloseable {
       var numbered = NAME.matcher(name);
       if (numbered.matches()) {
         lastNumber.accumulateAndGet(Long.parseLong(numbered.group(1)), Math::max);
+        wanted.add(name);
       }
     }
   }
@@ -54,7 +67,7 @@ public final class SegmentFiles implements AutoCloseable {
     return mapping;
   }
 
-  /** Every segment whose file is still there, whether or not the index has it. */
+  /** Every segment that is open, whether or not the index has it. */
   public List<SegmentFile> all() {
     return List.copyOf(open);
   }
@@ -78,28 +91,59 @@ public final class SegmentFiles implements AutoCloseable {
     }
   }
 
-  /** Writes and opens a segment. It is not yet synced. */
+  /**
+   * Writes a segment, syncs it, opens it and reads it back. So a failed fsync is a failed flush or
+   * merge, whose sources are still there.
+   */
   public SegmentFile write(SegmentFileWriter.Content content) throws IOException {
     String name = lastNumber.incrementAndGet() + ".segment";
+    wanted.add(name);
+    SegmentFile file = null;
     try {
       try (OutputStream out = folder.create(name)) {
         content.write(out, ThreadLocalRandom.current().nextLong(Long.MAX_VALUE));
       }
-      return warmed(open(name));
+      file = open(name);
+      file.verify();
+      // Spares the first searches a page fault for every block.
+      if (IndexFolder.sparesCache() || !file.isCrowdedOut()) {
+        file.load();
+      }
+      return file;
     } catch (IOException | RuntimeException | Error e) {
-      IOUtils.deleteFilesIgnoringExceptions(folder.path().resolve(name));
+      if (file == null) {
+        discard(name);
+      } else {
+        file.release();
+      }
+      if (e instanceof InternalError) {
+        throw new IOException("a segment could not be read while writing " + name, e);
+      }
       throw e;
     }
   }
 
-  /** Removes every other segment, which is what a crash left behind. */
+  /** Removes every other segment, which is what a crash left behind. Only a start calls it. */
   public void keepOnly(Set<String> names) throws IOException {
     // The last process may have died between renaming a manifest and making that durable.
     folder.syncNames();
-    for (String name : folder.list()) {
-      if (isSegment(name) && !names.contains(name)) {
-        folder.delete(name);
-      }
+    wanted.retainAll(names);
+    mayHaveStrays = true;
+    retryRemovals();
+  }
+
+  /** Once it returns, no segment that was unwanted before the call is in the folder. */
+  public void removeStrays() throws IOException {
+    List<String> strays =
+        folder.list().stream().filter(name -> isSegment(name) && !wanted.contains(name)).toList();
+    IOUtils.applyToAll(strays, folder::delete);
+  }
+
+  /** Tries again, if a removal has failed. */
+  public void retryRemovals() {
+    if (mayHaveStrays) {
+      mayHaveStrays = false;
+      tryRemoval(this::removeStrays);
     }
   }
 
@@ -110,31 +154,32 @@ public final class SegmentFiles implements AutoCloseable {
     open.clear();
   }
 
-  /** Spares the first searches of a new segment a checksum and a page fault for every block. */
-  private static SegmentFile warmed(SegmentFile file) {
-    try {
-      file.verifyIndex();
-      if (IndexFolder.sparesCache()) {
-        file.load();
-      }
-      return file;
-    } catch (CorruptSectionException e) {
-      file.release();
-      throw e;
-    }
+  /** Likewise for one file, which nothing else may have retained. */
+  public void close(SegmentFile file) {
+    file.unmap();
+    open.remove(file);
   }
 
   private void remove(SegmentFile file) {
+    tryRemoval(file::unmap);
+    discard(file.name());
+    open.remove(file);
+    file.removed().complete(null);
+  }
+
+  private void discard(String name) {
+    wanted.remove(name);
+    tryRemoval(() -> folder.delete(name));
+  }
+
+  private void tryRemoval(IORunnable removal) {
     try {
-      file.unmap();
-      folder.delete(file.name());
-      open.remove(file);
-      file.removed().complete(null);
+      removal.run();
+    } catch (AlreadyClosedException _) {
+      // The node is stopping, and its next start removes what is left.
     } catch (IOException | RuntimeException e) {
-      if (!(e instanceof AlreadyClosedException)) {
-        LOG.warn("Could not remove {}. The next start will.", file.name(), e);
-      }
-      file.removed().completeExceptionally(e);
+      mayHaveStrays = true;
+      LOG.warn("Could not remove a segment, and will try again: {}", RedactedFailure.describe(e));
     }
   }
 }

@@ -71,7 +71,8 @@ final class SourceWriter {
         measured.stream()
             .anyMatch(
                 each -> each instanceof VersionTable.InFile old && old.place().packedBytes() > 0);
-    if (allBytes < MIN_BYTES_FOR_DICTIONARY && !werePacked) {
+    if (measured.isEmpty()
+        || (allBytes < MIN_BYTES_FOR_DICTIONARY && !werePacked && !IndexFolder.packsTightly())) {
       return new byte[0];
     }
     int docs = (int) (SAMPLE_BYTES / meanBytes);

@@ -1,5 +1,6 @@
 package quillstone.engine.store.disk;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -9,14 +10,16 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.io.CorruptSectionException;
+import quillstone.engine.io.Section;
 
 /**
- * Reads parts of a mapped file past the page cache, so that checking what is not in memory evicts
- * nothing that searches need. Owned by one thread.
+ * Reads parts of a mapped file by system calls, and never through the mapping. There a page that
+ * the disk cannot deliver reads as rubbish, and the JVM reports that only some time later. What is
+ * not in memory is read past the page cache, so that checking it evicts nothing that searches need.
+ * Owned by one thread.
  */
-final class UncachedReader implements AutoCloseable {
-  static final int MAX_BYTES = 1 << 20;
-
+final class UncachedReader implements Section.Reader, Closeable {
   /** A multiple of any device's sector. */
   private static final int ALIGNMENT = 64 << 10;
 
@@ -25,41 +28,65 @@ final class UncachedReader implements AutoCloseable {
   private final Path path;
   private final MemorySegment mapping;
   private final Arena arena = Arena.ofConfined();
-  private @Nullable MemorySegment buffer;
+  private MemorySegment buffer = MemorySegment.NULL;
+  private @Nullable FileChannel cached;
 
   UncachedReader(Path path, MemorySegment mapping) {
     this.path = path;
     this.mapping = mapping;
   }
 
-  /**
-   * The bytes of a part of the mapping, good until the next call. That is the part itself if it is
-   * in memory, or if the file cannot be read in this way: the mapping then shows what is wrong.
-   */
-  MemorySegment read(MemorySegment part) {
-    if (!part.isMapped() || part.isLoaded()) {
+  /** Throws {@link CorruptSectionException} if the file has been cut short. */
+  @Override
+  public MemorySegment read(MemorySegment part) throws IOException {
+    if (!part.isMapped()) {
       return part;
-    }
-    if (buffer == null) {
-      buffer = arena.allocate(MAX_BYTES + ALIGNMENT, ALIGNMENT);
     }
     long offset = part.address() - mapping.address();
+    return part.isLoaded() ? readCached(offset, part.byteSize()) : read(offset, part.byteSize());
+  }
+
+  /** Reads past the page cache, unless the file system cannot. */
+  MemorySegment read(long offset, long bytes) throws IOException {
     long skipped = offset % ALIGNMENT;
-    long needed = skipped + part.byteSize();
-    ByteBuffer target =
-        buffer.asSlice(0, Math.ceilDiv(needed, ALIGNMENT) * ALIGNMENT).asByteBuffer();
+    long needed = skipped + bytes;
+    MemorySegment target = buffer(Math.ceilDiv(needed, ALIGNMENT) * ALIGNMENT);
     try (var file = FileChannel.open(path, StandardOpenOption.READ, DIRECT)) {
-      return file.read(target, offset - skipped) < needed
-          ? part
-          : buffer.asSlice(skipped, part.byteSize());
+      if (file.read(target.asByteBuffer(), offset - skipped) >= needed) {
+        return target.asSlice(skipped, bytes);
+      }
     } catch (IOException | UnsupportedOperationException _) {
-      return part;
+      // If the fault is the disk's, an ordinary read meets it too.
     }
+    return readCached(offset, bytes);
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
     arena.close();
+    if (cached != null) {
+      cached.close();
+    }
+  }
+
+  private MemorySegment readCached(long offset, long bytes) throws IOException {
+    if (cached == null) {
+      cached = FileChannel.open(path);
+    }
+    MemorySegment target = buffer(bytes);
+    for (ByteBuffer rest = target.asByteBuffer(); rest.hasRemaining(); ) {
+      if (cached.read(rest, offset + rest.position()) < 0) {
+        throw new CorruptSectionException(path.getFileName() + " is cut short");
+      }
+    }
+    return target;
+  }
+
+  private MemorySegment buffer(long bytes) {
+    if (buffer.byteSize() < bytes) {
+      buffer = arena.allocate(bytes + ALIGNMENT, ALIGNMENT);
+    }
+    return buffer.asSlice(0, bytes);
   }
 
   /** The JDK exports it, but the compiler warns of its package in a way that cannot be silenced. */

@@ -28,6 +28,7 @@ import quillstone.engine.store.disk.SegmentFiles;
 import quillstone.engine.store.state.MaskedSource;
 import quillstone.engine.store.state.PreparedChange;
 import quillstone.engine.store.state.SegmentBuilder;
+import quillstone.engine.store.upkeep.PatientReader;
 import quillstone.engine.store.upkeep.Workers;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Archive;
@@ -67,7 +68,9 @@ public final class LegacyMigration {
     IndexFolder folder = files.folder();
     Manifest.Frame frame;
     try {
-      frame = Manifest.Frame.read(folder);
+      frame =
+          new PatientReader(folder, settings.badSectorAge())
+              .read(Manifest.NAME, () -> Manifest.Frame.read(folder));
     } catch (CorruptSectionException _) {
       // Whoever opens the folder next reports it. No segment is of use without it.
       frame = null;
@@ -91,14 +94,14 @@ public final class LegacyMigration {
     var parts = new ArrayList<CompletableFuture<List<MaskedSource>>>();
     try (var threads = new Workers("index-migrate", settings.applyThreads())) {
       for (int i = 0; i < threads.threads(); i++) {
-        parts.add(threads.call(this::migrateWaiting));
+        // The old format compressed every source, and the operator has left no more room than that.
+        parts.add(threads.call(() -> IndexFolder.packingTightly(this::migrateWaiting)));
       }
     }
     try {
       var entries = new ArrayList<Manifest.Entry>();
       for (CompletableFuture<List<MaskedSource>> part : parts) {
         for (MaskedSource built : part.join()) {
-          files.folder().sync(built.file().name());
           entries.add(built.entry());
         }
       }

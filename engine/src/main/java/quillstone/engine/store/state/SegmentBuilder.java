@@ -36,7 +36,7 @@ public final class SegmentBuilder {
     }
   }
 
-  /** The caller takes over the files' first references. They are not yet synced. */
+  /** The caller takes over the files' first references. */
   public List<MaskedSource> finish() throws IOException {
     flush();
     List<MaskedSource> built = files.stream().map(MaskedSource::of).toList();

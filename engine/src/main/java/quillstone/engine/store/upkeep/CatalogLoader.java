@@ -1,11 +1,13 @@
 package quillstone.engine.store.upkeep;
 
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import org.apache.lucene.util.IOSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.engine.io.CorruptSectionException;
@@ -20,10 +22,10 @@ import quillstone.model.schema.Archive;
 
 /**
  * Opens the segments of the last commit. The shards of a damaged one are left out, to be copied
- * again from their peers. Any other failure, such as too few file handles, stops the node and
- * removes nothing.
+ * again from their peers. A read that fails is made again while the rest of the disk works. Any
+ * other failure, such as too few file handles, stops the node and removes nothing.
  */
-public record CatalogLoader(Archive archive, SegmentFiles files) {
+public record CatalogLoader(Archive archive, SegmentFiles files, Duration badSectorAge) {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogLoader.class);
 
   /** So much is verified at a start, in about a second. The rest is verified on first use. */
@@ -36,11 +38,12 @@ public record CatalogLoader(Archive archive, SegmentFiles files) {
     long allowance = VERIFIED_BYTES;
     for (Manifest.Entry entry : manifest.segments().reversed()) {
       try {
-        SegmentFile file = open(entry, allowance);
+        long verifiedBytes = allowance;
+        SegmentFile file = patiently(entry.file(), () -> open(entry, verifiedBytes));
         allowance -= file.bytes() <= allowance ? file.bytes() : 0;
         Deletions dead = Deletions.of(BitSet.valueOf(entry.dead()));
         intact.add(new MaskedSource(file, dead, entry.shards(), entry.deadSinceMillis()));
-      } catch (CorruptSectionException | NoSuchFileException | InternalError e) {
+      } catch (CorruptSectionException e) {
         LOG.error(
             "{} is damaged, and this node no longer holds shards {}",
             entry.file(),
@@ -60,20 +63,30 @@ public record CatalogLoader(Archive archive, SegmentFiles files) {
 
   private SegmentFile open(Manifest.Entry entry, long allowanceBytes) throws IOException {
     SegmentFile file = files.open(entry.file());
-    if (file.identity() != entry.identity()) {
-      throw new CorruptSectionException("another file has taken its place");
+    try {
+      if (file.identity() != entry.identity()) {
+        throw new CorruptSectionException("another file has taken its place");
+      }
+      if (file.bytes() <= allowanceBytes) {
+        file.verify();
+      }
+      return file;
+    } catch (IOException | RuntimeException | Error e) {
+      files.close(file);
+      throw e;
     }
-    if (file.bytes() <= allowanceBytes) {
-      file.verify();
-    }
-    return file;
+  }
+
+  private <T extends @Nullable Object> T patiently(String name, IOSupplier<T> read)
+      throws IOException {
+    return new PatientReader(files.folder(), badSectorAge).read(name, read);
   }
 
   private Manifest readManifest() throws IOException {
     var empty = new Manifest(archive, ShardSet.EMPTY, List.of());
     Manifest.Frame frame;
     try {
-      frame = Manifest.Frame.read(files.folder());
+      frame = patiently(Manifest.NAME, () -> Manifest.Frame.read(files.folder()));
     } catch (CorruptSectionException e) {
       LOG.error("The manifest is damaged, and this node no longer holds any shard", e);
       return empty;

@@ -1,8 +1,6 @@
 package quillstone.engine.store.upkeep;
 
 import java.io.IOException;
-import java.nio.file.FileSystemException;
-import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -43,7 +41,7 @@ public final class Committer implements AutoCloseable {
   private final SegmentFiles files;
   private final Workers thread = new Workers("index-commit", 1);
 
-  /** The synced segments that the manifest on disk may name. Each is retained. */
+  /** The segments that the manifest on disk may name. Each is retained. */
   private final Set<SegmentFile> durable = new HashSet<>();
 
   /** What the next manifest says. Coming and going shards edit it, and so need no flush. */
@@ -59,8 +57,7 @@ public final class Committer implements AutoCloseable {
     this.state = state;
     this.files = files;
     committed = state.peek().keeping(MaskedSource::isFile);
-    durable.addAll(committed.files());
-    durable.forEach(SegmentFile::retain);
+    retainForManifest(committed);
     thread.repeat(sweepPause, this::sweepNow);
   }
 
@@ -90,11 +87,9 @@ public final class Committer implements AutoCloseable {
     return thread.run(
         () -> {
           try {
-            for (SegmentFile file : added.files()) {
-              sync(file);
-            }
+            retainForManifest(added);
             edit(added.held(), added);
-          } catch (IOException | RuntimeException e) {
+          } catch (RuntimeException | InternalError e) {
             added.files().forEach(SegmentFile::retire);
             added.files().forEach(SegmentFile::release);
             throw e;
@@ -163,9 +158,7 @@ public final class Committer implements AutoCloseable {
         latest = (gainsRoom ? IndexFolder.borrowingFloor(flush) : flush.get()).applyTo(latest);
       }
       latest = latest.keeping(MaskedSource::isFile);
-      for (SegmentFile file : latest.files()) {
-        syncOrLose(file);
-      }
+      retainForManifest(latest);
       written &= latest.equals(committed);
       committed = latest;
     }
@@ -215,24 +208,7 @@ public final class Committer implements AutoCloseable {
     onLoss.accept(shards);
   }
 
-  private void syncOrLose(SegmentFile file) throws IOException {
-    try {
-      sync(file);
-    } catch (IOException e) {
-      // After a failed fsync the kernel may have dropped the pages, and a second would not say so.
-      // A file that could not be opened is unharmed, and all replicas may lack handles at once.
-      if (!(e instanceof FileSystemException) || e instanceof NoSuchFileException) {
-        loseNow(file, e);
-      }
-      throw e;
-    }
-  }
-
-  private void sync(SegmentFile file) throws IOException {
-    if (!durable.contains(file)) {
-      files.folder().sync(file.name());
-      file.retain();
-      durable.add(file);
-    }
+  private void retainForManifest(Catalog catalog) {
+    catalog.files().stream().filter(durable::add).forEach(SegmentFile::retain);
   }
 }

@@ -12,31 +12,46 @@ import quillstone.model.runtime.Disk.Space;
  *     reserve, or deletes could never make room on a disk that is down to it
  */
 record MergeRoom(long spareBytes, long lendableBytes) {
-  /** What is left beside the merges that are under way. */
-  static MergeRoom of(Space space, long claimedBytes) {
+  /** What is left beside the merges that are under way, and the flushes that are to come. */
+  static MergeRoom of(Space space, long claimedBytes, long bufferedBytes) {
     long free = space.freeBytes() - claimedBytes;
-    return new MergeRoom(free - space.reserveBytes(), free - space.floorBytes());
+    return new MergeRoom(free - bufferedBytes - space.reserveBytes(), free - space.floorBytes());
   }
 
   static long keptBytes(MaskedSource source) {
     return (long) (source.file().bytes() * source.keptShare());
   }
 
+  static long keptBytes(List<MaskedSource> sources) {
+    return sources.stream().mapToLong(MergeRoom::keptBytes).sum();
+  }
+
   /** It has a margin, since dictionaries do not shrink in step with their documents. */
   static long neededBytes(List<MaskedSource> sources) {
-    return sources.stream().mapToLong(MergeRoom::keptBytes).sum() * 5 / 4;
+    return keptBytes(sources) * 5 / 4;
+  }
+
+  /** What puts and merges leave above the floor, so that a segment of this size can be erased. */
+  static long erasureBytes(long segmentBytes) {
+    return 2 * segmentBytes;
   }
 
   boolean spares(List<MaskedSource> sources) {
-    return neededBytes(sources) <= spareBytes;
+    return neededBytes(sources) <= spareBytes && lends(sources);
   }
 
   /** As many of the first sources as there is room for, which may be none. */
   List<MaskedSource> lendsTo(List<MaskedSource> sources) {
     int count = sources.size();
-    while (count > 0 && neededBytes(sources.subList(0, count)) > Math.max(0, lendableBytes)) {
+    while (count > 0 && !lends(sources.subList(0, count))) {
       count--;
     }
     return sources.subList(0, count);
+  }
+
+  /** Joining segments must not make one that is too large to be erased. */
+  private boolean lends(List<MaskedSource> sources) {
+    long bytes = sources.size() > 1 ? erasureBytes(keptBytes(sources)) : neededBytes(sources);
+    return bytes <= Math.max(0, lendableBytes);
   }
 }

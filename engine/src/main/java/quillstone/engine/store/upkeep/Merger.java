@@ -12,9 +12,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.DoubleSupplier;
-import quillstone.engine.io.CorruptSectionException;
 import quillstone.engine.store.StoreSettings;
 import quillstone.engine.store.disk.IndexFolder;
 import quillstone.engine.store.disk.SegmentFile;
@@ -52,7 +52,7 @@ public final class Merger implements AutoCloseable {
 
   private final IndexState state;
   private final SegmentFiles files;
-  private final Committer committer;
+  private final Inspector inspector;
   private final Pace pace;
   private final long deadTextMillis;
   private final MergeLimit limit;
@@ -65,6 +65,7 @@ public final class Merger implements AutoCloseable {
   private final Map<SegmentFile, Long> searchesBefore = new HashMap<>();
 
   private long claimedBytes;
+  private final AtomicLong writingBytes = new AtomicLong();
   private long sampledNanos = System.nanoTime();
   private long sampledChanges;
   private boolean quiet;
@@ -72,13 +73,13 @@ public final class Merger implements AutoCloseable {
   Merger(
       IndexState state,
       SegmentFiles files,
-      Committer committer,
+      Inspector inspector,
       Pace pace,
       StoreSettings settings,
       MeterRegistry meters) {
     this.state = state;
     this.files = files;
-    this.committer = committer;
+    this.inspector = inspector;
     this.pace = pace;
     deadTextMillis = settings.deadTextAge().toMillis();
     limit = MergeLimit.large(settings.mergeBytes());
@@ -122,6 +123,11 @@ public final class Merger implements AutoCloseable {
     while (!Collections.disjoint(claimed, merging)) {
       wait();
     }
+  }
+
+  /** About the size of what the merges that are under way will have written. It never blocks. */
+  long writingBytes() {
+    return writingBytes.get();
   }
 
   /** Rests a while if merges are far behind. */
@@ -188,7 +194,8 @@ public final class Merger implements AutoCloseable {
     }
     try {
       for (MaskedSource source : sources) {
-        verify(source.file());
+        // Otherwise damage would be copied into a file with good checksums.
+        inspector.verify(source.file(), 0, source.file().blockCount());
       }
       install(pace.run(urgency, () -> rewrite(sources)), sources);
       versionsWritten.increment(sources.stream().mapToInt(MaskedSource::keptVersions).sum());
@@ -216,16 +223,6 @@ public final class Merger implements AutoCloseable {
     }
   }
 
-  /** Otherwise damage would be copied into a file with good checksums. */
-  private void verify(SegmentFile file) {
-    try {
-      file.verify();
-    } catch (CorruptSectionException e) {
-      committer.lose(file, e);
-      throw e;
-    }
-  }
-
   private int backlog() {
     return (int) state.peek().maskedFiles().stream().filter(each -> !limit.isFull(each)).count();
   }
@@ -243,12 +240,14 @@ public final class Merger implements AutoCloseable {
       List<SegmentFile> all = snapshot.catalog().files();
       searchesBefore.keySet().retainAll(all);
       all.forEach(file -> searchesBefore.putIfAbsent(file, pace.searches()));
-      List<MaskedSource> chosen = choice.among(free, MergeRoom.of(space, claimedBytes));
+      List<MaskedSource> chosen =
+          choice.among(free, MergeRoom.of(space, claimedBytes, state.bufferedBytes()));
       for (MaskedSource source : chosen) {
         source.file().retain();
         claimed.add(source.file());
       }
       claimedBytes += MergeRoom.neededBytes(chosen);
+      writingBytes.addAndGet(MergeRoom.keptBytes(chosen));
       return chosen;
     }
   }
@@ -264,6 +263,7 @@ public final class Merger implements AutoCloseable {
       source.file().release();
     }
     claimedBytes -= MergeRoom.neededBytes(sources);
+    writingBytes.addAndGet(-MergeRoom.keptBytes(sources));
     notifyAll();
   }
 

@@ -1,12 +1,12 @@
 package quillstone.engine.store.upkeep;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.atomic.AtomicReference;
 import quillstone.engine.io.CorruptSectionException;
 import quillstone.engine.store.disk.SegmentFile;
-import quillstone.engine.store.state.IndexSnapshot;
 import quillstone.engine.store.state.IndexState;
 import quillstone.engine.store.state.MaskedSource;
 import quillstone.model.cluster.ShardSet;
@@ -25,7 +25,7 @@ public final class Scrubber implements AutoCloseable {
   private static final int REST_PER_WORK = 19;
 
   private final IndexState state;
-  private final Committer committer;
+  private final Inspector inspector;
   private final Workers thread = new Workers("index-scrub", 1);
   private final AtomicReference<ShardSet> suspects = new AtomicReference<>(ShardSet.EMPTY);
 
@@ -35,9 +35,9 @@ public final class Scrubber implements AutoCloseable {
   private int nextBlock;
   private long restUntilNanos = System.nanoTime();
 
-  Scrubber(IndexState state, Committer committer) {
+  Scrubber(IndexState state, Inspector inspector) {
     this.state = state;
-    this.committer = committer;
+    this.inspector = inspector;
     thread.repeat(TICK, this::tick);
   }
 
@@ -84,16 +84,13 @@ public final class Scrubber implements AutoCloseable {
 
   /** Says whether the index still had the file. */
   private boolean verify(SegmentFile file, int fromBlock, int toBlock) {
-    try (IndexSnapshot snapshot = state.pin()) {
-      if (snapshot.catalog().maskOf(file) == null) {
-        return false;
-      }
-      file.retain();
+    if (!inspector.tryRetain(file)) {
+      return false;
     }
     try {
-      file.verify(fromBlock, toBlock);
-    } catch (CorruptSectionException e) {
-      committer.lose(file, e);
+      inspector.verify(file, fromBlock, toBlock);
+    } catch (IOException | CorruptSectionException _) {
+      // The inspector sees to it.
     } finally {
       file.release();
     }

@@ -46,16 +46,20 @@ public final class SegmentEraser implements AutoCloseable {
   public CompletableFuture<ShardSet> erase(ShardSet shards, long spareNanos) {
     return thread
         .call(() -> rewriteAll(shards, spareNanos))
-        .thenCompose(left -> awaitRemovals(shards).thenApply(_ -> left));
+        .thenCompose(
+            left -> awaitRemovals(shards).thenCompose(_ -> checkFolder()).thenApply(_ -> left));
   }
 
-  /** The room that it takes to rewrite the largest segment of documents. */
+  /** The room that puts must leave for it, once the buffers and the merges have been written. */
   public long neededBytes() {
-    return state.peek().maskedFiles().stream()
-        .filter(masked -> masked.hasIndex() || masked.deadSinceMillis() != 0)
-        .mapToLong(masked -> MergeRoom.neededBytes(List.of(masked)))
-        .max()
-        .orElse(0);
+    long largest =
+        state.peek().maskedFiles().stream()
+            .filter(masked -> masked.hasIndex() || masked.deadSinceMillis() != 0)
+            .mapToLong(MergeRoom::keptBytes)
+            .max()
+            .orElse(0);
+    // A segment can be many times as large as its sources, but is smaller than its buffer.
+    return state.bufferedBytes() + MergeRoom.erasureBytes(Math.max(largest, merger.writingBytes()));
   }
 
   @Override
@@ -80,7 +84,7 @@ public final class SegmentEraser implements AutoCloseable {
       }
       List<SegmentFile> wanted = List.copyOf(tainted.keySet());
       try {
-        merger.rewrite(wanted, urgency).join();
+        rewrite(wanted, urgency);
       } catch (CompletionException e) {
         if (!(e.getCause() instanceof IOException noRoom)) {
           throw e;
@@ -91,6 +95,21 @@ public final class SegmentEraser implements AutoCloseable {
       }
       // Lets the old files go, or the disk would need room for a second copy of every segment.
       committer.checkpoint().join();
+    }
+  }
+
+  /** The sources of earlier rewrites and merges take room until the last of them is freed. */
+  private void rewrite(List<SegmentFile> wanted, DoubleSupplier urgency)
+      throws InterruptedException {
+    try {
+      merger.rewrite(wanted, urgency).join();
+    } catch (CompletionException e) {
+      if (!(e.getCause() instanceof IOException)) {
+        throw e;
+      }
+      merger.awaitMerges();
+      awaitRemovals(ShardSet.range(0, ShardSet.MAX_SHARDS)).join();
+      merger.rewrite(wanted, urgency).join();
     }
   }
 
@@ -129,9 +148,15 @@ public final class SegmentEraser implements AutoCloseable {
             .filter(file -> file.isRetired() && file.shards().intersects(shards))
             .map(SegmentFile::removed)
             .toArray(CompletableFuture<?>[]::new);
-    return committer
-        .checkpoint()
-        .thenCompose(_ -> CompletableFuture.allOf(removals))
-        .thenCompose(_ -> thread.run(files.folder()::syncNames));
+    return committer.checkpoint().thenCompose(_ -> CompletableFuture.allOf(removals));
+  }
+
+  /** A removal may have failed, and a half-written file may have anything. */
+  private CompletableFuture<Void> checkFolder() {
+    return thread.run(
+        () -> {
+          files.removeStrays();
+          files.folder().syncNames();
+        });
   }
 }

@@ -12,6 +12,7 @@ public record Upkeep(
     Flusher flusher,
     Merger merger,
     Committer committer,
+    Inspector inspector,
     Scrubber scrubber,
     CacheKeeper cacheKeeper,
     SegmentEraser eraser,
@@ -27,12 +28,14 @@ public record Upkeep(
       StoreSettings settings,
       MeterRegistry meters) {
     var committer = new Committer(archive, state, files, SWEEP_PAUSE);
-    var merger = new Merger(state, files, committer, pace, settings, meters);
+    var inspector = new Inspector(state, files.folder(), committer, settings.badSectorAge());
+    var merger = new Merger(state, files, inspector, pace, settings, meters);
     return new Upkeep(
         new Flusher(state, files, merger, pace, settings.flushThreads(), meters),
         merger,
         committer,
-        new Scrubber(state, committer),
+        inspector,
+        new Scrubber(state, inspector),
         new CacheKeeper(state, pace),
         new SegmentEraser(state, files, merger, committer),
         new Workers("index-export", 1));
@@ -45,6 +48,7 @@ public record Upkeep(
     flusher.close();
     merger.close();
     scrubber.close();
+    inspector.close();
     cacheKeeper.close();
     committer.close();
   }

@@ -12,6 +12,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import quillstone.engine.io.Section;
 
 class UncachedReaderTest {
   private static final int HOLE_BYTES = 3 << 20;
@@ -34,8 +35,8 @@ class UncachedReaderTest {
       PageAdvice.markUsed(mapping, _ -> true);
       try (var reader = new UncachedReader(path, mapping)) {
         for (int end : new int[] {HOLE_BYTES + 1, HOLE_BYTES + 65_535, bytes.length}) {
-          int start = end - UncachedReader.MAX_BYTES;
-          MemorySegment read = reader.read(mapping.asSlice(start, UncachedReader.MAX_BYTES));
+          int start = end - Section.MAX_READ_BYTES;
+          MemorySegment read = reader.read(mapping.asSlice(start, Section.MAX_READ_BYTES));
 
           assertThat(read.mismatch(MemorySegment.ofArray(bytes).asSlice(start, end - start)))
               .isEqualTo(-1);

@@ -1,0 +1,56 @@
+package quillstone.engine.store.upkeep;
+
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import quillstone.engine.store.disk.IndexFolder;
+
+/**
+ * A read that keeps failing. Replicas often share a storage service, so it counts as a bad sector
+ * only once it has failed for a long time in which the rest of the disk worked. Owned by one
+ * thread.
+ */
+final class ReadFailure {
+  /** What a further failure shows. */
+  enum Verdict {
+    /** The disk fails as a whole, or the process may not open files. That says nothing of this. */
+    NOT_THE_FILE,
+    TOO_EARLY,
+    BAD_SECTOR
+  }
+
+  /** However long a stall or a pause between two tries was, it proves nothing. */
+  private static final int MIN_TRIES = 30;
+
+  private final IndexFolder folder;
+  private final long patienceNanos;
+  private long sinceNanos;
+  private int tries;
+
+  ReadFailure(IndexFolder folder, Duration patience) {
+    this.folder = folder;
+    patienceNanos = patience.toNanos();
+  }
+
+  /** The time to leave between tries. */
+  static Duration pause(Duration patience) {
+    return patience.dividedBy(MIN_TRIES);
+  }
+
+  /** Notes that the read has failed once more. */
+  Verdict again(IOException failure) {
+    boolean unopened =
+        failure instanceof FileSystemException && !(failure instanceof NoSuchFileException);
+    if (unopened || !folder.passesProbe()) {
+      tries = 0;
+      return Verdict.NOT_THE_FILE;
+    }
+    if (tries++ == 0) {
+      sinceNanos = System.nanoTime();
+    }
+    return tries >= MIN_TRIES && System.nanoTime() - sinceNanos >= patienceNanos
+        ? Verdict.BAD_SECTOR
+        : Verdict.TOO_EARLY;
+  }
+}
