@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,18 +24,23 @@ public final class Retry {
 
   public static void untilDone(
       Loop loop, String what, Supplier<CompletableFuture<Void>> step, Runnable then) {
+    untilAnswered(loop, what, step, _ -> then.run());
+  }
+
+  public static <T> void untilAnswered(
+      Loop loop, String what, Supplier<CompletableFuture<T>> step, Consumer<T> then) {
     attempt(loop, what, step, then, FIRST_PAUSE_NANOS);
   }
 
-  private static void attempt(
+  private static <T> void attempt(
       Loop loop,
       String what,
-      Supplier<CompletableFuture<Void>> step,
-      Runnable then,
+      Supplier<CompletableFuture<T>> step,
+      Consumer<T> then,
       long pauseNanos) {
     loop.when(
         step.get(),
-        _ -> then.run(),
+        then,
         failure -> {
           if (failure instanceof Error fatal) {
             throw fatal;

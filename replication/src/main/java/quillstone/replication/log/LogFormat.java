@@ -28,7 +28,8 @@ final class LogFormat {
   /** The frame takes at least this many bytes, and fewer were given. */
   record Partial(int neededBytes) implements Parsed {}
 
-  record Damaged() implements Parsed {}
+  /** The next frame lies at least so many bytes on: just one, if the header is what is damaged. */
+  record Damaged(int bytes) implements Parsed {}
 
   private LogFormat() {}
 
@@ -62,15 +63,18 @@ final class LogFormat {
     }
     if (checksum(bytes.slice(start, 2 * Integer.BYTES))
         != bytes.getInt(start + 2 * Integer.BYTES)) {
-      return new Damaged();
+      return new Damaged(1);
     }
     int length = bytes.getInt(start);
+    if (length < 0) {
+      return new Damaged(1);
+    }
     if (bytes.remaining() - HEADER_BYTES < length) {
       return new Partial(HEADER_BYTES + length);
     }
     ByteBuffer payload = bytes.slice(start + HEADER_BYTES, length);
     if (checksum(payload.duplicate()) != bytes.getInt(start + Integer.BYTES)) {
-      return new Damaged();
+      return new Damaged(HEADER_BYTES + length);
     }
     var in = new WireReader(payload);
     long version = in.number();

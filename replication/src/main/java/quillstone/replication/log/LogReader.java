@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.model.freshness.LogPosition;
@@ -19,16 +20,24 @@ import quillstone.replication.log.LogFormat.Whole;
 
 /**
  * Reads the log when a node starts. A segment ends at its first torn or damaged frame. If the next
- * segment does not go on from there, something is lost and the log ends too. To the rest of the
- * system that is just an old disk.
+ * segment does not go on from there, something is lost and the log ends too. A log that has lost
+ * its beginning ends before its first frame. To the rest of the system either is just an old disk.
+ *
+ * <p>Sound frames beyond the end are <em>strays</em>. They vouch for nothing, but may have the last
+ * copy of a write, so the index commits their changes before their files go. A read that fails is
+ * no damage, and is tried again.
  */
 public final class LogReader {
   private static final Logger LOG = LoggerFactory.getLogger(LogReader.class);
   private static final int CHUNK_BYTES = 4 << 20;
 
-  /** Takes the log's frames in order, a few at a time. */
+  /** Takes what the log holds into the index. */
   public interface Replay {
-    void accept(List<Frame> frames, Runnable next);
+    /** Takes the next few frames of the log, and then the next few strays. */
+    void accept(List<Frame> frames, List<Frame> strays, Runnable next);
+
+    /** Makes durable all that it has taken. */
+    CompletableFuture<Void> commit();
   }
 
   /**
@@ -49,6 +58,17 @@ public final class LogReader {
   private LogPosition end = LogPosition.START;
   private LogPosition fence = LogPosition.START;
   private Knowledge knowledge = Knowledge.NONE;
+
+  /** Null until the first frame, in a log of a release that did not record it. */
+  private @Nullable LogPosition beginning;
+
+  /** The segments that lie wholly beyond the end. Once there is one, so do all that follow. */
+  private final ArrayDeque<FileInfo> dropped = new ArrayDeque<>();
+
+  private boolean broken;
+  private boolean segmentIsDamaged;
+  private boolean segmentHasFrame;
+  private boolean anyStray;
   private boolean anyFrame;
   private boolean damaged;
   private long lastNumber;
@@ -62,11 +82,12 @@ public final class LogReader {
 
   public static void open(Loop loop, Disk disk, Replay replay, Consumer<Opened> onOpened) {
     var reader = new LogReader(loop, disk, replay, onOpened);
-    reader.must(disk.list(), reader::start);
+    Retry.untilAnswered(loop, "listing the log", disk::list, reader::start);
   }
 
   private void start(List<FileInfo> files) {
-    fence = Fence.among(files);
+    fence = NamedPosition.FENCE.among(files).orElse(LogPosition.START);
+    beginning = NamedPosition.BEGINNING.among(files).orElse(null);
     files.stream().filter(file -> LogFormat.isSegment(file.name())).forEach(unread::add);
     if (unread.isEmpty()) {
       nextSegment();
@@ -79,50 +100,76 @@ public final class LogReader {
   }
 
   private void nextSegment() {
-    if (unread.isEmpty()) {
-      var writer = new LogWriter(loop, disk, kept, lastNumber + 1);
-      boolean outdated = end.isBefore(fence);
-      onOpened.accept(
-          new Opened(writer, end, outdated ? Knowledge.NONE : knowledge, damaged || outdated));
-    } else {
+    segmentIsDamaged = false;
+    segmentHasFrame = false;
+    if (!unread.isEmpty()) {
       read(0, CHUNK_BYTES);
+    } else if (anyStray) {
+      Retry.untilDone(loop, "saving what is left of the log", replay::commit, this::dropTheRest);
+    } else {
+      dropTheRest();
     }
   }
 
   private void read(long offset, int length) {
-    must(
-        disk.read(unread.getFirst().name(), offset, length),
+    String name = unread.getFirst().name();
+    Retry.untilAnswered(
+        loop,
+        "reading " + name,
+        () -> disk.read(name, offset, length),
         bytes -> parse(offset, bytes, bytes.length < length));
   }
 
   private void parse(long offset, byte[] chunk, boolean lastChunk) {
     var bytes = ByteBuffer.wrap(chunk);
     var frames = new ArrayList<Frame>();
+    var strays = new ArrayList<Frame>();
     Runnable next = null;
     while (next == null) {
       long at = offset + bytes.position();
       switch (LogFormat.parse(bytes)) {
-        case Whole(Frame frame) when anyFrame && !frame.previous().equals(end) ->
-            next = this::dropTheRest;
+        case Whole(Frame frame) when broken || segmentIsDamaged -> strays.add(frame);
+        case Whole(Frame frame) when !goesOn(frame) -> {
+          LOG.warn("the log has lost what came before {}", unread.getFirst().name());
+          broken = true;
+          strays.add(frame);
+        }
         case Whole(Frame frame) -> frames.add(adopt(frame));
         case Partial(int neededBytes) when !lastChunk ->
             next = () -> read(at, Math.max(neededBytes, CHUNK_BYTES));
-        case Partial _ -> next = () -> segmentEnded(at);
-        case Damaged _ -> {
-          LOG.warn("{} fails its checksum at byte {}", unread.getFirst().name(), at);
-          damaged = true;
-          // With nothing read before it, no later frame could show what was lost here.
-          next = anyFrame ? () -> segmentEnded(at) : this::dropTheRest;
+        case Partial _ -> next = this::segmentEnded;
+        case Damaged(int skipped) -> {
+          noteDamage(at);
+          bytes.position(bytes.position() + skipped);
         }
       }
     }
-    replay.accept(frames, next);
+    anyStray |= !strays.isEmpty();
+    replay.accept(frames, strays, next);
+  }
+
+  private boolean goesOn(Frame frame) {
+    return anyFrame
+        ? frame.previous().equals(end)
+        : beginning == null || !beginning.isBefore(frame.previous());
+  }
+
+  private void noteDamage(long at) {
+    if (!segmentIsDamaged) {
+      LOG.warn("{} fails its checksum at byte {}", unread.getFirst().name(), at);
+      segmentIsDamaged = true;
+      damaged = true;
+      // With nothing read before it, no later frame could show what was lost here.
+      broken |= !anyFrame;
+    }
   }
 
   private Frame adopt(Frame frame) {
     // The log goes on from before any damage, so an earlier start has made up for that.
     damaged = false;
     anyFrame = true;
+    segmentHasFrame = true;
+    beginning = beginning == null ? frame.previous() : beginning;
     end = frame.position();
     if (frame.knowledge() != null) {
       knowledge = frame.knowledge();
@@ -130,30 +177,42 @@ public final class LogReader {
     return frame;
   }
 
-  private void segmentEnded(long soundBytes) {
-    // One without a frame is deleted first. At the head of the log it would look like a loss.
-    kept.add(soundBytes == 0 ? 0 : kept.size(), unread.removeFirst());
+  private void segmentEnded() {
+    if (broken) {
+      damaged = true;
+      dropped.add(unread.removeFirst());
+    } else {
+      // One without a frame is deleted first. At the head of the log it would look like a loss.
+      kept.add(segmentHasFrame ? kept.size() : 0, unread.removeFirst());
+    }
     nextSegment();
   }
 
   /** Goes from the last segment back, so that the break is still there to find after a crash. */
   private void dropTheRest() {
-    damaged = true;
-    if (unread.isEmpty()) {
-      nextSegment();
+    if (dropped.isEmpty()) {
+      recordBeginning();
       return;
     }
-    String name = unread.removeLast().name();
-    LOG.warn("dropping {}, as the log before it is damaged; peers will make up for it", name);
+    String name = dropped.removeLast().name();
+    LOG.warn("dropping {}, whose sound changes are in the index; peers will add the rest", name);
     Retry.untilDone(loop, "deleting " + name, () -> disk.delete(name), this::dropTheRest);
   }
 
-  private <T> void must(CompletableFuture<T> read, Consumer<T> then) {
-    loop.when(
-        read,
-        then,
-        failure -> {
-          throw new IllegalStateException("cannot read the log: " + failure.getMessage(), failure);
-        });
+  /** Even one that was found may not be durable, if the last process was killed. */
+  private void recordBeginning() {
+    LogPosition position = beginning == null ? LogPosition.START : beginning;
+    Retry.untilDone(
+        loop,
+        "recording where the log begins",
+        () -> NamedPosition.BEGINNING.moveTo(disk, position),
+        this::finish);
+  }
+
+  private void finish() {
+    var writer = new LogWriter(loop, disk, kept, lastNumber + 1);
+    boolean outdated = end.isBefore(fence);
+    onOpened.accept(
+        new Opened(writer, end, outdated ? Knowledge.NONE : knowledge, damaged || outdated));
   }
 }

@@ -3,6 +3,7 @@ package quillstone.replication.log;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import quillstone.model.freshness.LogPosition;
 import quillstone.model.runtime.Disk;
 import quillstone.model.runtime.Disk.FileInfo;
 import quillstone.model.runtime.Loop;
@@ -18,6 +19,9 @@ public final class LogWriter {
   private long durableBytes;
   private boolean suspect;
 
+  /** The position that the current segment goes on from. */
+  private LogPosition beginning = LogPosition.START;
+
   LogWriter(Loop loop, Disk disk, List<FileInfo> sealed, long number) {
     this.loop = loop;
     this.disk = disk;
@@ -28,6 +32,9 @@ public final class LogWriter {
 
   /** Makes the frame durable, however many tries that takes. */
   public void write(Frame frame, Runnable onDurable) {
+    if (atSegmentStart()) {
+      beginning = frame.previous();
+    }
     byte[] bytes = LogFormat.encode(frame);
     Retry.untilDone(
         loop,
@@ -59,8 +66,21 @@ public final class LogWriter {
     return durableBytes + sealed.stream().mapToLong(FileInfo::bytes).sum();
   }
 
-  /** Deletes all but the current segment, oldest first, so that what is left has no hole. */
+  /**
+   * Deletes all but the current segment, which must have a frame. The index must have committed
+   * what they hold.
+   */
   public void deleteSealed(Runnable then) {
+    LogPosition position = beginning;
+    Retry.untilDone(
+        loop,
+        "recording where the log begins",
+        () -> NamedPosition.BEGINNING.moveTo(disk, position),
+        () -> deleteOldestFirst(then));
+  }
+
+  /** So that what is left has no hole. */
+  private void deleteOldestFirst(Runnable then) {
     if (sealed.isEmpty()) {
       then.run();
       return;
@@ -72,7 +92,7 @@ public final class LogWriter {
         () -> disk.delete(oldest),
         () -> {
           sealed.removeFirst();
-          deleteSealed(then);
+          deleteOldestFirst(then);
         });
   }
 

@@ -4,8 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,7 +77,7 @@ public final class Replica implements Prover {
     var replica =
         new Replica(new Surroundings(loop, network, disk, store, controllers, settings, meters));
     replica.waitFor("replaying its log");
-    loop.execute(() -> LogReader.open(loop, disk, replica::replay, replica::boot));
+    loop.execute(() -> LogReader.open(loop, disk, replica.new Replay(), replica::boot));
     return replica;
   }
 
@@ -121,18 +123,25 @@ public final class Replica implements Prover {
     return local.seating().wanted().union(local.imports.replacing()).union(local.store.shards());
   }
 
-  private void replay(List<Frame> frames, Runnable next) {
-    for (Frame frame : frames) {
-      history.add(frame);
-      for (Frame.Batch batch : frame.batches()) {
-        replayed = replayed.union(batch.shards());
+  private final class Replay implements LogReader.Replay {
+    @Override
+    public void accept(List<Frame> frames, List<Frame> strays, Runnable next) {
+      frames.forEach(history::add);
+      var batches = new ArrayList<Frame.Batch>();
+      for (Frame frame : Stream.concat(frames.stream(), strays.stream()).toList()) {
+        for (Frame.Batch batch : frame.batches()) {
+          replayed = replayed.union(batch.shards());
+          batches.add(batch);
+        }
+        revived = revived.union(frame.rebuilt().intersect(replayed));
       }
-      revived = revived.union(frame.rebuilt().intersect(replayed));
+      holdings.apply(batches, /* inBulk= */ true, next);
     }
-    holdings.apply(
-        frames.stream().flatMap(frame -> frame.batches().stream()).toList(),
-        /* inBulk= */ true,
-        next);
+
+    @Override
+    public CompletableFuture<Void> commit() {
+      return outside.store().checkpoint();
+    }
   }
 
   private void boot(Opened log) {

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Key;
@@ -27,10 +29,13 @@ class LogTest {
   private final Disk disk = boot.disk();
   private final List<Long> replayed = new ArrayList<>();
 
+  /** The strays that the index has committed. */
+  private final List<Long> saved = new ArrayList<>();
+
   private static Frame frame(long offset, int bodyBytes) {
     var change = new Change(new Key(0, "d"), Version.NONE, new byte[bodyBytes]);
     return new Frame(
-        new LogPosition(1, offset - 1),
+        offset == 1 ? LogPosition.START : new LogPosition(1, offset - 1),
         new LogPosition(1, offset),
         Knowledge.NONE,
         ShardSet.EMPTY,
@@ -39,13 +44,26 @@ class LogTest {
 
   private Opened open() {
     replayed.clear();
+    saved.clear();
     var opened = new CompletableFuture<Opened>();
     LogReader.open(
         boot.loop(),
         disk,
-        (frames, next) -> {
-          frames.forEach(frame -> replayed.add(frame.position().offset()));
-          next.run();
+        new LogReader.Replay() {
+          private final List<Long> taken = new ArrayList<>();
+
+          @Override
+          public void accept(List<Frame> frames, List<Frame> strays, Runnable next) {
+            frames.forEach(frame -> replayed.add(frame.position().offset()));
+            strays.forEach(frame -> taken.add(frame.position().offset()));
+            next.run();
+          }
+
+          @Override
+          public CompletableFuture<Void> commit() {
+            saved.addAll(taken);
+            return CompletableFuture.completedFuture(null);
+          }
         },
         opened::complete);
     return world.await(opened);
@@ -55,6 +73,19 @@ class LogTest {
     var durable = new CompletableFuture<Void>();
     writer.write(frame, () -> durable.complete(null));
     world.await(durable);
+  }
+
+  private List<String> segments() {
+    return world.machine("a").drive().files().stream()
+        .map(Disk.FileInfo::name)
+        .filter(name -> name.endsWith(".log"))
+        .toList();
+  }
+
+  private void trim(LogWriter writer) {
+    var trimmed = new CompletableFuture<Void>();
+    writer.deleteSealed(() -> trimmed.complete(null));
+    world.await(trimmed);
   }
 
   private void append(long segment, byte[] bytes) {
@@ -104,8 +135,55 @@ class LogTest {
 
       assertThat(open().damaged()).isTrue();
       assertThat(replayed).containsExactly(1L);
-      assertThat(world.await(disk.list())).hasSize(1);
+      assertThat(saved).containsExactly(3L);
+      assertThat(segments()).hasSize(1);
     }
+  }
+
+  @ParameterizedTest(name = "{0} bytes are left")
+  @ValueSource(ints = {-1, 0, 20})
+  void aLogThatHasLostItsOlderFileEndsBeforeItBegins(int left) {
+    LogWriter writer = open().writer();
+    for (int offset = 1; offset <= 3; offset++) {
+      writer.roll();
+      write(writer, frame(offset, 10));
+      if (offset == 2) {
+        trim(writer);
+      }
+    }
+    assertThat(open().damaged()).as("a trim is no loss").isFalse();
+    String older = LogFormat.segmentName(2);
+
+    world.await(left < 0 ? disk.delete(older) : disk.truncate(older, left));
+
+    Opened opened = open();
+    assertThat(opened.damaged()).isTrue();
+    assertThat(opened.end()).isEqualTo(LogPosition.START);
+    assertThat(saved).containsExactly(3L);
+  }
+
+  @Test
+  void aLogOfAnEarlierReleaseIsHeldToTheBeginningThatItHadAtItsFirstStart() {
+    append(5, LogFormat.encode(frame(7, 10)));
+    Opened first = open();
+    assertThat(first.damaged()).isFalse();
+    write(first.writer(), frame(8, 10));
+
+    world.await(disk.delete(LogFormat.segmentName(5)));
+
+    assertThat(open().damaged()).isTrue();
+  }
+
+  @Test
+  void theSoundFramesAfterADamagedSectorAreSaved() {
+    append(1, LogFormat.encode(frame(1, 10)));
+    append(1, new byte[5000]);
+    append(1, LogFormat.encode(frame(4, 5 << 20)));
+    append(1, LogFormat.encode(frame(5, 10)));
+    append(2, LogFormat.encode(frame(6, 10)));
+
+    assertThat(open().end()).isEqualTo(new LogPosition(1, 1));
+    assertThat(saved).containsExactly(4L, 5L, 6L);
   }
 
   @Test
@@ -129,9 +207,9 @@ class LogTest {
     write(writer, frame(2, 10));
 
     writer.deleteSealed(() -> {});
-    world.runUntil(() -> world.machine("a").drive().files().size() == 2, Delay.SECONDS);
+    world.runUntil(() -> segments().size() == 2, Delay.SECONDS);
 
-    assertThat(world.machine("a").drive().files().getFirst().name()).endsWith("1.log");
+    assertThat(segments().getFirst()).endsWith("1.log");
   }
 
   @Test
@@ -147,7 +225,7 @@ class LogTest {
 
     world.await(new Fence(disk).moveTo(new LogPosition(1, 2)));
     assertThat(open().knowledge()).isEqualTo(Knowledge.NONE);
-    assertThat(world.await(disk.list())).as("the segment and one fence").hasSize(2);
+    assertThat(world.await(disk.list())).as("a segment, a beginning and one fence").hasSize(3);
   }
 
   @Test
