@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import quillstone.control.shards.Group;
 import quillstone.model.cluster.NodeId;
@@ -24,6 +25,7 @@ import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.model.freshness.Evidence;
 import quillstone.model.freshness.Prover;
+import quillstone.model.runtime.Disk;
 import quillstone.replication.coordinator.Coordinator;
 import quillstone.replication.coordinator.MarkReader;
 import quillstone.replication.replica.Replica;
@@ -65,6 +67,9 @@ final class Trio {
   final FakeControllers controllers = new FakeControllers(world, List.of(A, B, C), ALL);
 
   final Coordinator documents;
+
+  /** What each node that starts from now on has between it and its disk. */
+  UnaryOperator<Disk> disks = disk -> disk;
 
   private final List<MeterRegistry> registries = new ArrayList<>();
   private final ReplicationSettings settings;
@@ -145,7 +150,7 @@ final class Trio {
           Replica.start(
               boot.loop(),
               boot.network(),
-              boot.disk(),
+              disks.apply(boot.disk()),
               boot.store(),
               controllers,
               settings,

@@ -28,11 +28,14 @@ final class Responder {
   private final Local local;
   private final Clocks clocks;
   private final Exports exports;
+  private final Lookups lookups;
   private final Ports<Return> ports;
 
   Responder(Local local) {
     this.local = local;
     this.exports = new Exports(local);
+    this.lookups = new Lookups(local.loop, local.settings.intakeBytes());
+    local.meters.gauge("quillstone.replica.lookup.bytes", lookups, Lookups::heldBytes);
     this.clocks = new Clocks(local.settings.clockSlots());
     this.ports =
         new Ports<>(
@@ -52,6 +55,7 @@ final class Responder {
     private final Call call;
     private final ShardSet shards;
     private Loop.@Nullable Timer queuedTimer;
+    private Lookups.@Nullable Share share;
 
     Answer(NodeId from, Call call) {
       this.from = from;
@@ -73,9 +77,7 @@ final class Responder {
           reply(new Reply.Done());
         }
         case Request.Store store when store.onlyRemoves() -> remove(store.changes());
-        case Request.Store(List<Change> changes, boolean inBulk) ->
-            local.screen.screen(
-                changes, kept -> store(kept, inBulk), () -> decline(Obstacle.NOT_READY));
+        case Request.Store store -> screen(store);
         case Request.Read(List<Key> keys) -> readBodies(keys);
         case Request.Fetch(List<Key> keys) -> readBodies(keys);
         case Request.Export() -> await(exports.open(call.id(), shards.next(0), now()), this::reply);
@@ -111,7 +113,7 @@ final class Responder {
         decline(Obstacle.DISK_FULL);
       } else if (isBusy(survey.intent())) {
         declineAsBusy();
-      } else {
+      } else if (mayLookUp(Lookups.shareOf(survey.intent(), survey.keys()))) {
         long before = clocks.raise(survey.keys(), survey.clock());
         Consumer<List<Head>> then =
             heads -> reply(new Reply.Surveyed(heads, before, clocks.highest()));
@@ -148,7 +150,32 @@ final class Responder {
       }
     }
 
+    private void screen(Request.Store puts) {
+      if (mayLookUp(Lookups.shareOf(puts))) {
+        local.screen.screen(
+            puts.changes(), kept -> store(kept, puts.inBulk()), () -> decline(Obstacle.NOT_READY));
+      }
+    }
+
+    /** Holds the share until the request is answered or logged, or else declines the request. */
+    private boolean mayLookUp(Lookups.Share wanted) {
+      if (!lookups.tryHold(wanted)) {
+        decline(lookups.isMoving() ? Obstacle.INDEX_BEHIND : Obstacle.BUSY);
+        return false;
+      }
+      share = wanted;
+      return true;
+    }
+
+    private void lookedUp() {
+      if (share != null) {
+        lookups.release(share);
+        share = null;
+      }
+    }
+
     private void store(List<Change> changes, boolean inBulk) {
+      lookedUp();
       Obstacle obstacle = unfit();
       if (obstacle != null) {
         decline(obstacle);
@@ -182,9 +209,11 @@ final class Responder {
     }
 
     private void readBodies(List<Key> keys) {
-      await(
-          local.store.read(keys, local.settings.batchBytes()),
-          changes -> reply(new Reply.Bodies(changes)));
+      if (mayLookUp(Lookups.shareOf(Intent.READ, keys))) {
+        await(
+            local.store.read(keys, local.settings.batchBytes()),
+            changes -> reply(new Reply.Bodies(changes)));
+      }
     }
 
     private void follow(LogPosition after) {
@@ -254,6 +283,7 @@ final class Responder {
     }
 
     private void send(Reply reply) {
+      lookedUp();
       ports.send(Protocols.answering(call.request()), from, new Return(call.id(), reply));
     }
   }

@@ -1,0 +1,171 @@
+package quillstone.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.replication.Trio.A;
+import static quillstone.replication.Trio.B;
+import static quillstone.replication.Trio.C;
+import static quillstone.replication.Trio.put;
+import static quillstone.replication.Trio.takedown;
+import static quillstone.testkit.world.Delay.MILLIS;
+import static quillstone.testkit.world.Delay.SECONDS;
+
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.document.Action;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Write;
+import quillstone.model.runtime.Disk;
+import quillstone.testkit.world.Delay;
+
+/**
+ * Faults of the log's disk that strike every replica alike, so that no peer can make up for them.
+ */
+class LogFaultsTest {
+  /** Fails some calls of one method in a row, either before they take effect or after. */
+  private static final class Fault {
+    final String method;
+    final int first;
+    final int count;
+    final boolean takesEffect;
+    boolean struck;
+
+    Fault(String method, int first, int count, boolean takesEffect) {
+      this.method = method;
+      this.first = first;
+      this.count = count;
+      this.takesEffect = takesEffect;
+    }
+
+    Disk around(Disk disk) {
+      int[] calls = {0};
+      return (Disk)
+          Proxy.newProxyInstance(
+              Disk.class.getClassLoader(),
+              new Class<?>[] {Disk.class},
+              (_, called, arguments) -> {
+                // A cut only follows a failed append.
+                boolean provokes = method.equals("truncate") && called.getName().equals("append");
+                int call = provokes || called.getName().equals(method) ? calls[0]++ : -1;
+                if (call < first || call >= first + count) {
+                  return called.invoke(disk, arguments);
+                }
+                struck = true;
+                var error = CompletableFuture.failedFuture(new IOException("Input/output error"));
+                return takesEffect
+                    ? ((CompletableFuture<?>) called.invoke(disk, arguments))
+                        .thenCompose(_ -> error)
+                    : error;
+              });
+    }
+
+    @Override
+    public String toString() {
+      return "%d of %s from call %d, with effect: %b".formatted(count, method, first, takesEffect);
+    }
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @ValueSource(strings = {"list", "read", "append", "sync", "truncate", "delete"})
+  void everyAcknowledgedWriteIsLeftWhicheverCallFails(String method) {
+    int first = 0;
+    for (boolean struck = true; struck; first++) {
+      struck = false;
+      for (int count : List.of(1, 6)) {
+        for (boolean takesEffect : List.of(false, true)) {
+          var fault = new Fault(method, first, count, takesEffect);
+          writeAndRestart(fault);
+          struck |= fault.struck;
+        }
+      }
+    }
+    assertThat(first).as("calls that were made to fail").isGreaterThan(1);
+  }
+
+  /** The fault strikes in a start, in writes or in a trim, and again at the start after a crash. */
+  private static void writeAndRestart(Fault fault) {
+    var trio = new Trio(Trio.SMALL);
+    trio.machine(C).crash();
+    var acknowledged = new ArrayList<Write>();
+    trio.disks = fault::around;
+    for (int life = 0; life < 2; life++) {
+      for (int i = 0; i < 4; i++) {
+        Write write = i == 3 ? takedown("t" + life) : put(life + "-" + i, "x".repeat(8000));
+        if (trio.write(write) instanceof Outcome.Written) {
+          acknowledged.add(write);
+        }
+      }
+      trio.machine(A).crash();
+      trio.machine(B).crash();
+      for (NodeId alone : List.of(A, B)) {
+        trio.start(alone);
+        trio.await("it has booted", () -> trio.replica(alone).inUse().equals(Trio.ALL));
+        for (Write write : acknowledged) {
+          assertThat(trio.heldBy(alone, write.id()).body())
+              .as("%s on %s after %s", write.id(), alone, fault)
+              .isEqualTo(write.body());
+        }
+        trio.machine(alone).crash();
+      }
+      trio.start(A, B);
+      trio.awaitServing(A, B);
+    }
+    assertThat(acknowledged).hasSizeGreaterThanOrEqualTo(4);
+  }
+
+  @Test
+  void aReplicaThatHasLostItsOlderFileDoesNotUndoATakedown() {
+    for (int attempt = 0; attempt < 4; attempt++) {
+      var trio = new Trio();
+      trio.mustWrite(put("filing", "sealed"));
+      trio.world.runFor(70 * SECONDS);
+      trio.mustWrite(takedown("filing"));
+      trio.mustWrite(Trio.puts("d", 20 + attempt));
+      trio.world.runFor(6 * SECONDS);
+      trio.machine(A).crash();
+      String older = segments(trio).getFirst();
+      trio.start(A);
+      trio.awaitServing(A);
+      trio.world.await(trio.machine(A).boot().disk().truncate(older.replace("log/", ""), 0));
+      assertThat(segments(trio)).hasSize(2);
+      trio.machine(A).crash();
+
+      trio.start(A);
+      trio.awaitServing(A);
+
+      assertThat(trio.heldBy(A, "filing").action()).isEqualTo(Action.TAKEDOWN);
+      assertThat(trio.documentsOn(A)).isEqualTo(21 + attempt);
+    }
+  }
+
+  @Test
+  void aReplicaWhoseReadsStallTurnsPutsAwayAndLaterCatchesUp() {
+    var trio = new Trio(ReplicationSettings.forHeap(256 << 20));
+    trio.machine(C).boot().store().setLatency(Delay.fixed(20 * SECONDS));
+    double most = 0;
+    for (int i = 0; i < 30; i++) {
+      trio.mustWrite(put("d" + i, "x".repeat(1 << 20)));
+      trio.world.runFor(10 * MILLIS);
+      most = Math.max(most, trio.measured("quillstone.replica.lookup.bytes"));
+    }
+    assertThat(most).isBetween(4e6, 6e6);
+
+    trio.machine(C).boot().store().setLatency(Delay.fixed(MILLIS));
+    trio.world.runFor(60 * SECONDS);
+    trio.await("c has caught up", () -> trio.documentsOn(C) == 30);
+    assertThat(trio.measured("quillstone.replica.lookup.bytes")).isZero();
+  }
+
+  private static List<String> segments(Trio trio) {
+    return trio.drive(A).files().stream()
+        .map(Disk.FileInfo::name)
+        .filter(name -> name.endsWith(".log"))
+        .toList();
+  }
+}
