@@ -26,3 +26,7 @@ If the frame is then lost, that is a break like any other, and costs no other fr
 **Tests.** `LogTest.aLogThatHasLostItsOlderFileEndsBeforeItBegins`, `LogTest.theSoundFramesAfterADamagedSectorAreSaved` and `LogFaultsTest`.
 The last also fails the nth listing, read, append, sync, cut and deletion, for every n, once and six times running, on both live replicas, and then starts each alone.
 The log renames nothing. Only the failed reads and listings showed a fault.
+
+**A fault test was changed.** `ErasureRulesTest.reportsCountForNothingOnceAnotherNodeHasTakenASeat` no longer reached its trigger once the new file operations had shifted the simulated timing: the target of its move never took its seat.
+The script filled that node's disk without waiting for the copy to end, and a move to a full disk waits by design. It also needed a resend of the dropped request for the seat within half a second.
+It now waits for that request, and holds it back instead of dropping it. Its assertions and seed are the same, and it still fails under the mutant `erased-in-another-view`.

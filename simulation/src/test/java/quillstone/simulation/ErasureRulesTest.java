@@ -211,9 +211,10 @@ class ErasureRulesTest {
   @Test
   void reportsCountForNothingOnceAnotherNodeHasTakenASeat() {
     s.acknowledge(s.put());
-    Fabric.Rule unseated = s.fabric.drop(any(ShardCommand.TakeSeat.class));
+    // A move to a full disk waits, so D must have asked for its seat before its disk fills.
+    Fabric.Rule unseated = s.fabric.hold(any(ShardCommand.TakeSeat.class));
     var _ = s.beginMove(C, D);
-    s.await(() -> s.drive(D).shardFilesHaveTextOf(KEY));
+    s.await(() -> s.drive(D).shardFilesHaveTextOf(KEY) && unseated.count() > 0);
     s.drive(D).fillUp(1 << 20);
     s.acknowledge(s.takedown());
     s.world.runFor(2 * WITHIN.toNanos());
