@@ -19,6 +19,8 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.cli.cluster.ClusterFile;
@@ -33,19 +35,22 @@ import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
 
 /**
- * What a release stored must open, whole, in this build. The sample was made by {@code
+ * What a release stored must open, whole, in this build. Each sample was made by {@code
  * released/make-sample.sh}, and is never made again: a change of format needs a migration.
  */
+@ParameterizedClass
+@ValueSource(strings = {"b975c48", "f9b1651"})
 class ReleasedDataTest {
-  private static final Path SAMPLE = Path.of("src/test/resources/released/b975c48.tar.xz");
+  private static final Path SAMPLES = Path.of("src/test/resources/released");
   private static final Pattern SAMPLE_PORT = Pattern.compile(":2299([0-9])");
   private static final Pattern SAMPLE_FOLDER = Pattern.compile("/tmp/quillstone-sample[^/]*/live");
 
+  @Parameter String release;
   @TempDir Path sample;
 
   @BeforeEach
   void unpack() {
-    Program.run("tar", "-xf", SAMPLE, "-C", sample).expectSuccess();
+    Program.run("tar", "-xf", SAMPLES.resolve(release + ".tar.xz"), "-C", sample).expectSuccess();
   }
 
   /**
@@ -73,7 +78,7 @@ class ReleasedDataTest {
   @Test
   void aBackupIsRestoredWithItsTakedownListAndApiKeys() throws IOException {
     Path folder = sample.resolve("restored");
-    // The release left k1 and b out of the backup's own mapping, and the order of hits needs them.
+    // b975c48 left k1 and b out of the backup's own mapping, and the order of hits needs them.
     Path mapping = sample.resolve("cluster/mapping.json");
     try (var cluster =
         new RunningCluster(
