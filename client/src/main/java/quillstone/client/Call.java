@@ -22,6 +22,7 @@ final class Call {
   private static final Request PROBE = Request.read("/");
 
   private static final int NOT_FOUND = 404;
+  private static final int MISDIRECTED = 421;
   private static final int UNAVAILABLE = 503;
   static final int TOO_MANY_REQUESTS = 429;
 
@@ -35,6 +36,7 @@ final class Call {
   private final BitSet tried;
   private final List<Attempt> out = new ArrayList<>(2);
   private int delivered;
+  private boolean givenUp;
   private @Nullable Response refusal;
   private @Nullable Future<?> timer;
 
@@ -154,9 +156,9 @@ final class Call {
       }
       return;
     }
-    if (throttle != null && patienceLeft(nowNanos) <= 0) {
-      // It counts as a refusal. Otherwise a stall would end the throttle, and release the flood.
-      end(throttle.refusal(), nowNanos);
+    if (throttle != null && !result.isDone() && patienceLeft(nowNanos) <= 0) {
+      givenUp = true;
+      complete(throttle.giveUp(nowNanos));
     }
     if (hasAlternative()) {
       goAround(nowNanos);
@@ -202,16 +204,22 @@ final class Call {
     return next != Router.NONE;
   }
 
+  /** Ends the call with the cluster's answer, which the throttle learns from even if it is late. */
   private void end(Response response, long nowNanos) {
+    if (throttle != null && (givenUp || !result.isDone())) {
+      givenUp = false;
+      throttle.answered(response, nowNanos);
+    }
+    complete(response);
+  }
+
+  private void complete(Response response) {
     for (int i = out.size() - 1; i >= 0; i--) {
       if (pools.get(out.get(i).coordinator).withdraw(out.get(i))) {
         router.withdrawn(out.remove(i).coordinator);
       }
     }
     stopTimerIfIdle();
-    if (throttle != null && !result.isDone()) {
-      throttle.answered(response, nowNanos);
-    }
     result.complete(response);
   }
 
@@ -244,6 +252,10 @@ final class Call {
 
     @Override
     public void answered(Response response) {
+      if (response.status() == MISDIRECTED && response.isFromCluster()) {
+        failed("another cluster answers there", false);
+        return;
+      }
       // From the cluster, 503 says that nothing was written and 404 can acknowledge a delete. A
       // proxy sends the first after a reset, and the second when it has no route.
       boolean vouches = response.status() == UNAVAILABLE || response.status() == NOT_FOUND;

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param throttling whether the client itself refuses some calls while the cluster refuses many
  * @param tls whom to trust at https addresses, or null for the JDK's own trust store
  * @param apiKey sent as {@code Authorization: ApiKey ...}, or null
+ * @param cluster the {@code cluster_uuid} of the only cluster that may serve a call, or null for
+ *     any
  */
 public record ClientOptions(
     List<URI> coordinators,
@@ -28,48 +30,50 @@ public record ClientOptions(
     boolean hedging,
     boolean throttling,
     @Nullable SslContext tls,
-    @Nullable String apiKey) {
+    @Nullable String apiKey,
+    @Nullable String cluster) {
   public ClientOptions {
     coordinators = List.copyOf(coordinators);
     if (coordinators.isEmpty()) {
       throw new IllegalArgumentException("give at least one coordinator's address");
     }
     for (URI address : coordinators) {
-      boolean http = "http".equals(address.getScheme()) || "https".equals(address.getScheme());
-      if (!http || address.getHost() == null || address.getRawPath().length() > 1) {
-        throw new IllegalArgumentException(
-            "an address must look like http://host:port, not " + address);
-      }
+      var _ = new Host(address);
     }
   }
 
   /** Hedged reads of the collection {@code archive}, with no API key. */
   public static ClientOptions of(List<URI> coordinators) {
-    return new ClientOptions(coordinators, "archive", true, true, null, null);
+    return new ClientOptions(coordinators, "archive", true, true, null, null, null);
   }
 
   public ClientOptions withCoordinators(List<URI> addresses) {
-    return new ClientOptions(addresses, collection, hedging, throttling, tls, apiKey);
+    return new ClientOptions(addresses, collection, hedging, throttling, tls, apiKey, cluster);
   }
 
   public ClientOptions withCollection(String name) {
-    return new ClientOptions(coordinators, name, hedging, throttling, tls, apiKey);
+    return new ClientOptions(coordinators, name, hedging, throttling, tls, apiKey, cluster);
   }
 
   public ClientOptions withHedging(boolean on) {
-    return new ClientOptions(coordinators, collection, on, throttling, tls, apiKey);
+    return new ClientOptions(coordinators, collection, on, throttling, tls, apiKey, cluster);
   }
 
   public ClientOptions withThrottling(boolean on) {
-    return new ClientOptions(coordinators, collection, hedging, on, tls, apiKey);
+    return new ClientOptions(coordinators, collection, hedging, on, tls, apiKey, cluster);
   }
 
   public ClientOptions withTls(@Nullable SslContext context) {
-    return new ClientOptions(coordinators, collection, hedging, throttling, context, apiKey);
+    return new ClientOptions(
+        coordinators, collection, hedging, throttling, context, apiKey, cluster);
   }
 
   public ClientOptions withApiKey(@Nullable String key) {
-    return new ClientOptions(coordinators, collection, hedging, throttling, tls, key);
+    return new ClientOptions(coordinators, collection, hedging, throttling, tls, key, cluster);
+  }
+
+  public ClientOptions withCluster(@Nullable String uuid) {
+    return new ClientOptions(coordinators, collection, hedging, throttling, tls, apiKey, uuid);
   }
 
   /**

@@ -17,12 +17,15 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -30,7 +33,11 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,19 +56,25 @@ final class ConnectionPool {
 
   private final Bootstrap sockets;
   private final URI address;
-  private final int port;
+  private final Host host;
   private final @Nullable SslContext tls;
   private final @Nullable String authorization;
+  private final @Nullable String cluster;
   private final ArrayDeque<Connection> idle = new ArrayDeque<>();
   private final Map<Exchange, Connection> busy = new HashMap<>();
   private final SequencedSet<Exchange> waiting = new LinkedHashSet<>();
 
   ConnectionPool(Bootstrap sockets, URI address, ClientOptions options) {
+    this(sockets, address, new Host(address), options);
+  }
+
+  ConnectionPool(Bootstrap sockets, URI address, Host host, ClientOptions options) {
     boolean secure = address.getScheme().equals("https");
     this.sockets =
         sockets.clone().option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
     this.address = address;
-    this.port = address.getPort() >= 0 ? address.getPort() : secure ? 443 : 80;
+    this.host = host;
+    this.cluster = options.cluster();
     this.tls =
         secure ? Objects.requireNonNullElseGet(options.tls(), ConnectionPool::systemTls) : null;
     this.authorization = options.apiKey() == null ? null : "ApiKey " + options.apiKey();
@@ -135,6 +148,9 @@ final class ConnectionPool {
     if (authorization != null) {
       message.headers().add(HttpHeaderNames.AUTHORIZATION, authorization);
     }
+    if (cluster != null) {
+      message.headers().add("Quillstone-Cluster", cluster);
+    }
     return message;
   }
 
@@ -159,8 +175,24 @@ final class ConnectionPool {
 
     void open(Exchange first) {
       take(first);
-      ChannelFuture connecting =
-          sockets.clone().handler(new Pipeline(this)).connect(address.getHost(), port);
+      var _ =
+          host.resolve()
+              .orTimeout(CONNECT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+              .whenCompleteAsync(this::resolved, ConnectionPool.this::later);
+    }
+
+    private void resolved(InetSocketAddress target, @Nullable Throwable failure) {
+      if (failure instanceof TimeoutException) {
+        fail("its name could not be looked up in time");
+      } else if (failure != null) {
+        fail(Objects.requireNonNullElse(failure.getCause(), failure));
+      } else if (exchange != null) {
+        connect(target);
+      }
+    }
+
+    private void connect(InetSocketAddress target) {
+      ChannelFuture connecting = sockets.clone().handler(new Pipeline(this)).connect(target);
       channel = connecting.channel();
       connecting.addListener(
           done -> {
@@ -188,10 +220,13 @@ final class ConnectionPool {
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
       if (event instanceof SslHandshakeCompletionEvent handshake) {
-        if (handshake.isSuccess()) {
+        SSLSession session = context.pipeline().get(SslHandler.class).engine().getSession();
+        if (!handshake.isSuccess()) {
+          fail(handshake.cause());
+        } else if (host.isCheckedByTls() || host.isNamedBy(session)) {
           write();
         } else {
-          fail(handshake.cause());
+          fail("its certificate does not name " + host.name());
         }
       }
     }
@@ -201,6 +236,9 @@ final class ConnectionPool {
       if (exchange == null || message.decoderResult().isFailure()) {
         fail("the answer is not valid HTTP");
         return;
+      }
+      if (message.status().codeClass() == HttpStatusClass.INFORMATIONAL) {
+        return; // The answer follows.
       }
       Exchange done = exchange;
       exchange = null;
@@ -261,11 +299,23 @@ final class ConnectionPool {
     @Override
     protected void initChannel(Channel channel) {
       if (tls != null) {
-        channel.pipeline().addLast(tls.newHandler(channel.alloc(), address.getHost(), port));
+        channel.pipeline().addLast(secure(tls, channel));
       }
       channel
           .pipeline()
           .addLast(new HttpClientCodec(), new HttpObjectAggregator(MAX_RESPONSE_BYTES), connection);
+    }
+
+    private SslHandler secure(SslContext context, Channel channel) {
+      if (host.isCheckedByTls()) {
+        return context.newHandler(channel.alloc(), host.name(), host.port());
+      }
+      // The chain is still checked here, and the name once the handshake is done.
+      SslHandler handler = context.newHandler(channel.alloc());
+      SSLParameters parameters = handler.engine().getSSLParameters();
+      parameters.setEndpointIdentificationAlgorithm("");
+      handler.engine().setSSLParameters(parameters);
+      return handler;
     }
   }
 }

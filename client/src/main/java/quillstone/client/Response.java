@@ -2,6 +2,8 @@ package quillstone.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -11,7 +13,13 @@ import java.util.Optional;
 
 /** A server's answer, whatever its status. */
 public record Response(int status, byte[] body) {
-  private static final ObjectMapper JSON = new ObjectMapper();
+  /** A stored document may have a longer string than Jackson reads by default. */
+  private static final ObjectMapper JSON =
+      new ObjectMapper(
+          JsonFactory.builder()
+              .streamReadConstraints(
+                  StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build())
+              .build());
 
   /** Whether the status is 2xx. */
   public boolean ok() {

@@ -63,8 +63,12 @@ final class Throttle {
     return patienceNanos;
   }
 
-  /** The cluster's last 429. */
-  Response refusal() {
+  /**
+   * The cluster's last 429, for a call that has outlasted its patience. That keeps the throttle on,
+   * or a stall would release the flood. It is no refusal, though: the call may yet be served.
+   */
+  Response giveUp(long nowNanos) {
+    refusedNanos = nowNanos;
     return requireNonNull(refusal);
   }
 

@@ -9,6 +9,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
@@ -75,6 +76,55 @@ class CallTest {
       assertThat(loop.submit(() -> throttle.isOn(laterNanos)).get())
           .as("the latest refusal is now this one")
           .isFalse();
+    }
+  }
+
+  @Test
+  void answersThatComeAfterTheirSearchesWereGivenUpEndTheThrottle() throws Exception {
+    int searches = 60;
+    try (var distant = new ServerSocket(0, 1_000, InetAddress.getLoopbackAddress())) {
+      var address = URI.create("http://127.0.0.1:" + distant.getLocalPort());
+      var sockets = new Bootstrap().group(loop).channel(NioSocketChannel.class);
+      var pool = new ConnectionPool(sockets, address, ClientOptions.of(List.of(address)));
+      long laterNanos = System.nanoTime() + SECONDS.toNanos(3_600);
+      for (int i = 0; i < searches; i++) {
+        var result = new CompletableFuture<Response>();
+        loop.execute(
+            () -> {
+              throttle.answered(new Response(200, new byte[0]), laterNanos);
+              do {
+                throttle.answered(REFUSAL, laterNanos);
+              } while (!throttle.isOn(laterNanos));
+              new Call(
+                      Request.read("/_search"),
+                      new BitSet(),
+                      result,
+                      router,
+                      throttle,
+                      List.of(pool),
+                      loop)
+                  .start();
+            });
+        assertThat(result.get(30, SECONDS)).isSameAs(REFUSAL);
+      }
+      // At this time no refusal has grown old, so only the share of refusals decides.
+      long givenUpNanos = System.nanoTime() - SECONDS.toNanos(3_600);
+      assertThat(loop.submit(() -> throttle.isOn(givenUpNanos)).get()).isTrue();
+
+      for (int i = 0; i < searches; i++) {
+        answerAndAwaitClose(distant);
+      }
+
+      assertThat(loop.submit(() -> throttle.isOn(givenUpNanos)).get()).isFalse();
+    }
+  }
+
+  private static void answerAndAwaitClose(ServerSocket server) throws IOException {
+    try (var connection = server.accept()) {
+      assertThat(connection.getInputStream().read()).isEqualTo('G');
+      String answer = "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
+      connection.getOutputStream().write(answer.getBytes(UTF_8));
+      var _ = connection.getInputStream().readAllBytes();
     }
   }
 }

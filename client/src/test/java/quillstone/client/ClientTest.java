@@ -11,6 +11,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,6 +66,50 @@ class ClientTest {
             "PUT /archive/_doc/a%2Fb%20c%3Fd%3D%C3%A9%0D%0A?version_type=external&version=7"
                 + " ApiKey k {}",
             "POST /archive/_takedown/x ApiKey k {\"reason\":\"\\\"sealed\\\"\"}");
+  }
+
+  @Test
+  void aStringOfAnyLengthThatTheClusterStoresIsRead() {
+    byte[] body = ("{\"pdf\":\"" + "x".repeat(21_000_000) + "\"}").getBytes(UTF_8);
+
+    assertThat(new Response(200, body).json().get("pdf").asText().length()).isEqualTo(21_000_000);
+  }
+
+  @Test
+  void anInterimResponseIsNotTheAnswer() throws IOException {
+    try (var proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      var address = URI.create("http://127.0.0.1:" + proxy.getLocalPort());
+      client = new Client(ClientOptions.of(List.of(address)));
+      CompletableFuture<Response> put = client.put("a", SOURCE);
+      try (var connection = proxy.accept()) {
+        assertThat(connection.getInputStream().read()).isEqualTo('P');
+        String hintThenAnswer =
+            "HTTP/1.1 103 Early Hints\r\nLink: </a>\r\n\r\n"
+                + "HTTP/1.1 400 Bad Request\r\nContent-Length: 2\r\n\r\n{}";
+        connection.getOutputStream().write(hintThenAnswer.getBytes(UTF_8));
+
+        assertThat(put.join().status()).isEqualTo(400);
+        assertThat(put.join().text()).isEqualTo("{}");
+      }
+    }
+  }
+
+  @Test
+  void aWriteThatReachesOnlyAnotherClusterFailsUnsent() throws IOException {
+    String wrong = "{\"error\":{\"type\":\"wrong_cluster_exception\"},\"status\":421}";
+    HttpHandler ofB =
+        exchange ->
+            ("a".equals(exchange.getRequestHeaders().getFirst("Quillstone-Cluster"))
+                    ? reply(421, wrong)
+                    : status(200))
+                .handle(exchange);
+    client = new Client(ClientOptions.of(List.of(server(ofB), server(ofB))).withCluster("a"));
+
+    NoAnswerException failure = failure(client.takedown("x", ""));
+
+    assertThat(failure).hasMessageContaining("another cluster");
+    assertThat(failure.sent()).isFalse();
+    assertThat(received).hasSize(2);
   }
 
   @Test

@@ -10,9 +10,11 @@ import io.netty.channel.ChannelFactory;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import java.net.InetAddress;
 import java.net.URI;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +39,37 @@ class ConnectionPoolTest {
   void aSocketThatCannotBeMadeFailsItsRequestUnsentOnTheClientsThread() throws Exception {
     Bootstrap sockets = new Bootstrap().group(loop).channelFactory(NO_FILES_LEFT);
     var pool = new ConnectionPool(sockets, ADDRESS, ClientOptions.of(List.of(ADDRESS)));
+
+    assertThat(send(pool).get(30, SECONDS))
+        .isEqualTo(new Failure("Too many open files", false, true));
+  }
+
+  @Test
+  void aSilentNameServerStopsNeitherTheClientsThreadNorTheRequestForLong() throws Exception {
+    var answer = new CompletableFuture<InetAddress>();
+    var lookUps = new AtomicInteger();
+    var named = URI.create("http://coordinator:9400");
+    var host =
+        new Host(
+            named,
+            _ -> {
+              lookUps.incrementAndGet();
+              return answer.join();
+            });
+    Bootstrap sockets = new Bootstrap().group(loop).channelFactory(NO_FILES_LEFT);
+    var pool = new ConnectionPool(sockets, named, host, ClientOptions.of(List.of(named)));
+
+    var failures = List.of(send(pool), send(pool));
+
+    for (var failure : failures) {
+      assertThat(failure.get(30, SECONDS))
+          .isEqualTo(new Failure("its name could not be looked up in time", false, true));
+    }
+    assertThat(lookUps).hasValue(1);
+    answer.complete(InetAddress.getLoopbackAddress());
+  }
+
+  private CompletableFuture<Failure> send(ConnectionPool pool) {
     var failure = new CompletableFuture<Failure>();
     var exchange =
         new Exchange() {
@@ -57,7 +90,6 @@ class ConnectionPoolTest {
         };
 
     loop.execute(() -> pool.send(exchange));
-
-    assertThat(failure.get(30, SECONDS)).isEqualTo(new Failure("Too many open files", false, true));
+    return failure;
   }
 }

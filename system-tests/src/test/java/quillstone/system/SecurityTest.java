@@ -7,12 +7,14 @@ import static org.awaitility.Awaitility.await;
 import static quillstone.system.harness.Program.quillstone;
 import static quillstone.system.harness.RunningCluster.PATIENCE;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -20,9 +22,17 @@ import org.junit.jupiter.api.io.TempDir;
 import quillstone.client.Client;
 import quillstone.client.ClientOptions;
 import quillstone.client.Request;
+import quillstone.http.server.Authenticator;
+import quillstone.http.server.HttpServer;
+import quillstone.model.cluster.NodeId;
+import quillstone.security.Keyring;
+import quillstone.security.NodeCredentials;
 import quillstone.system.harness.FreePorts;
 import quillstone.system.harness.Http;
+import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
+import quillstone.transport.net.Address;
+import quillstone.transport.thread.SocketThreads;
 
 class SecurityTest {
   private static RunningCluster cluster;
@@ -58,6 +68,37 @@ class SecurityTest {
     quillstone("credentials", "--out", credentials, "--revoke", "clerk").expectSuccess();
 
     await().atMost(PATIENCE).until(() -> statuses(clerk).getFirst() == 401);
+  }
+
+  @Test
+  void aHostNameWithAnUnderscoreMustBeTheCertificatesOwn(@TempDir Path scratch) throws IOException {
+    var keyring = new Keyring(scratch.resolve("credentials"));
+    keyring.createIfAbsent();
+    keyring.addNode("n1", "search_01");
+    var secrets = NodeCredentials.read(keyring.nodeFolder("n1"), new NodeId("n1"));
+    Path names = Files.writeString(scratch.resolve("hosts"), "127.0.0.1 search_01 search_02\n");
+    var settings =
+        HttpServer.Settings.open(new Address("127.0.0.1", 0))
+            .secured(secrets.https(), Authenticator.NONE);
+    try (var threads = new SocketThreads("test", 1);
+        var server = new HttpServer(settings, threads, new SimpleMeterRegistry())) {
+      BiFunction<String, Path, String> ask =
+          (host, authority) ->
+              Program.run(
+                      "env",
+                      "QUILLSTONE_JAVA_OPTS=-Djdk.net.hosts.file=" + names,
+                      Program.HOME.resolve("bin/quillstone"),
+                      "search",
+                      "seal",
+                      "--url=https://" + host + ":" + server.port(),
+                      "--ca=" + authority)
+                  .output();
+
+      assertThat(ask.apply("search_01", keyring.authorityCertificate())).contains("is starting");
+      assertThat(ask.apply("search_02", keyring.authorityCertificate()))
+          .contains("does not name search_02");
+      assertThat(ask.apply("search_01", credentials.resolve("ca.pem"))).contains("no answer");
+    }
   }
 
   @Test
