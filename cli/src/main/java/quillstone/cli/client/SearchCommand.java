@@ -1,20 +1,28 @@
 package quillstone.cli.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Stack;
 import java.util.concurrent.Callable;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.IModelTransformer;
+import picocli.CommandLine.IParameterConsumer;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quillstone.cli.text.Terminal;
+import quillstone.client.Request;
+import quillstone.client.Response;
 
 /** Prints the best hits of a query. */
 @Command(
@@ -23,15 +31,6 @@ import quillstone.cli.text.Terminal;
     description = "Searches the collection. Exits with 3 if the answer is partial.")
 public final class SearchCommand implements Callable<Integer> {
   private static final int PARTIAL = 3;
-
-  private static final Pattern PHRASE = Pattern.compile("[\"“„][^\"“”]*+[\"“”]");
-
-  /** A phrase, or an operator that is spelled as a word. */
-  private static final Pattern OPERATOR = Pattern.compile(PHRASE + "|(?<!\\S)(AND|OR|NOT) +");
-
-  /** A field's name before a value, which neither a URL nor a title with a colon has. */
-  private static final Pattern FIELD =
-      Pattern.compile("(?<![^\\s(+-])[\\p{L}_][\\p{L}\\p{N}_.-]*:[^\\s/]");
 
   /** Lets {@code -word} stand among the words. */
   static final class MinusWords implements IModelTransformer {
@@ -42,14 +41,27 @@ public final class SearchCommand implements Callable<Integer> {
     }
   }
 
+  /**
+   * Takes one word at a time. Picocli's own loop would stop at {@code -habeas}, as at {@code -h}.
+   */
+  static final class OneWord implements IParameterConsumer {
+    @Override
+    @SuppressWarnings("JdkObsolete") // Picocli's interface has a Stack.
+    public void consumeParameters(Stack<String> arguments, ArgSpec words, CommandSpec command) {
+      words.<List<String>>getValue().add(arguments.pop());
+    }
+  }
+
   @Mixin final Connection connection = new Connection();
 
   @Parameters(
       arity = "1..*",
       paramLabel = "WORDS",
+      parameterConsumer = OneWord.class,
+      showDefaultValue = Visibility.NEVER,
       description =
           "What every hit must have, in any field. Takes \"a phrase\", -word, field:word, prefix*, a OR b and parentheses.")
-  List<String> words = List.of();
+  List<String> words = new ArrayList<>();
 
   @Option(names = "--size", paramLabel = "N", description = "How many hits.")
   int size = 20;
@@ -69,23 +81,18 @@ public final class SearchCommand implements Callable<Integer> {
     if (timeout != null) {
       body.put("timeout", timeout);
     }
-    String text = text();
-    // The simple syntax forgives any punctuation, but would search for a field's name as a word.
-    boolean namesField = FIELD.matcher(PHRASE.matcher(text).replaceAll("\"\"")).find();
-    body.putObject("query")
-        .putObject(namesField ? "query_string" : "simple_query_string")
-        .put("query", namesField ? text : withOperatorsAsSigns(text))
-        .put("default_operator", "and")
-        .put("words_in_any_field", true);
+    body.putObject("query").putObject("search_box").put("query", text());
     if (!json) {
       body.putArray("_source").add("title");
     }
-    JsonNode answer;
+    Response response;
     try (var client = connection.open()) {
-      answer = Connection.expectOk(client.search(body.toString()).join());
+      String target = client.collectionPath() + "/_search?pretty=" + json;
+      response = client.send(Request.read(target, body.toString().getBytes(UTF_8))).join();
     }
+    JsonNode answer = Connection.expectOk(response);
     if (json) {
-      System.out.println(answer.toPrettyString());
+      System.out.println(response.text().stripTrailing());
     } else {
       print(answer);
     }
@@ -105,19 +112,6 @@ public final class SearchCommand implements Callable<Integer> {
       }
     }
     return String.join(" ", words);
-  }
-
-  private static String withOperatorsAsSigns(String text) {
-    return OPERATOR
-        .matcher(text)
-        .replaceAll(
-            found ->
-                switch (found.group(1)) {
-                  case null -> "$0";
-                  case "AND" -> "+ ";
-                  case "OR" -> "| ";
-                  default -> "-";
-                });
   }
 
   private static void print(JsonNode answer) {

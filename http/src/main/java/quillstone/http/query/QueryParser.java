@@ -57,6 +57,7 @@ public final class QueryParser {
       case "multi_match" -> finished(body, matches.multiMatch(body));
       case "query_string" -> finished(body, QueryString.fromClause(context, body));
       case "simple_query_string" -> finished(body, SimpleQueryString.fromClause(context, body));
+      case "search_box" -> finished(body, SearchBox.fromClause(context, body));
       case "bool" -> finished(body, bool(body));
       case "dis_max" ->
           finished(

@@ -25,6 +25,11 @@ import quillstone.model.search.Query.Boost;
  * clause lists {@code fields}.
  */
 final class QueryString extends org.apache.lucene.queryparser.classic.QueryParser {
+  /** Lucene's codes for {@code OR} before a clause, and for {@code -} or {@code NOT}. */
+  private static final int CONJ_OR = 2;
+
+  private static final int MOD_NOT = 10;
+
   private final Context context;
   private final Fields defaultFields;
   private final WordMode mode;
@@ -36,6 +41,8 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
 
   /** The query of the clause being read, if that is several words with no operator between. */
   private @Nullable Query run;
+
+  private final Alternatives alternatives = new Alternatives();
 
   private QueryString(
       Context context,
@@ -186,7 +193,8 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   }
 
   @Override
-  protected @Nullable Query getBooleanQuery(List<BooleanClause> clauses) throws ParseException {
+  protected @Nullable Query getBooleanQuery(List<BooleanClause> read) throws ParseException {
+    List<BooleanClause> clauses = groupsAlternatives() ? alternatives.grouped(read) : read;
     // To Lucene, excluded clauses alone match nothing. To OpenSearch, they match all the rest.
     if (!clauses.isEmpty() && clauses.stream().allMatch(BooleanClause::isProhibited)) {
       clauses.add(new BooleanClause(MatchAllDocsQuery.INSTANCE, BooleanClause.Occur.FILTER));
@@ -197,12 +205,18 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   /** As in OpenSearch, each word of a run in one field counts for minimum_should_match. */
   @Override
   protected void addClause(List<BooleanClause> clauses, int conj, int mods, @Nullable Query query) {
-    if (query instanceof BooleanQuery words && words.equals(run) && conj == 0 && mods == 0) {
+    if (groupsAlternatives()) {
+      alternatives.add(clauses, conj == CONJ_OR, mods == MOD_NOT, query);
+    } else if (query instanceof BooleanQuery words && words.equals(run) && conj == 0 && mods == 0) {
       clauses.addAll(words.clauses());
     } else {
       super.addClause(clauses, conj, mods, query);
     }
     run = null;
+  }
+
+  private boolean groupsAlternatives() {
+    return all && mode != WordMode.STANDARD;
   }
 
   private @Nullable Query exists(String name) {

@@ -1,0 +1,99 @@
+package quillstone.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.TextNode;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.http.RawClient.Reply;
+
+/** What people type and paste. */
+class SearchBoxTest {
+  private static final String DOCUMENTS =
+      """
+      {'index':{'_id':'h'}}
+      {'body':'warden habeas','kind':'filing'}
+      {'index':{'_id':'m'}}
+      {'body':'warden mandamus','kind':'filing'}
+      {'index':{'_id':'p'}}
+      {'body':'warden patent','kind':'filing'}
+      {'index':{'_id':'n'}}
+      {'body':'mandamus denied','kind':'news'}
+      """;
+
+  @AutoClose private final Served served;
+
+  SearchBoxTest() throws IOException {
+    served = Served.ready();
+    assertThat(served.client.call("POST /archive/_bulk", DOCUMENTS).body())
+        .contains("\"errors\":false");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          warden habeas OR mandamus => h m
+          habeas OR mandamus warden => h m
+          warden AND habeas OR mandamus OR patent => h m p
+          warden habeas OR mandamus -habeas => m
+          warden NOT habeas => m p
+          warden (NOT habeas) => m p
+          warden NOT(habeas) => m p
+          warden\u00A0-habeas => m p
+          habeas\u3000OR\u3000patent => h p
+          warden (habeas OR mandamus denied) => ``
+          (warden habeas) OR (mandamus denied) => h n
+          warden "warden habeas)" OR patent => h p
+          warden habeas OR -mandamus => h p
+          warden the OR habeas => h
+          warden habeas OR the => h
+          habeas OR mandamus => h m n
+          """)
+  void orJoinsTheWordsBesideItWhetherOrNotAFieldIsNamed(String words, String ids)
+      throws IOException {
+    assertThat(String.join(" ", found(words))).isEqualTo(ids);
+    assertThat(String.join(" ", found(words + " -kind:record"))).isEqualTo(ids);
+    assertThat(String.join(" ", found("kind:filing " + words)))
+        .isEqualTo(ids.replace("n", "").strip());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Deadliest year ever for journalists?",
+        "Yahoo!7 and Xtra",
+        "9/11 and/or Yahoo!",
+        "Order 13235: National Emergency",
+        "An \"unclosed quote",
+        "1) The [first] {of} 2^8 (or so",
+        "See https://example.org/a?b=c",
+        "Fire - and flood"
+      })
+  void aPastedTitleFindsItsDocument(String title) throws IOException {
+    assertThat(
+            served.client.call("PUT /archive/_doc/t", "{'title':" + quoted(title) + "}").status())
+        .isEqualTo(201);
+
+    assertThat(found(title)).containsExactly("t");
+  }
+
+  private List<String> found(String words) throws IOException {
+    String body = "{'query':{'search_box':{'query':" + quoted(words) + "}}}";
+    Reply reply = served.client.call("POST /archive/_search?timeout=1m", body);
+    assertThat(reply.status()).as(reply.body()).isEqualTo(200);
+    return reply.at("/hits/hits").findValuesAsText("_id").stream()
+        .sorted((a, b) -> "hmpnt".indexOf(a) - "hmpnt".indexOf(b))
+        .toList();
+  }
+
+  private static String quoted(String text) {
+    return TextNode.valueOf(text).toString();
+  }
+}
