@@ -27,6 +27,7 @@ public final class Console {
         script("api.js"),
         script("dom.js"),
         script("search.js"),
+        script("facets.js"),
         script("takedown.js"),
         script("racks.js"),
         script("plots.js"));

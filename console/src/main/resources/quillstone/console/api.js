@@ -7,31 +7,63 @@ export function useKey(secret) {
   key = secret.trim();
 }
 
+export const hasKey = () => key !== "";
+
+/** A failure has a `status` only if the cluster itself gave it, and not a proxy or the network. */
+export function clusterFailure(status, error) {
+  return Object.assign(new Error(`${error.reason} (status ${status})`), { status });
+}
+
+/** A body that is a string is sent as it is. */
 export async function fetchText(path, body) {
-  const response = await fetch(path, {
-    method: body ? "POST" : "GET",
-    body: body && JSON.stringify(body),
-    headers: { "Content-Type": "application/json", ...(key && { Authorization: `ApiKey ${key}` }) },
-    credentials: "omit",
-    cache: "no-store",
-    signal: AbortSignal.timeout(PATIENCE_MS),
+  if (/[^!-~]/.test(key)) {
+    throw clusterFailure(401, { reason: "an API key has no such characters" });
+  }
+  const { response, text } = await exchange(path, body).catch(() => {
+    throw new Error("the cluster did not answer");
   });
-  const text = await response.text();
   if (!response.ok) {
-    const reason = JSON.parse(text).error?.reason ?? text;
-    throw Object.assign(new Error(`${reason} (status ${response.status})`), { status: response.status });
+    const { error } = parse(text, response.status);
+    throw error?.reason ? clusterFailure(response.status, error) : foreign(response.status);
   }
   return text;
 }
 
 export async function fetchJson(path, body) {
-  return JSON.parse(await fetchText(path, body));
+  return parse(await fetchText(path, body), 200);
 }
 
-/** The collection's name, and the names of its fields of each type. */
+async function exchange(path, body) {
+  const response = await fetch(path, {
+    method: body ? "POST" : "GET",
+    body: typeof body === "object" ? JSON.stringify(body) : body,
+    headers: { "Content-Type": "application/json", ...(key && { Authorization: `ApiKey ${key}` }) },
+    credentials: "omit",
+    cache: "no-store",
+    signal: AbortSignal.timeout(PATIENCE_MS),
+  });
+  return { response, text: await response.text() };
+}
+
+const foreign = (status) => new Error(`an answer with status ${status} was not the cluster's, but perhaps a proxy's`);
+
+function parse(text, status) {
+  try {
+    return JSON.parse(text) ?? {};
+  } catch {
+    throw foreign(status);
+  }
+}
+
+/** The collection's name, and its fields. The `source` of a sub-field is its parent's path. */
 export async function fetchCollection() {
   const [[name, { mappings }]] = Object.entries(await fetchJson("/_mapping"));
-  const fields = (type) =>
-    Object.keys(mappings.properties).filter((field) => mappings.properties[field].type === type);
-  return { name, texts: fields("text"), keywords: fields("keyword"), dates: fields("date") };
+  return { name, fields: fieldsIn(mappings.properties, "") };
+}
+
+function fieldsIn(properties = {}, prefix, parent) {
+  return Object.entries(properties).flatMap(([name, { type, properties: inner, fields }]) => {
+    const path = prefix + name;
+    return [{ path, type, source: parent ?? path }, ...fieldsIn(inner, `${path}.`), ...fieldsIn(fields, `${path}.`, path)];
+  });
 }

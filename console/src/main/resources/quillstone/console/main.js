@@ -1,13 +1,14 @@
 // Starts the page, and refreshes its view of the cluster every second.
 
-import { fetchCollection, fetchJson, useKey } from "./api.js";
+import { fetchCollection, fetchJson, hasKey, useKey } from "./api.js";
 import { byId, warn } from "./dom.js";
 import { refreshPlots } from "./plots.js";
 import { refreshRacks } from "./racks.js";
 import { startSearch } from "./search.js";
 
-const { name: self } = await fetchJson("/");
-const { faults } = await fetchJson("/_console/settings");
+// Each of these is asked for until it is known, so that a page opened in an outage recovers.
+let self;
+let faults;
 let collection;
 
 byId("key-form").onsubmit = (event) => {
@@ -15,24 +16,39 @@ byId("key-form").onsubmit = (event) => {
   useKey(byId("key").value);
 };
 
-async function refresh() {
+async function identify() {
   if (!collection) {
     collection = await fetchCollection();
-    byId("identity").textContent = `${collection.name}, through ${self}`;
     startSearch(collection);
   }
-  const [health] = await Promise.all([fetchJson("/_cluster/health"), refreshRacks(self, faults), refreshPlots()]);
-  Object.assign(byId("health"), { hidden: false, textContent: health.status, className: `badge ${health.status}` });
-  warn("trouble", health.warnings.join(" "));
+  faults ??= (await fetchJson("/_console/settings")).faults;
+  // This is refused while the node cannot serve, for reasons that health gives.
+  self ??= (await fetchJson("/").catch(() => ({}))).name;
+  byId("identity").textContent = self ? `${collection.name}, through ${self}` : collection.name;
+}
+
+async function refreshHealth() {
+  const { status, warnings } = await fetchJson("/_cluster/health");
+  Object.assign(byId("health"), { hidden: false, textContent: status, className: `badge ${status}` });
+  warn("health-warnings", warnings.join("\n"));
+}
+
+function explain(failure) {
+  if (failure.status !== 401) {
+    return `This view is out of date: ${failure.message}`;
+  }
+  byId("key-form").hidden = false;
+  return hasKey() ? "That API key is not valid." : "Enter an API key.";
 }
 
 for (;;) {
-  try {
-    await refresh();
-  } catch (failure) {
-    byId("key-form").hidden &&= failure.status !== 401;
+  const [health, ...others] =
+    await Promise.allSettled([refreshHealth(), identify().then(() => refreshRacks(self, faults && self)), refreshPlots()]);
+  if (health.reason) {
     byId("health").hidden = true;
-    warn("trouble", failure.status === 401 ? "Enter an API key." : `This view is out of date: ${failure.message}`);
+    warn("health-warnings", "");
   }
+  const failure = [health, ...others].find(({ reason }) => reason)?.reason;
+  warn("trouble", failure ? explain(failure) : "");
   await new Promise((wake) => setTimeout(wake, 1000));
 }

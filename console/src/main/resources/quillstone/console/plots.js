@@ -3,33 +3,36 @@
 import { fetchText } from "./api.js";
 import { byId } from "./dom.js";
 
-const POINTS = 60;
+const SPAN_MS = 60_000;
 const WIDTH = 350;
 const HEIGHT = 90;
 const MARGIN = 16;
-const readings = [];
+let readings = [];
 
 export async function refreshPlots() {
   const lines = (await fetchText("/metrics")).split("\n");
   const sum = (name, label = "") => lines
     .filter((line) => line.startsWith(`quillstone_search_${name}`) && line.includes(label))
     .reduce((total, line) => total + Number(line.slice(line.lastIndexOf(" "))), 0);
-  readings.push({
+  const reading = {
+    time: Date.now(),
     searches: sum("latency_seconds_count"),
     seconds: sum("latency_seconds_sum"),
     complete: sum("queries_total", '"complete"'),
     partial: sum("queries_total", '"partial"'),
     shed: sum("queries_total", '"shed"'),
-    first: sum("shards_asked_total", '"first"'),
+    asked: sum("shards_asked_total"),
     hedged: sum("shards_asked_total", '"hedge"'),
     rerouted: sum("shards_asked_total", '"reroute"'),
-  });
-  readings.splice(0, readings.length - POINTS - 1);
+  };
+  // A counter that has fallen is a restarted coordinator's.
+  const restarted = Object.keys(reading).some((name) => reading[name] < readings.at(-1)?.[name]);
+  readings = [...readings.filter(({ time }) => !restarted && reading.time - time <= SPAN_MS), reading];
 
   const since = (name) => (readings.at(-1)[name] - readings[0][name]).toLocaleString();
   byId("outcomes").textContent = `Last minute: ${since("complete")} complete, ${since("partial")} partial, ${since("shed")} refused`;
   plot("latency", 10, ratios("seconds", "searches", 1000));
-  plot("hedges", 5, ratios("hedged", "first", 100), ratios("rerouted", "first", 100));
+  plot("hedges", 5, ratios("hedged", "asked", 100), ratios("rerouted", "asked", 100));
 }
 
 /** NaN where nothing happened between two readings. */
@@ -42,10 +45,10 @@ function ratios(part, whole, scale) {
 
 function plot(id, leastTop, ...series) {
   const top = Math.ceil(Math.max(leastTop, ...series.flat().filter(Number.isFinite)));
-  const x = (i, values) => WIDTH - 4 - ((values.length - 1 - i) * (WIDTH - 8)) / (POINTS - 1);
+  const x = (i) => WIDTH - 4 - ((readings.at(-1).time - readings[i + 1].time) * (WIDTH - 8)) / SPAN_MS;
   const y = (value) => HEIGHT - MARGIN - (value / top) * (HEIGHT - 2 * MARGIN);
   const outline = (values) => values
-    .map((value, i) => (Number.isFinite(value) ? `${Number.isFinite(values[i - 1]) ? "L" : "M"}${x(i, values)} ${y(value)}h0` : ""))
+    .map((value, i) => (Number.isFinite(value) ? `${Number.isFinite(values[i - 1]) ? "L" : "M"}${x(i)} ${y(value)}h0` : ""))
     .join("");
   byId(id).setAttribute("viewBox", `0 0 ${WIDTH} ${HEIGHT}`);
   byId(id).replaceChildren(

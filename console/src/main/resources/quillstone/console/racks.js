@@ -10,7 +10,7 @@ let drawn = "";
 export async function refreshRacks(self, faults) {
   const [nodes, replicas] = await Promise.all([fetchJson("/_cat/nodes?format=json"), fetchJson("/_cat/shards?format=json")]);
   // Drawing again would take a button from under the pointer, so only a change is drawn.
-  const state = JSON.stringify([nodes, replicas]);
+  const state = JSON.stringify([nodes, replicas, self]);
   if (state === drawn) {
     return;
   }
@@ -39,8 +39,9 @@ function nodeRows(node, replicas) {
 function pauseButton(rack) {
   const onclick = () => {
     byId("repeat").checked = true;
+    warn("pause-warning", "");
     fetchJson("/_faults/rack", { rack, ms: PAUSE_SECONDS * 1000 })
-      .catch((failure) => warn("search-warning", failure.message));
+      .catch((failure) => warn("pause-warning", `The pause of rack ${rack} failed: ${failure.message}`));
   };
   return element("button", { className: "small", onclick }, `Pause for ${PAUSE_SECONDS} s`);
 }

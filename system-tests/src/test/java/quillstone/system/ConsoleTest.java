@@ -2,14 +2,10 @@ package quillstone.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.system.harness.Program.quillstone;
-import static quillstone.system.harness.RunningCluster.PATIENCE;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.Callable;
-import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -17,23 +13,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
-import org.openqa.selenium.OutputType;
-import org.openqa.selenium.WebElement;
-import org.openqa.selenium.chrome.ChromeDriver;
-import quillstone.system.harness.Browser;
 import quillstone.system.harness.Http;
 import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
 
-/** The console in a real browser. Screenshots go to this module's target folder. */
-class ConsoleTest {
-  private static ChromeDriver browser;
+/** The console in a real browser. */
+class ConsoleTest extends InBrowser {
   private static RunningCluster cluster;
   private static Http api;
 
   @BeforeAll
   static void start(@TempDir Path folder) {
-    browser = Browser.open();
     cluster = new RunningCluster(folder, 3, 48);
     api = cluster.http("n1");
     quillstone(
@@ -47,9 +37,6 @@ class ConsoleTest {
 
   @AfterAll
   static void stop() throws IOException {
-    if (browser != null) {
-      browser.quit();
-    }
     if (cluster != null) {
       cluster.close();
     }
@@ -135,30 +122,5 @@ class ConsoleTest {
     } finally {
       cluster.names().forEach(node -> cluster.http(node).send("DELETE", "/_faults", ""));
     }
-  }
-
-  private static void search(String words) {
-    one("#query").sendKeys(words, Keys.ENTER);
-  }
-
-  private static WebElement one(String selector) {
-    return browser.findElement(By.cssSelector(selector));
-  }
-
-  @SuppressWarnings("unchecked")
-  private static List<String> texts(String selector) {
-    return (List<String>)
-        browser.executeScript(
-            "return [...document.querySelectorAll(arguments[0])].map(e => e.textContent)",
-            selector);
-  }
-
-  private static void await(Callable<Boolean> condition) {
-    Awaitility.await().atMost(PATIENCE).until(condition);
-  }
-
-  private static void screenshot(String name) throws IOException {
-    Files.write(
-        Path.of("target", "console-" + name + ".png"), browser.getScreenshotAs(OutputType.BYTES));
   }
 }
