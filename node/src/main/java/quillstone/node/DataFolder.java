@@ -9,22 +9,27 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Optional;
+import quillstone.control.client.MemoryFile;
 import quillstone.control.log.StoredFormat;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.DurableFiles;
 import quillstone.model.wire.Codec;
 import quillstone.model.wire.MalformedException;
+import quillstone.records.backup.Origin;
 
 /**
  * A node's stored state. One process at a time may use it, and only under the name that made it.
  */
-final class DataFolder implements AutoCloseable {
+public final class DataFolder implements AutoCloseable {
   /**
    * Version 2 says that the folder may hold added components. A program that knows only version 1
    * would take those for damage, so it must not open the folder at all.
    */
   private static final StoredFormat<NodeId> LABEL =
       new StoredFormat<>("the owner file", 1, 2, Codec.of(NodeId.class));
+
+  private static final String MEMBERSHIP = "membership";
 
   private final Path root;
   private final FileChannel lock;
@@ -43,6 +48,12 @@ final class DataFolder implements AutoCloseable {
       lock.close();
       throw e;
     }
+  }
+
+  /** The {@code cluster_uuid} of the cluster that the folder's node has joined, if it has. */
+  public static Optional<String> clusterOf(Path root) throws IOException {
+    long cluster = MemoryFile.clusterIn(root.resolve(MEMBERSHIP));
+    return cluster == 0 ? Optional.empty() : Optional.of(Origin.uuidOf(cluster));
   }
 
   private static void claim(Path label, NodeId owner) throws IOException {
@@ -65,7 +76,7 @@ final class DataFolder implements AutoCloseable {
 
   /** What this node remembers of its cluster. */
   Path membership() {
-    return root.resolve("membership");
+    return root.resolve(MEMBERSHIP);
   }
 
   Path raft() {

@@ -9,6 +9,7 @@ import org.slf4j.LoggerFactory;
 import quillstone.console.Console;
 import quillstone.control.ControlClient;
 import quillstone.control.Operator;
+import quillstone.control.state.ClusterState;
 import quillstone.engine.search.SearchWarmUp;
 import quillstone.http.server.HttpServer;
 import quillstone.http.status.FaultsApi;
@@ -19,6 +20,7 @@ import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.schema.Archive;
 import quillstone.node.warmup.WarmUp;
+import quillstone.records.backup.Origin;
 import quillstone.records.erasure.Purger;
 import quillstone.scatter.SearchRelay;
 import quillstone.transport.fault.Pause;
@@ -39,6 +41,7 @@ public final class Node {
     var clients = new SocketThreads("clients", Math.clamp(machine.cores() / 2, 1, 8));
     var http = new HttpServer(protection.http(), clients, machine.metrics());
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(http, machine), "shutdown"));
+    DataFolder.clusterOf(config.data()).ifPresent(http::belongTo);
     http.serve(StatusApi.metrics(machine.metrics()::scrape));
     http.serve(FaultsApi.routes(config.faults() ? machine.faults() : null));
 
@@ -48,7 +51,9 @@ public final class Node {
     log.info("{} is waiting to join through {}", config.self().id(), config.controllers());
     Priorities.keep();
     var warmUp = warmUp(config.self(), machine.cores());
-    Archive archive = Membership.awaitJoined(control, machine).archive();
+    ClusterState joined = Membership.awaitJoined(control, machine);
+    http.belongTo(Origin.uuidOf(joined.cluster()));
+    Archive archive = joined.archive();
 
     if (config.self().has(Role.DATA)) {
       DataRole.start(machine, control, archive, config.eraseWithin(), warmUp);

@@ -13,9 +13,11 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.cli.text.LockFile;
 import quillstone.client.Request;
 import quillstone.system.harness.FreePorts;
 import quillstone.system.harness.Http;
@@ -88,6 +91,79 @@ class CommandLineTest {
     for (int i = 1; i <= 4; i++) {
       assertThat(api.get("/archive/_takedown/end-" + i + "?timeout=20s").status()).isEqualTo(200);
     }
+  }
+
+  @Test
+  void inputAfterAGzipMemberIsReadOrRefused() throws IOException {
+    Path file = scratch.resolve("ids.gz");
+    appendGzipped(file, "gz-1\n");
+    appendGzipped(file, "gz-2\n");
+    assertThat(takedown("--include-absent", "--file", file).expectSuccess())
+        .contains("2 taken down");
+
+    Files.writeString(file, "gz-3\n", StandardOpenOption.APPEND);
+    var result = takedown("--include-absent", "--file", file);
+
+    assertThat(result.output()).contains("cannot read past");
+    assertThat(result.exitCode()).isEqualTo(1);
+  }
+
+  private static void appendGzipped(Path file, String text) throws IOException {
+    try (var out =
+        new GZIPOutputStream(
+            Files.newOutputStream(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND))) {
+      out.write(text.getBytes(UTF_8));
+    }
+  }
+
+  @Test
+  void takedownLeavesALineWhoseReasonItWouldDrop() throws IOException {
+    Path file = Files.writeString(scratch.resolve("ids"), "{\"_id\": \"r1\", \"reason\": 2027}\n");
+
+    assertThat(takedown("--include-absent", "--file", file).output()).contains("put it in quotes");
+    assertThat(api.get("/archive/_takedown/r1?timeout=20s").status()).isEqualTo(404);
+  }
+
+  @Test
+  void anExportWaitsForAnotherAndKeepsWhatThatOneWrote() throws IOException {
+    Path list = scratch.resolve("list.ndjson");
+    Path said = scratch.resolve("said");
+    String export = "\"$0\" receipts --dir \"$1\" --out \"$2\" >\"$3\" 2>&1";
+    CompletableFuture<Program.Result> older;
+    try (var _ = new LockFile(scratch.resolve(".list.ndjson.lock"))) {
+      older =
+          CompletableFuture.supplyAsync(
+              () ->
+                  Program.run(
+                      "bash",
+                      "-c",
+                      export,
+                      Program.HOME.resolve("bin/quillstone"),
+                      cluster.folder(),
+                      list,
+                      said));
+      await()
+          .atMost(RunningCluster.PATIENCE)
+          .until(
+              () ->
+                  older.isDone()
+                      || (Files.exists(said) && Files.readString(said).contains("Waiting")));
+      Files.writeString(list, "{\"_id\": \"newer\"}\n");
+    }
+
+    assertThat(older.join().exitCode()).isEqualTo(1);
+    assertThat(list).content().contains("newer");
+  }
+
+  @Test
+  void searchPrintsTheNumbersOfADocumentAsTheyAre() {
+    api.post(
+        "/archive/_doc/n1?timeout=30s", "{\"title\":\"Ocelot\",\"sum\":123456789012345678.91}");
+
+    assertThat(
+            quillstone("search", "--dir", cluster.folder(), "--timeout=10s", "--json", "ocelot")
+                .expectSuccess())
+        .contains("123456789012345678.91");
   }
 
   @Test
@@ -371,6 +447,8 @@ class CommandLineTest {
     api.put("m3", "lynx");
 
     assertThat(found("lynx", "puma", "§", "-jaguar")).containsExactly("m1");
+    assertThat(found("lynx", "-habeas", "-Virginia", "-puma")).containsExactly("m3");
+    assertThat(found("title:lynx", "jaguar", "OR", "puma")).containsExactlyInAnyOrder("m1", "m2");
     assertThat(found("--", "lynx NOT puma")).containsExactly("m3");
     assertThat(found("jaguar", "OR", "“a puma”")).containsExactlyInAnyOrder("m1", "m2");
     assertThat(quillstone("search", "--dir", cluster.folder(), "--sise", "lynx").exitCode())

@@ -19,7 +19,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import quillstone.cli.cluster.ClusterFile;
+import quillstone.client.Client;
+import quillstone.client.Request;
 import quillstone.engine.store.disk.DecodedFiles;
+import quillstone.records.backup.BackupFolder;
+import quillstone.records.backup.Bundle;
+import quillstone.records.backup.Manifest;
 import quillstone.system.harness.Http;
 import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
@@ -209,6 +215,8 @@ class RecordsTest {
     try (var cluster = new RunningCluster(folder.resolve("to"), 3, 7, "--restoring");
         var threads = Executors.newCachedThreadPool()) {
       Http api = cluster.http("n1");
+      assertThat(api.send("PUT", versioned("behind", 6), "{}").status()).isEqualTo(503);
+      beginWithAnEmptyBundle(cluster, backup);
       assertThat(api.send("PUT", versioned("behind", 6), "{}").status()).isEqualTo(201);
       assertThat(api.send("PUT", versioned("gone", 1), KEPT).status()).isEqualTo(201);
       for (String node : cluster.names()) {
@@ -256,6 +264,25 @@ class RecordsTest {
           .containsExactlyInAnyOrderElementsOf(
               IntStream.range(statuses.size(), DOCUMENTS).mapToObj(i -> "d" + i).toList());
       assertThat(api.get(plain("behind")).text()).contains("\"_version\":7");
+    }
+  }
+
+  /** Leaves the cluster as a restore does that is cut short just after its takedowns. */
+  private static void beginWithAnEmptyBundle(RunningCluster cluster, Path backup)
+      throws IOException {
+    Manifest manifest = new BackupFolder(backup).manifest();
+    String target = "/archive/_restore?backup=" + manifest.fingerprint();
+    String begin =
+        target + "&parts=" + manifest.shards() + "&restored_from=" + manifest.origin().cluster();
+    assertThat(cluster.http("n1").send("PUT", begin, "").status()).isEqualTo(200);
+    try (var client = new Client(ClusterFile.clientOptions(cluster.folder()))) {
+      byte[] empty = new Bundle(List.of(), false).encode();
+      assertThat(
+              client
+                  .send(Request.write("POST", target + "&part=0&bundle=0&timeout=20s", empty))
+                  .join()
+                  .status())
+          .isEqualTo(200);
     }
   }
 

@@ -1,7 +1,7 @@
 package quillstone.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -56,8 +56,8 @@ public final class DrainCommand implements Callable<Integer> {
         System.out.println(node + " takes replicas again.");
         return 0;
       }
-      for (int shown = 0; duties.path("replicas").asInt() > 0; duties = poll(client, path)) {
-        int left = duties.path("replicas").asInt();
+      for (int shown = 0; replicas(duties) > 0; duties = poll(client, path)) {
+        int left = replicas(duties);
         if (left != shown) {
           System.out.println(node + " has " + left + " replicas left.");
           shown = left;
@@ -83,11 +83,27 @@ public final class DrainCommand implements Callable<Integer> {
         .asBoolean();
   }
 
-  /**
-   * A node that is down leaves the list once nothing waits for it, and its name is then refused.
-   */
-  private static JsonNode poll(Client client, String path) throws IOException {
-    Response response = client.send(Request.read(path)).join();
-    return response.status() == 400 ? MissingNode.getInstance() : Connection.expectOk(response);
+  /** Only a count that the cluster gives says that a node is empty. */
+  private static int replicas(JsonNode duties) throws IOException {
+    if (!duties.path("replicas").isInt()) {
+      throw new IOException("the answer has no count of replicas, so it is not the cluster's");
+    }
+    return duties.get("replicas").asInt();
+  }
+
+  /** Asks again after any other answer, such as that of a listed node which is no coordinator. */
+  private JsonNode poll(Client client, String path) throws IOException, InterruptedException {
+    var patience = new Patience();
+    while (true) {
+      Response response = client.send(Request.read(path)).join();
+      if (response.ok()) {
+        return response.json();
+      }
+      // A node that is down leaves the cluster once nothing waits for it.
+      if (response.json().at("/error/reason").asText().equals("no node is named " + node)) {
+        return JsonNodeFactory.instance.objectNode().put("replicas", 0);
+      }
+      patience.pause(Connection.reason(response.status(), response.json()));
+    }
   }
 }

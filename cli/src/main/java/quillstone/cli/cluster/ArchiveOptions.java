@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import quillstone.cli.text.TextLines;
@@ -38,6 +40,9 @@ final class ArchiveOptions {
           "The cluster is for the command restore. Until that ends, it refuses puts and deletes that have no version.")
   boolean restoring;
 
+  /** The content of each mapping file. A pipe can be read only once. */
+  private final Map<Path, byte[]> contents = new HashMap<>();
+
   Archive archive() throws IOException {
     if (!collection.matches("[a-z0-9][a-z0-9_.-]{0,254}")) {
       throw new IllegalArgumentException(
@@ -49,9 +54,22 @@ final class ArchiveOptions {
     return new Archive(collection, shards, mapping == null ? Mapping.DEFAULT : read(mapping));
   }
 
-  private static Mapping read(Path file) throws IOException {
+  byte[] mappingJson(Path file) throws IOException {
+    byte[] json = contents.get(file);
+    if (json == null) {
+      json = (String.join("\n", TextLines.readAll(file)) + "\n").getBytes(UTF_8);
+      contents.put(file, json);
+    }
+    return json;
+  }
+
+  boolean hasMappingOf(Path file) throws IOException {
+    return archive().mapping().equals(read(file));
+  }
+
+  private Mapping read(Path file) throws IOException {
     try {
-      return MappingJson.parse(String.join("\n", TextLines.readAll(file)).getBytes(UTF_8));
+      return MappingJson.parse(mappingJson(file));
     } catch (IllegalArgumentException e) {
       throw new IOException(file + ": " + e.getMessage(), e);
     }

@@ -7,8 +7,12 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import quillstone.client.ClientOptions;
 import quillstone.model.runtime.DurableFiles;
+import quillstone.node.DataFolder;
 import quillstone.security.Keyring;
 
 /** The content of a local cluster's {@code cluster.json}. */
@@ -38,10 +42,16 @@ public record ClusterFile(
     return new Keyring(folder.resolve("credentials"));
   }
 
-  /** How to reach the cluster in this folder, with the administrator's key if it takes keys. */
+  /**
+   * How to reach the cluster in this folder and no other that has taken its ports, with the
+   * administrator's key if it takes keys.
+   */
   public static ClientOptions clientOptions(Path folder) throws IOException {
     ClusterFile cluster = read(folder);
-    var options = ClientOptions.of(cluster.coordinators()).withCollection(cluster.collection);
+    var options =
+        ClientOptions.of(cluster.coordinators())
+            .withCollection(cluster.collection)
+            .withCluster(cluster.uuid(folder));
     Keyring keyring = keyring(folder);
     return keyring.exists()
         ? options.withCredentials(keyring.authorityCertificate(), keyring.keyFile("admin"))
@@ -73,6 +83,22 @@ public record ClusterFile(
         .filter(node -> node.roles.contains("coordinator"))
         .map(node -> URI.create(node.http))
         .toList();
+  }
+
+  /** The cluster that most of the nodes' folders name, or null before any node has joined. */
+  private @Nullable String uuid(Path folder) throws IOException {
+    var votes = new TreeMap<String, Integer>();
+    for (Entry node : nodes) {
+      Path data = folder.resolve(node.name);
+      // A data folder is closed to the machine's other users.
+      if (Files.isReadable(data)) {
+        DataFolder.clusterOf(data).ifPresent(uuid -> votes.merge(uuid, 1, Integer::sum));
+      }
+    }
+    return votes.entrySet().stream()
+        .max(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
+        .orElse(null);
   }
 
   Entry node(String name) {

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import quillstone.cli.text.LockFile;
 import quillstone.security.Keyring;
 import quillstone.security.Scope;
 
@@ -53,14 +54,16 @@ public final class CredentialsCommand implements Callable<Integer> {
       throw new IOException("there are no credentials in " + out);
     }
     keyring.createIfAbsent();
-    for (String name : revoked) {
-      keyring.revokeKey(name);
-    }
-    for (var key : keys.entrySet()) {
-      keyring.addKey(key.getKey(), key.getValue());
-    }
-    for (var node : nodes.entrySet()) {
-      keyring.addNode(node.getKey(), node.getValue());
+    try (var _ = new LockFile(out.resolve(".lock"))) {
+      for (String name : revoked) {
+        keyring.revokeKey(name);
+      }
+      for (var key : keys.entrySet()) {
+        keyring.addKey(key.getKey(), key.getValue());
+      }
+      for (var node : nodes.entrySet()) {
+        keyring.addNode(node.getKey(), node.getValue());
+      }
     }
     System.out.println("The credentials are in " + out + ".");
     if (existed && !(keys.isEmpty() && revoked.isEmpty())) {

@@ -1,16 +1,13 @@
 package quillstone.cli.cluster;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import quillstone.cli.text.LockFile;
 
 /**
  * The nodes that run from one folder on this machine. While it is open, other commands on the
@@ -21,10 +18,10 @@ final class LocalCluster implements AutoCloseable {
   private static final Duration EXIT_PATIENCE = Duration.ofSeconds(3);
 
   private final Path folder;
-  private final FileChannel lock;
+  private final LockFile lock;
   private ClusterFile file;
 
-  private LocalCluster(Path folder, FileChannel lock, ClusterFile file) {
+  private LocalCluster(Path folder, LockFile lock, ClusterFile file) {
     this.folder = folder;
     this.lock = lock;
     this.file = file;
@@ -32,8 +29,7 @@ final class LocalCluster implements AutoCloseable {
 
   static LocalCluster open(Path folder) throws IOException {
     var _ = ClusterFile.read(folder); // Leaves no lock file where there is no cluster.
-    FileChannel lock = FileChannel.open(folder.resolve("cluster.lock"), CREATE, WRITE);
-    lock.lock();
+    var lock = new LockFile(folder.resolve("cluster.lock"));
     return new LocalCluster(folder.toRealPath(), lock, ClusterFile.read(folder));
   }
 
@@ -71,12 +67,20 @@ final class LocalCluster implements AutoCloseable {
     save(file.withNodes(entries));
   }
 
-  /** Changes a setting of every node, from its next start. */
-  void set(String key, String value) throws IOException {
+  /** Changes settings of every node, from its next start, or none if a node would refuse them. */
+  void set(Map<String, String> changes) throws IOException {
+    if (changes.isEmpty()) {
+      return;
+    }
+    var changed = new LinkedHashMap<Path, Map<String, String>>();
     for (NodeProcess node : nodes()) {
       Map<String, String> settings = NodeFile.read(node.settings());
-      settings.put(key, value);
-      NodeFile.write(node.settings(), settings);
+      settings.putAll(changes);
+      NodeOptions.check(node.settings(), settings);
+      changed.put(node.settings(), settings);
+    }
+    for (var node : changed.entrySet()) {
+      NodeFile.write(node.getKey(), node.getValue());
     }
   }
 
@@ -89,6 +93,7 @@ final class LocalCluster implements AutoCloseable {
     if (!awaitExit(List.of(node), EXIT_PATIENCE)) {
       throw new IOException(name + " is already running, as process " + node.entry().pid());
     }
+    Ports.requireFreeFor(node);
     // Each node sizes its threads for twice its share of the cores, since not all are busy at once.
     int cores = Runtime.getRuntime().availableProcessors();
     Process process =

@@ -2,16 +2,13 @@ package quillstone.cli.cluster;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 import quillstone.node.Node;
 import quillstone.node.NodeConfig;
@@ -20,9 +17,6 @@ import quillstone.node.StartupChecks;
 /** Runs one node until it is told to stop. */
 @Command(name = "node", description = "Runs one node in the foreground.", sortOptions = false)
 public final class NodeCommand implements Callable<Integer> {
-  /** In a file, these are relative to its folder. */
-  private static final Set<String> PATHS = Set.of("data", "mapping", "credentials");
-
   @Option(
       names = "--config",
       paramLabel = "FILE",
@@ -48,21 +42,8 @@ public final class NodeCommand implements Callable<Integer> {
 
   private void readOptions(Path from) throws IOException {
     var given = spec.commandLine().getParseResult();
-    var arguments = new ArrayList<String>();
-    NodeFile.read(from)
-        .forEach(
-            (key, value) -> {
-              if (!given.hasMatchedOption("--" + key)) {
-                arguments.add(
-                    "--" + key + "=" + (PATHS.contains(key) ? from.resolveSibling(value) : value));
-              }
-            });
-    try {
-      new CommandLine(options)
-          .setCaseInsensitiveEnumValuesAllowed(true)
-          .parseArgs(arguments.toArray(String[]::new));
-    } catch (ParameterException e) {
-      throw new IOException(from + ": " + e.getMessage(), e);
-    }
+    Map<String, String> settings = NodeFile.read(from);
+    settings.keySet().removeIf(key -> given.hasMatchedOption("--" + key));
+    options.take(from, settings);
   }
 }

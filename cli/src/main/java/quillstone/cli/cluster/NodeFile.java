@@ -16,7 +16,7 @@ import quillstone.cli.text.TextLines;
  */
 final class NodeFile {
   /** Properties would keep quotes or a comment as part of the value, such as a folder's name. */
-  private static final Pattern MISREAD = Pattern.compile("^$|^[\"'~]|\\s[#;]");
+  private static final Pattern MISREAD = Pattern.compile("^$|^[\"'~]|\\s[#;]|\\R");
 
   private NodeFile() {}
 
@@ -25,14 +25,18 @@ final class NodeFile {
     properties.load(new StringReader(String.join("\n", TextLines.readAll(file))));
     var settings = new TreeMap<String, String>();
     properties.forEach((key, value) -> settings.put(key.toString(), value.toString().strip()));
+    requirePlain(file.toString(), settings);
+    return settings;
+  }
+
+  static void requirePlain(String source, Map<String, String> settings) throws IOException {
     for (var setting : settings.entrySet()) {
       if (MISREAD.matcher(setting.getValue()).find()) {
         throw new IOException(
             "%s: [%s]: give a value, with no quotes, no ~ and no comment after it"
-                .formatted(file, Terminal.safe(setting.toString())));
+                .formatted(source, Terminal.safe(setting.toString())));
       }
     }
-    return settings;
   }
 
   static void write(Path file, Map<String, String> settings) throws IOException {

@@ -4,17 +4,25 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import quillstone.cli.text.Terminal;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
+import quillstone.node.DataFolder;
 import quillstone.node.NodeConfig;
 import quillstone.scatter.ScatterSettings;
 import quillstone.transport.net.Address;
@@ -23,6 +31,12 @@ import quillstone.transport.net.Address;
 final class NodeOptions {
   static final String NAME_PATTERN = "[A-Za-z0-9][A-Za-z0-9_.-]{0,63}";
   private static final String COMMA = "\\s*,\\s*";
+
+  /** In a file, these are relative to its folder. */
+  private static final Set<String> PATHS = Set.of("data", "mapping", "credentials");
+
+  /** No two nodes of one machine can agree in these. */
+  private static final List<String> OWN = List.of("name", "data", "listen", "http");
 
   @Option(
       names = "--name",
@@ -128,7 +142,58 @@ final class NodeOptions {
 
   @Mixin final ArchiveOptions archive = new ArchiveOptions();
 
+  /** Takes the settings that a file has, or is about to have. */
+  void take(Path file, Map<String, String> settings) throws IOException {
+    try {
+      parse(settings, path -> file.resolveSibling(path).toString());
+    } catch (ParameterException e) {
+      throw new IOException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Fails unless a node would accept a file with these settings. */
+  static void check(Path file, Map<String, String> settings) throws IOException {
+    var options = new NodeOptions();
+    options.take(file, settings);
+    var _ = options.config();
+  }
+
+  /** Fails unless each of {@code --set} is a setting, with a value of its type. */
+  static void requireKnown(Map<String, String> settings) throws IOException {
+    NodeFile.requirePlain("--set", settings);
+    try {
+      new NodeOptions().parse(settings, path -> path);
+    } catch (ParameterException e) {
+      throw new IOException("--set: " + Terminal.safe(String.valueOf(e.getMessage())), e);
+    }
+  }
+
+  /** The same, for settings that all the nodes of one machine are to have. */
+  static void requireCommon(Map<String, String> settings) throws IOException {
+    requireKnown(settings);
+    if (OWN.stream().anyMatch(settings::containsKey)) {
+      throw new IOException("--set is for every node, so it cannot be any of " + OWN);
+    }
+  }
+
+  private void parse(Map<String, String> settings, UnaryOperator<String> locate) {
+    var arguments = new ArrayList<String>();
+    settings.forEach(
+        (key, value) ->
+            arguments.add("--" + key + "=" + (PATHS.contains(key) ? locate.apply(value) : value)));
+    new CommandLine(this)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .parseArgs(arguments.toArray(String[]::new));
+  }
+
   NodeConfig config() throws IOException {
+    Path folder = required(data, "--data").toAbsolutePath();
+    // Only a new cluster takes its fields from the file.
+    if (archive.mapping != null
+        && Files.notExists(archive.mapping)
+        && DataFolder.clusterOf(folder).isPresent()) {
+      archive.mapping = null;
+    }
     var addresses = new LinkedHashMap<NodeId, Address>();
     required(controllers, "--controllers")
         .forEach(
@@ -147,7 +212,7 @@ final class NodeOptions {
         self,
         forNodes,
         forClients,
-        required(data, "--data").toAbsolutePath(),
+        folder,
         addresses,
         archive.archive(),
         foundingNodes,

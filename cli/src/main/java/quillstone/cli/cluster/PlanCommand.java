@@ -74,12 +74,13 @@ final class PlanCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     var _ = archive.archive(); // Refuses a bad definition before anything is written.
+    NodeOptions.requireKnown(extra);
     HostList list = HostList.read(hosts, port);
     List<Layout.Place> places = list.places();
     var layout = new Layout(places, list.roles(), coordinators, 0);
     Files.createDirectories(out);
     if (archive.mapping != null) {
-      Files.write(out.resolve("mapping.json"), Files.readAllBytes(archive.mapping));
+      Files.write(out.resolve("mapping.json"), archive.mappingJson(archive.mapping));
     }
     var urls = new ArrayList<String>();
     for (Layout.Place place : places) {

@@ -51,6 +51,8 @@ final class Readiness {
     for (URI coordinator : cluster.coordinators()) {
       await(coordinator, "/_search?size=1&_source=false&allow_partial_search_results=false");
     }
+    // A node that could not listen has exited by now, and it was another server that answered.
+    failIfAnyExited();
   }
 
   private void await(URI node, String target) throws IOException, InterruptedException {

@@ -93,21 +93,14 @@ final class UpCommand implements Callable<Integer> {
     if (eraseWithinSeconds != null && eraseWithinSeconds < 1) {
       throw new IllegalArgumentException("--erase-within-seconds must be 1 or more");
     }
+    NodeOptions.requireCommon(extra);
     if (!Files.exists(ClusterFile.in(dir.path))) {
       create();
     }
     var started = new LinkedHashMap<NodeProcess, Process>();
     ClusterFile file;
-    try (var cluster = LocalCluster.open(dir.path)) {
-      configure(cluster);
-      for (NodeProcess node : cluster.nodes()) {
-        if (node.running().isEmpty()) {
-          started.put(node, cluster.start(node.entry().name()));
-        }
-      }
-      file = cluster.file();
-    }
     try {
+      file = startStopped(started);
       new Readiness(started, ClusterFile.clientOptions(dir.path)).await(file);
     } catch (IOException e) {
       started.values().forEach(Process::destroy);
@@ -120,6 +113,19 @@ final class UpCommand implements Callable<Integer> {
         file.coordinators().getFirst(),
         ClusterFile.in(dir.path));
     return 0;
+  }
+
+  private ClusterFile startStopped(Map<NodeProcess, Process> started)
+      throws IOException, InterruptedException {
+    try (var cluster = LocalCluster.open(dir.path)) {
+      configure(cluster);
+      for (NodeProcess node : cluster.nodes()) {
+        if (node.running().isEmpty()) {
+          started.put(node, cluster.start(node.entry().name()));
+        }
+      }
+      return cluster.file();
+    }
   }
 
   private void create() throws IOException {
@@ -154,8 +160,8 @@ final class UpCommand implements Callable<Integer> {
         cluster.add(place, layout.settings(place, archive));
       }
       if (archive.mapping != null) {
-        Files.write(dir.path.resolve("mapping.json"), Files.readAllBytes(archive.mapping));
-        cluster.set("mapping", "mapping.json");
+        Files.write(dir.path.resolve("mapping.json"), archive.mappingJson(archive.mapping));
+        cluster.set(Map.of("mapping", "mapping.json"));
       }
     }
   }
@@ -188,25 +194,23 @@ final class UpCommand implements Callable<Integer> {
         (int) file.nodes().stream().filter(node -> node.roles().contains("relay")).count());
     requireSame("--secure", secure, ClusterFile.keyring(dir.path).exists());
     Path kept = dir.path.resolve("mapping.json");
-    if (archive.mapping != null
-        && (!Files.exists(kept) || Files.mismatch(kept, archive.mapping) >= 0)) {
+    if (archive.mapping != null && (!Files.exists(kept) || !archive.hasMappingOf(kept))) {
       throw new IllegalArgumentException(
           "the cluster in " + dir.path + " was created with another mapping");
     }
-    if (heap != null) {
-      cluster.setHeap(heap);
-    }
-    for (var setting : extra.entrySet()) {
-      cluster.set(setting.getKey(), setting.getValue());
-    }
+    var changes = new LinkedHashMap<>(extra);
     if (faults) {
-      cluster.set("faults", "true");
+      changes.put("faults", "true");
     }
     if (eraseWithinSeconds != null) {
-      cluster.set("erase-within-seconds", eraseWithinSeconds.toString());
+      changes.put("erase-within-seconds", eraseWithinSeconds.toString());
     }
     if (repairAfterSeconds != null) {
-      cluster.set("repair-after-seconds", repairAfterSeconds.toString());
+      changes.put("repair-after-seconds", repairAfterSeconds.toString());
+    }
+    cluster.set(changes);
+    if (heap != null) {
+      cluster.setHeap(heap);
     }
   }
 

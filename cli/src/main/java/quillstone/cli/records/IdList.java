@@ -120,6 +120,10 @@ final class IdList {
       throw new BadLineException(
           "its _index is " + fields.get("_index") + ", and this collection is " + collection);
     }
+    // A number would not keep its spelling, and a receipt cannot be corrected.
+    if (fields.hasNonNull("reason") && !fields.get("reason").isTextual()) {
+      throw new BadLineException("its reason is not text: put it in quotes");
+    }
     entries.add(new Entry(id, fields.path("reason").textValue(), null, place));
   }
 

@@ -11,10 +11,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import quillstone.cli.text.Terminal;
 import quillstone.http.document.Receipt;
-import quillstone.model.document.Action;
 import quillstone.model.document.Write;
 import quillstone.model.schema.InvalidValueException;
-import quillstone.records.backup.Bundle;
 import quillstone.records.backup.Manifest;
 import quillstone.records.backup.Origin;
 
@@ -32,8 +30,12 @@ final class ReceiptList {
     this.ids = takedowns.stream().map(Write::id).collect(Collectors.toSet());
   }
 
-  /** Fails unless the list is whole, of the backup's archive, and newer than the backup. */
-  static ReceiptList readFor(Manifest backup, Path file) throws IOException {
+  /**
+   * Fails unless the list is whole, of the backup's archive, and newer than the backup.
+   *
+   * @param ofSuccessor the operator's word that the list's cluster took the place of the backup's
+   */
+  static ReceiptList readFor(Manifest backup, Path file, boolean ofSuccessor) throws IOException {
     TakedownList list = TakedownList.read(file);
     TakedownList.Seal seal = list.seal();
     if (seal == null) {
@@ -43,7 +45,7 @@ final class ReceiptList {
       throw new IOException(
           Terminal.safe(file + " is of another collection, " + seal.collection()));
     }
-    requireDescent(file, seal, backup);
+    requireDescent(file, seal, backup, ofSuccessor);
     Instant began = Instant.parse(backup.began());
     if (seal.asOf().isBefore(began)) {
       throw new IOException(
@@ -65,15 +67,17 @@ final class ReceiptList {
     return takedowns;
   }
 
+  boolean has(Write takedown) {
+    return ids.contains(takedown.id());
+  }
+
   /**
-   * Fails if it lacks a takedown that the bundle shows to be older than the backup. A later one may
-   * be later than the list too, and the backup itself restores it. Any thread may call it.
+   * Fails if a takedown that the backup has and the list lacks is older than the backup. A later
+   * one may be later than the list too. Any thread may call it.
    */
-  void requireTakedownsOf(Bundle bundle) throws IOException {
-    for (Write write : bundle.writes()) {
-      if (write.action() == Action.TAKEDOWN
-          && !ids.contains(write.id())
-          && Receipt.parse(write.body()).time().isBefore(backupBegan)) {
+  void requireLaterThanBackup(List<Write> unlisted) throws IOException {
+    for (Write write : unlisted) {
+      if (Receipt.parse(write.body()).time().isBefore(backupBegan)) {
         throw new IOException(
             Terminal.safe(
                 "%s lacks the takedown of [%s], which the backup has, so it may lack later ones too. Find a list that has it. If there is none, give this one to `quillstone takedown --file`, and restore with --no-takedowns-since-backup"
@@ -82,15 +86,27 @@ final class ReceiptList {
     }
   }
 
-  /** Files of the first release name no cluster. */
-  private static void requireDescent(Path file, TakedownList.Seal seal, Manifest backup)
-      throws IOException {
+  /**
+   * Files of the first release name no cluster. Nothing in the list of a restored cluster tells
+   * whether the first one was lost, or lived on and took more down, as after a drill.
+   */
+  private static void requireDescent(
+      Path file, TakedownList.Seal seal, Manifest backup, boolean ofSuccessor) throws IOException {
     Origin ofList = seal.origin();
     Origin ofBackup = backup.origin();
-    if (ofList != null && ofBackup != null && !ofList.lineage().contains(ofBackup.cluster())) {
+    if (ofList == null || ofBackup == null || ofList.cluster().equals(ofBackup.cluster())) {
+      return;
+    }
+    if (!ofList.lineage().contains(ofBackup.cluster())) {
       throw new IOException(
           Terminal.safe(
               "%s is of cluster %s, which is neither the backup's cluster %s nor restored from it"
+                  .formatted(file, ofList.cluster(), ofBackup.cluster())));
+    }
+    if (!ofSuccessor) {
+      throw new IOException(
+          Terminal.safe(
+              "%s is of cluster %s, which was restored from the backup's cluster %s and knows of no takedown made there afterwards. If it was a drill, use the list of the backup's cluster. If it took that cluster's place, add --list-of-successor"
                   .formatted(file, ofList.cluster(), ofBackup.cluster())));
     }
   }

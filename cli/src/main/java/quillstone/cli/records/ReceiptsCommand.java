@@ -7,6 +7,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashSet;
@@ -19,6 +20,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import quillstone.cli.client.Connection;
+import quillstone.cli.text.LockFile;
 import quillstone.cli.text.Terminal;
 import quillstone.model.runtime.DurableFiles;
 import quillstone.records.backup.Origin;
@@ -43,9 +45,11 @@ public final class ReceiptsCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (out != null
-        && (Files.isDirectory(out)
+        && ((Files.exists(out, LinkOption.NOFOLLOW_LINKS) && !Files.isRegularFile(out))
             || !Files.isDirectory(out.toAbsolutePath().resolveSibling("")))) {
-      throw new IOException("--out must name a file in a folder that exists, not " + out);
+      throw new IOException(
+          "--out must name a plain file in a folder that exists, or a link to a file that exists, not "
+              + out);
     }
     var list = new ByteArrayOutputStream();
     Set<String> ids = export(list);
@@ -55,8 +59,11 @@ public final class ReceiptsCommand implements Callable<Integer> {
         throw new IOException("could not write the whole list");
       }
     } else {
-      requireNothingLost(out, ids);
-      DurableFiles.replace(out, list.toByteArray());
+      Path file = Files.exists(out) ? out.toRealPath() : out;
+      try (var _ = new LockFile(file.resolveSibling("." + file.getFileName() + ".lock"))) {
+        requireNothingLost(out, ids);
+        DurableFiles.replace(out, list.toByteArray());
+      }
       System.out.printf(Locale.ROOT, "%,d receipts are in %s.%n", ids.size(), out);
     }
     return 0;
@@ -100,7 +107,7 @@ public final class ReceiptsCommand implements Callable<Integer> {
     if (!lost.isEmpty()) {
       throw new IOException(
           Terminal.safe(
-              "%s was left as it is, since this cluster lacks %d of its takedowns, such as [%s]. If this is the right cluster, give the file to `quillstone takedown --file` first"
+              "%s was left as it is, since this cluster lacks %d of its takedowns, such as [%s]. Run this again if another export has just ended. Otherwise, if this is the right cluster, give the file to `quillstone takedown --include-absent --file` first"
                   .formatted(earlier, lost.size(), lost.getFirst())));
     }
   }

@@ -2,10 +2,12 @@ package quillstone.cli.records;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -13,6 +15,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quillstone.cli.client.Connection;
 import quillstone.cli.client.Tally;
+import quillstone.model.document.Action;
 import quillstone.model.document.Write;
 import quillstone.records.backup.BackupFolder;
 import quillstone.records.backup.BundleWriter.Place;
@@ -41,6 +44,12 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "Your word that nothing has been taken down since the backup began.")
   boolean noTakedowns;
 
+  @Option(
+      names = "--list-of-successor",
+      description =
+          "Your word that the list's cluster took the place of the backup's, and was no drill beside it.")
+  boolean ofSuccessor;
+
   @Option(names = "--resume", description = "Go on with a restore that was cut short.")
   boolean resume;
 
@@ -57,17 +66,20 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     var folder = new BackupFolder(path);
     Manifest manifest = folder.manifest();
-    ReceiptList list = takedowns == null ? null : ReceiptList.readFor(manifest, takedowns);
+    ReceiptList list =
+        takedowns == null ? null : ReceiptList.readFor(manifest, takedowns, ofSuccessor);
     var tally = new Tally("restored");
     try (var session = new Session(connection)) {
       requireFit(session, folder, manifest);
+      var ofBackup = new ConcurrentLinkedQueue<Write>();
       Session.forEach(
           manifest.shards(),
           parallel,
-          shard -> verify(folder, shard, manifest.parts().get(shard), list));
+          shard -> ofBackup.addAll(verify(folder, shard, manifest.parts().get(shard), list)));
       Set<Integer> finished = session.beginRestore(manifest);
       // Once these are acknowledged the cluster refuses their documents, and never stores the text.
-      restoreTakedowns(session, list == null ? List.of() : list.takedowns());
+      restoreTakedowns(session, list == null ? List.of() : list.takedowns(), "list");
+      restoreTakedowns(session, List.copyOf(ofBackup), "backup");
       if (!finished.isEmpty()) {
         System.out.printf(
             Locale.ROOT, "%,d of the backup's shards were restored earlier.%n", finished.size());
@@ -93,22 +105,37 @@ public final class RestoreCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static void verify(
+  /** Gives the shard's takedowns that the list lacks. */
+  private static List<Write> verify(
       BackupFolder folder, int shard, Manifest.Part part, @Nullable ReceiptList list)
       throws IOException, InterruptedException {
     folder.verify(shard, part);
-    if (list != null && part.takedowns() > 0) {
-      folder.read(shard, (_, bundle) -> list.requireTakedownsOf(bundle));
+    var unlisted = new ArrayList<Write>();
+    if (part.takedowns() > 0) {
+      folder.read(
+          shard,
+          (_, bundle) -> {
+            for (Write write : bundle.writes()) {
+              if (write.action() == Action.TAKEDOWN && (list == null || !list.has(write))) {
+                unlisted.add(write);
+              }
+            }
+          });
     }
+    if (list != null) {
+      list.requireLaterThanBackup(unlisted);
+    }
+    return unlisted;
   }
 
-  private static void restoreTakedowns(Session session, List<Write> receipts)
+  private static void restoreTakedowns(Session session, List<Write> receipts, String source)
       throws IOException, InterruptedException {
     for (int from = 0; from < receipts.size(); from += RECEIPTS_PER_BUNDLE) {
       session.restoreTakedowns(
           receipts.subList(from, Math.min(receipts.size(), from + RECEIPTS_PER_BUNDLE)));
     }
-    System.out.printf(Locale.ROOT, "%,d takedowns from the list are in place.%n", receipts.size());
+    System.out.printf(
+        Locale.ROOT, "%,d takedowns from the %s are in place.%n", receipts.size(), source);
   }
 
   private void requireFit(Session session, BackupFolder folder, Manifest manifest)

@@ -22,6 +22,8 @@ import quillstone.cli.client.Tally;
 import quillstone.cli.records.IdList.Entry;
 import quillstone.cli.text.Terminal;
 import quillstone.client.Client;
+import quillstone.client.Request;
+import quillstone.client.Response;
 
 /** Takes documents down for good. */
 @Command(
@@ -46,7 +48,8 @@ public final class TakedownCommand implements Callable<Integer> {
 
   @Option(
       names = "--include-absent",
-      description = "Also take down ids that no document has, so that none can be loaded later.")
+      description =
+          "Also take down ids that no document has, so that none can be loaded later. A cluster that is being restored always does.")
   boolean includeAbsent;
 
   private final Tally tally = new Tally("taken down");
@@ -63,6 +66,7 @@ public final class TakedownCommand implements Callable<Integer> {
       } else {
         list.addFile(file);
       }
+      includeAbsent = includeAbsent || isRestoring(client);
       takeDownAll(client, list.entries());
     } finally {
       if (file != null) {
@@ -70,6 +74,14 @@ public final class TakedownCommand implements Callable<Integer> {
       }
     }
     return tally.anyFailed() ? 1 : 0;
+  }
+
+  /** Until a restore ends, an id that no document has may be one that is still to come. */
+  private static boolean isRestoring(Client client) {
+    String target = client.collectionPath() + "/_takedowns/origin";
+    Response origin = client.send(Request.read(target)).join();
+    return origin.status() == 409
+        && origin.json().at("/error/type").asText().equals("restore_in_progress_exception");
   }
 
   /** A shard that cannot be read holds up only its own ids. */

@@ -1,6 +1,7 @@
 package quillstone.cli.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +59,14 @@ public final class TextLines implements AutoCloseable {
     raw.mark(2);
     boolean gzipped = (raw.read() | raw.read() << 8) == GZIPInputStream.GZIP_MAGIC;
     raw.reset();
-    in = gzipped ? new GZIPInputStream(raw, BUFFER_BYTES) : raw;
+    // The JDK's own reader takes anything unreadable after a member for the end of the input.
+    in =
+        gzipped
+            ? GzipCompressorInputStream.builder()
+                .setInputStream(raw)
+                .setDecompressConcatenated(true)
+                .get()
+            : raw;
   }
 
   /** Every line of a small file, or a failure that names the first bad one. */
@@ -114,7 +123,12 @@ public final class TextLines implements AutoCloseable {
       try {
         limit = Math.max(0, in.read(buffer));
       } catch (IOException e) {
-        throw new IOException("cannot read past " + place() + ": " + e.getMessage(), e);
+        throw new IOException(
+            "cannot read past "
+                + place()
+                + ": "
+                + requireNonNullElse(e.getMessage(), "the file is cut off"),
+            e);
       }
       position = 0;
     }

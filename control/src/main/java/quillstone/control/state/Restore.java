@@ -24,6 +24,11 @@ public record Restore(
     return finished.size() == parts;
   }
 
+  /** Whether any bundle is settled. A restore writes every takedown before its first bundle. */
+  public boolean hasTakedownsInPlace() {
+    return !finished.isEmpty() || !nextBundles.isEmpty();
+  }
+
   /** Whether every earlier bundle of the part is settled. */
   public boolean isReadyFor(int part, int bundle) {
     return part >= 0 && part < parts && (finished.contains(part) || bundle <= nextBundleOf(part));

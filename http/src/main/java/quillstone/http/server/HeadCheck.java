@@ -6,15 +6,18 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.NetUtil;
 import java.util.Collections;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Decides from a request's head alone whether its body is worth reading. Thread-safe. */
 final class HeadCheck {
   private static final String ELAPSED = "Quillstone-Elapsed-Millis";
+  private static final String CLUSTER = "Quillstone-Cluster";
 
   private final RouteTable routeTable;
   private final Authenticator authenticator;
   private final boolean onlyLocalNames;
   private volatile Phase phase = Phase.STARTING;
+  private volatile @Nullable String cluster;
 
   enum Phase {
     STARTING,
@@ -44,6 +47,10 @@ final class HeadCheck {
     phase = next;
   }
 
+  void belongTo(String uuid) {
+    cluster = uuid;
+  }
+
   boolean stopping() {
     return phase == Phase.STOPPING;
   }
@@ -52,6 +59,7 @@ final class HeadCheck {
   Pass admit(HttpRequest head) {
     // Read first: every route is in the table by the time that the phase is READY.
     Phase now = phase;
+    requireThisCluster(head.headers().get(CLUSTER));
     String method = head.method().name();
     Target target = Target.parse(head.uri());
     RouteTable.Endpoint endpoint = routeTable.find(method, target);
@@ -84,6 +92,13 @@ final class HeadCheck {
         caller,
         parameters.flag("pretty", false),
         elapsedMillis(head.headers()));
+  }
+
+  private void requireThisCluster(@Nullable String meant) {
+    if (meant != null && cluster != null && !meant.equals(cluster)) {
+      throw new ApiException(
+          421, "wrong_cluster_exception", "this node is not in the cluster that the request names");
+    }
   }
 
   private static long elapsedMillis(HttpHeaders headers) {

@@ -110,6 +110,11 @@ public final class HttpServer implements AutoCloseable {
     routes.forEach(routeTable::add);
   }
 
+  /** From now on, refuses a request whose header {@code Quillstone-Cluster} names another. */
+  public void belongTo(String clusterUuid) {
+    headCheck.belongTo(clusterUuid);
+  }
+
   /** Opens every route to clients. */
   public void ready() {
     headCheck.enter(HeadCheck.Phase.READY);

@@ -28,8 +28,12 @@ public final class DurableFiles {
     }
   }
 
-  /** Sets the file's whole content. A reader, or a crash, finds the old content or the new. */
-  public static void replace(Path file, byte[] content) throws IOException {
+  /**
+   * Sets the file's whole content. A reader, or a crash, finds the old content or the new. A
+   * symbolic link stays, and the file that it leads to is replaced.
+   */
+  public static void replace(Path name, byte[] content) throws IOException {
+    Path file = Files.isSymbolicLink(name) ? name.toRealPath() : name;
     Path scratch = file.resolveSibling(file.getFileName() + SCRATCH_SUFFIX);
     try {
       Files.write(scratch, content);

@@ -25,4 +25,16 @@ class DurableFilesTest {
     assertThat(file).hasBinaryContent(new byte[] {1});
     assertThat(folder.toFile().list()).containsExactly("state");
   }
+
+  @Test
+  void aLinkStaysAndTheFileThatItLeadsToIsReplaced(@TempDir Path folder) throws IOException {
+    Path far =
+        Files.write(Files.createDirectory(folder.resolve("far")).resolve("list"), new byte[] {1});
+    Path link = Files.createSymbolicLink(folder.resolve("list"), far);
+
+    DurableFiles.replace(link, new byte[] {2});
+
+    assertThat(link).isSymbolicLink();
+    assertThat(far).hasBinaryContent(new byte[] {2});
+  }
 }

@@ -17,9 +17,12 @@ public record Origin(
     @JsonProperty(value = "restored_from", required = true) List<String> restoredFrom) {
   public static Origin of(ClusterState state) {
     Restore restore = state.restore();
-    return new Origin(
-        HexFormat.of().toHexDigits(state.cluster()),
-        restore == null ? List.of() : restore.ancestors());
+    return new Origin(uuidOf(state.cluster()), restore == null ? List.of() : restore.ancestors());
+  }
+
+  /** A cluster's id, as users see it. */
+  public static String uuidOf(long cluster) {
+    return HexFormat.of().toHexDigits(cluster);
   }
 
   /** This cluster, and those that it descends from. */

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import quillstone.control.Controllers;
 import quillstone.control.state.ClusterState;
+import quillstone.control.state.Restore;
+import quillstone.model.document.Action;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
@@ -16,28 +18,31 @@ import quillstone.model.document.WriteTerms;
  * Refuses plain writes until the cluster's restore has ended. One that found its id absent would
  * rank below the backup's copy, if that has an external version and is stored a moment later.
  *
- * <p>A cluster is restoring from its creation and never again, so no plain write is under way when
- * a restore starts, and a coordinator's old news can only keep the gate shut.
+ * <p>It refuses puts with a version too, until the restore has written its takedowns. The cluster
+ * would otherwise serve an id that it does not yet know to be taken down.
+ *
+ * <p>A cluster is restoring from its creation and never again, so no such write is under way when a
+ * restore starts, and a coordinator's old news can only keep the gate shut.
  */
 public record RestoreGate(Documents documents, Controllers controllers) implements Documents {
   private static final Outcome REFUSED =
       new Outcome.Refused(
           Outcome.Reason.RESTORING,
-          "the cluster was created with --restoring, and takes a put or delete without a version only once `quillstone restore` has ended");
+          "the cluster was created with --restoring. It takes a put with a version once `quillstone restore` has written the takedowns, and a put or delete without one once that has ended");
 
   @Override
   public CompletableFuture<List<Outcome>> write(List<Write> writes, WriteTerms terms) {
-    if (!controllers.state().restoring() || writes.stream().noneMatch(Write::isPlain)) {
+    ClusterState known = controllers.state();
+    if (!known.restoring() || writes.stream().allMatch(write -> admits(known, write))) {
       return documents.write(writes, terms);
     }
-    // The restore may just have ended, through another coordinator.
+    // The restore may just have got further, through another coordinator.
     long halfNanos = terms.timeoutNanos() / 2;
     WriteTerms rest = terms.patient() ? terms : terms.withTimeout(halfNanos);
     return controllers
         .read(halfNanos)
-        .thenApply(ClusterState::restoring)
-        .exceptionally(_ -> true)
-        .thenCompose(shut -> shut ? writeOthers(writes, rest) : documents.write(writes, rest));
+        .exceptionally(_ -> known)
+        .thenCompose(state -> writeAdmitted(state, writes, rest));
   }
 
   @Override
@@ -45,14 +50,23 @@ public record RestoreGate(Documents documents, Controllers controllers) implemen
     return documents.get(ids, timeoutNanos);
   }
 
-  private CompletableFuture<List<Outcome>> writeOthers(List<Write> writes, WriteTerms terms) {
-    List<Write> others = writes.stream().filter(write -> !write.isPlain()).toList();
+  private static boolean admits(ClusterState state, Write write) {
+    Restore restore = state.restore();
+    boolean guarded = restore != null && restore.hasTakedownsInPlace();
+    return !state.restoring() || (!write.isPlain() && (write.action() != Action.PUT || guarded));
+  }
+
+  private CompletableFuture<List<Outcome>> writeAdmitted(
+      ClusterState state, List<Write> writes, WriteTerms terms) {
+    List<Write> admitted = writes.stream().filter(write -> admits(state, write)).toList();
     CompletableFuture<List<Outcome>> written =
-        others.isEmpty() ? completedFuture(List.of()) : documents.write(others, terms);
+        admitted.isEmpty() ? completedFuture(List.of()) : documents.write(admitted, terms);
     return written.thenApply(
         outcomes -> {
           Iterator<Outcome> next = outcomes.iterator();
-          return writes.stream().map(write -> write.isPlain() ? REFUSED : next.next()).toList();
+          return writes.stream()
+              .map(write -> admits(state, write) ? next.next() : REFUSED)
+              .toList();
         });
   }
 }

@@ -6,15 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import quillstone.control.Controllers;
 import quillstone.control.log.Position;
-import quillstone.control.shards.Groups;
 import quillstone.control.shards.ShardCommand;
 import quillstone.control.state.ClusterState;
+import quillstone.control.state.Delta;
+import quillstone.control.state.Restore;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
@@ -44,6 +47,17 @@ class RestoreGateTest {
     assertThat(send(true, completedFuture(state(true))))
         .containsExactly("RESTORING", "versioned", "RESTORING", "takedown");
     assertThat(passed).containsExactly("versioned", "takedown");
+  }
+
+  @Test
+  void aPutWithAVersionIsRefusedUntilTheTakedownsAreInPlace() {
+    var begun = new Restore("backup", 1, List.of(), ShardSet.EMPTY, Map.of());
+    for (ClusterState early : List.of(state(true, null), state(true, begun))) {
+      assertThat(send(early, completedFuture(early)))
+          .containsExactly("RESTORING", "RESTORING", "RESTORING", "takedown");
+      assertThat(send(early, completedFuture(state(true))))
+          .containsExactly("RESTORING", "versioned", "RESTORING", "takedown");
+    }
   }
 
   @Test
@@ -86,7 +100,11 @@ class RestoreGateTest {
 
   /** Gives the reason of each write that is refused, and the id of each that is passed on. */
   private List<String> send(boolean lastHeard, CompletableFuture<ClusterState> answer) {
-    return new RestoreGate(new Echo(), new Told(state(lastHeard), answer))
+    return send(state(lastHeard), answer);
+  }
+
+  private List<String> send(ClusterState lastHeard, CompletableFuture<ClusterState> answer) {
+    return new RestoreGate(new Echo(), new Told(lastHeard, answer))
         .write(WRITES, 1_000).join().stream()
             .map(
                 outcome ->
@@ -97,9 +115,26 @@ class RestoreGateTest {
   }
 
   private static ClusterState state(boolean restoring) {
+    return state(restoring, new Restore("backup", 1, List.of(), ShardSet.EMPTY, Map.of(0, 1)));
+  }
+
+  private static ClusterState state(boolean restoring, Restore restore) {
     var archive = new Archive("archive", 1, Mapping.DEFAULT);
-    return new ClusterState(
-        Position.START, archive, restoring, List.of(), new Groups(0, List.of()));
+    return ClusterState.of(
+        new Delta(
+            1,
+            Position.START,
+            Position.START,
+            archive,
+            restoring,
+            restore,
+            null,
+            true,
+            true,
+            List.of(),
+            0,
+            List.of(),
+            Map.of()));
   }
 
   private final class Echo implements Documents {
