@@ -221,4 +221,17 @@ class DocumentApiTest {
     assertThat(reply.reason()).contains(cause);
     assertThat(served.archive.stored("1").version()).isEqualTo(Version.NONE);
   }
+
+  @Test
+  void anIdThatNoDocumentCouldHaveIsNotFoundAmongThoseOfAnMget() throws IOException {
+    client.call("PUT /archive/_doc/a", "{}");
+    String tooLong = "x".repeat(513);
+
+    Reply many = client.call("POST /archive/_mget", "{'ids':['" + tooLong + "','a']}");
+    Reply alone = client.call("POST /archive/_mget", "{'ids':['" + tooLong + "']}");
+
+    assertThat(many.at("/docs").findValuesAsText("found")).containsExactly("false", "true");
+    assertThat(alone.at("/docs/0/_id").asText()).isEqualTo(tooLong);
+    assertThat(client.call("GET /archive/_doc/" + tooLong).status()).isEqualTo(400);
+  }
 }

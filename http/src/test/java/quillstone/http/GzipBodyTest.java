@@ -62,7 +62,7 @@ class GzipBodyTest {
     return "{\"takedown\":{\"_id\":\"%s\"}}\n".formatted(id).getBytes(UTF_8);
   }
 
-  private static byte[] gzip(byte[] plain) throws IOException {
+  static byte[] gzip(byte[] plain) throws IOException {
     var packed = new ByteArrayOutputStream();
     try (var out = new GZIPOutputStream(packed)) {
       out.write(plain);

@@ -57,7 +57,7 @@ class HangUpTest {
       }
       served.client.close();
 
-      await().until(() -> served.meters.get("quillstone.http.running").gauge().value() == 0);
+      await().until(() -> served.running() == 0);
       assertThat(served.archive.size()).isZero();
     }
   }
@@ -81,6 +81,20 @@ class HangUpTest {
       assertThat(takedown.read().status()).isEqualTo(200);
       assertThat(patient.read().status()).isEqualTo(201);
       assertThat(served.archive.size()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void aBulkThatStoodStillUntilAStockClientWouldResendItGoesOnOnlyIfItIsOfTakedowns()
+      throws IOException {
+    try (var served = Served.ready()) {
+      served.archive.stalledNanos = Duration.ofSeconds(26).toNanos();
+      String line = "POST /archive/_bulk?timeout=1m";
+
+      assertThat(served.client.call(line, BULK).at("/items/0/index/status").asInt()).isEqualTo(429);
+      assertThat(served.archive.size()).isZero();
+      assertThat(served.client.call(line, "{'takedown':{'_id':'1'}}\n").at("/errors").asText())
+          .isEqualTo("false");
     }
   }
 

@@ -33,6 +33,9 @@ import quillstone.testkit.search.BruteForce;
 
 /** A cluster that is a map, searched by brute force. */
 final class MemoryArchive implements Documents, Searches {
+  /** A search for this many hits throws. */
+  static final int UNFORESEEN_SIZE = 666;
+
   private static final Codec<Search> WIRE = Codec.of(Search.class);
 
   private final Archive archive;
@@ -45,6 +48,9 @@ final class MemoryArchive implements Documents, Searches {
 
   /** Writes ask for their client, and take effect, once this completes. */
   volatile CompletableFuture<Void> survey = completedFuture(null);
+
+  /** How long writes are said to have stood still. */
+  volatile long stalledNanos;
 
   final Queue<CompletableFuture<List<Outcome>>> calls = new ConcurrentLinkedQueue<>();
 
@@ -78,7 +84,7 @@ final class MemoryArchive implements Documents, Searches {
         Collections.nCopies(writes.size(), new Outcome.Refused(Outcome.Reason.OVERLOADED, "gone"));
     CompletableFuture<List<Outcome>> outcomes =
         survey
-            .thenCompose(_ -> terms.requester().stillWaits())
+            .thenCompose(_ -> terms.requester().stillWaits(stalledNanos))
             .thenCompose(waits -> waits ? store(writes, terms) : completedFuture(gone));
     calls.add(outcomes);
     return outcomes;
@@ -113,6 +119,9 @@ final class MemoryArchive implements Documents, Searches {
   public synchronized CompletableFuture<Answer> search(
       Search search, boolean fresh, long deadline) {
 
+    if (search.limit() == UNFORESEEN_SIZE) {
+      throw new IllegalStateException("a failure that nobody foresaw");
+    }
     lastFresh = fresh;
     lastDeadlineNanos = deadline;
     if (forcedAnswer != null) {

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.HashMap;
 import java.util.Map;
@@ -37,7 +38,10 @@ final class RawClient implements AutoCloseable {
   }
 
   RawClient(int port) throws IOException {
-    socket = new Socket(InetAddress.getLoopbackAddress(), port);
+    socket = new Socket();
+    // So that what a client does not read stays with the server.
+    socket.setReceiveBufferSize(64 << 10);
+    socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
     socket.setSoTimeout(60_000);
     socket.setTcpNoDelay(true);
     in = new BufferedInputStream(socket.getInputStream());
@@ -97,6 +101,10 @@ final class RawClient implements AutoCloseable {
   /** Waits for the next byte. */
   int readByte() throws IOException {
     return in.read();
+  }
+
+  void skip(int bytes) throws IOException {
+    in.skipNBytes(bytes);
   }
 
   boolean closedByServer() throws IOException {

@@ -55,4 +55,23 @@ class ResponseSizeTest {
     return "{}\n{'timeout':'1m','size':0,'aggs':{'k':{'terms':{'field':'kind','size':%d}}}}\n"
         .formatted(buckets);
   }
+
+  @Test
+  void anAnswerThatIndentingTakesPastTheLimitIsRefused() throws IOException {
+    String nested = "{'a':".repeat(90) + "1" + "}".repeat(90);
+    served.client.call("PUT /archive/_doc/deep", "{'notes':[" + (nested + ",").repeat(200) + "1]}");
+
+    assertThat(served.client.call("GET /archive/_doc/deep").status()).isEqualTo(200);
+    assertThat(served.client.call("GET /archive/_doc/deep?pretty&timeout=1m").reason())
+        .contains("would pass this node's limit");
+  }
+
+  @Test
+  void anItemOfAnMsearchThatFailsForAnyCauseFailsAlone() throws IOException {
+    String unforeseen = "{}\n{'size':%d}\n".formatted(MemoryArchive.UNFORESEEN_SIZE);
+
+    Reply reply = served.client.call("POST /_msearch", searchShowing(VALUES) + unforeseen);
+
+    assertThat(reply.at("/responses").findValuesAsText("status")).containsExactly("200", "500");
+  }
 }

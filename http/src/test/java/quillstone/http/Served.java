@@ -1,13 +1,17 @@
 package quillstone.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import quillstone.http.mapping.MappingJson;
 import quillstone.http.server.HttpServer;
 import quillstone.model.schema.Archive;
@@ -53,6 +57,11 @@ final class Served implements AutoCloseable {
     var served = new Served(adjust);
     served.server.ready();
     return served;
+  }
+
+  static Served withRoom(long bytes, Duration stall) throws IOException {
+    return ready(
+        s -> new HttpServer.Settings(s.address(), null, s.authenticator(), 99, bytes, stall));
   }
 
   long loopThreadId() {
@@ -103,10 +112,40 @@ final class Served implements AutoCloseable {
     return new RawClient(server.port());
   }
 
+  /** What one budget holds. */
+  long held(String of) {
+    return (long) meters.get("quillstone.http.bytes.in.flight").tag("of", of).gauge().value();
+  }
+
+  int waitingForRoom(String of) {
+    return (int) meters.get("quillstone.http.uploads.waiting").tag("of", of).gauge().value();
+  }
+
+  int connections() {
+    return (int) meters.get("quillstone.http.connections").gauge().value();
+  }
+
+  int running() {
+    return (int) meters.get("quillstone.http.running").gauge().value();
+  }
+
+  /** Whatever a test has done, every budget must then be back at zero. */
   @Override
   public void close() throws IOException {
     client.close();
     server.close();
-    threads.close();
+    try (threads) {
+      await()
+          .pollDelay(Duration.ZERO)
+          .untilAsserted(
+              () ->
+                  assertThat(
+                          Stream.of("bytes.in.flight", "uploads.waiting", "running")
+                              .flatMap(
+                                  name -> meters.get("quillstone.http." + name).gauges().stream())
+                              .filter(gauge -> gauge.value() != 0)
+                              .map(Gauge::getId))
+                      .isEmpty());
+    }
   }
 }

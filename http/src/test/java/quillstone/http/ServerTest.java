@@ -138,7 +138,8 @@ class ServerTest {
   void largeBodiesPastTheBudgetWaitUntilADeadClientGivesItBack() throws IOException {
     try (var served =
         Served.ready(
-            s -> new Settings(s.address(), null, s.authenticator(), 9, BUDGET, s.stall()))) {
+            s -> new Settings(s.address(), null, s.authenticator(), 9, 4 * BUDGET, s.stall()))) {
+      // Single puts have a quarter of the room of bulks.
       byte[] large = document(1, 600_000);
       var answers = new ArrayList<CompletableFuture<Integer>>();
       try (var stalled = served.connect();
@@ -146,7 +147,7 @@ class ServerTest {
         for (var client : List.of(stalled, overdrawn)) {
           client.sendHead("PUT /archive/_doc/1", large.length + 1L);
           client.write(large);
-          awaitHeld(served, "requests", large.length * (client == stalled ? 1L : 2L));
+          awaitHeld(served, "writes", large.length * (client == stalled ? 1L : 2L));
         }
         for (int i = 0; i < 4; i++) {
           answers.add(
@@ -162,12 +163,12 @@ class ServerTest {
         assertThat(answers).noneMatch(CompletableFuture::isDone);
       }
       assertThat(answers).map(CompletableFuture::join).isSubsetOf(200, 201);
-      awaitHeld(served, "requests", 0);
+      awaitHeld(served, "writes", 0);
 
-      assertThat(served.client.call("POST /archive/_mget", "{'ids':[2,2]}").reason())
+      assertThat(served.client.call("POST /archive/_mget", "{'ids':[2,2,2,2,2,2,2,2]}").reason())
           .contains("ask for fewer");
       assertThat(served.client.call("GET /archive/_doc/2").status()).isEqualTo(200);
-      awaitHeld(served, "requests", 0);
+      awaitHeld(served, "writes", 0);
       awaitHeld(served, "responses", 0);
     }
   }
@@ -184,7 +185,7 @@ class ServerTest {
             CompletableFuture.supplyAsync(() -> put(served, large), Thread::startVirtualThread));
       }
       assertThat(answers).map(CompletableFuture::join).isSubsetOf(200, 201);
-      awaitHeld(served, "requests", 0);
+      awaitHeld(served, "writes", 0);
     }
   }
 
@@ -197,7 +198,7 @@ class ServerTest {
   }
 
   private static double gauge(Served served, String name) {
-    return served.meters.get(name).tag("of", "requests").gauge().value();
+    return served.meters.get(name).tag("of", "writes").gauge().value();
   }
 
   @Test

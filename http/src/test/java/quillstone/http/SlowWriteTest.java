@@ -88,7 +88,7 @@ class SlowWriteTest {
   }
 
   private static double gauge(Served served, String name) {
-    return served.meters.get(name).tag("of", "requests").gauge().value();
+    return served.meters.get(name).tag("of", "bulks").gauge().value();
   }
 
   private static byte[] bulk(int textBytes) {

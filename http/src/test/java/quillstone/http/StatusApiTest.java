@@ -2,6 +2,7 @@ package quillstone.http;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.util.List;
@@ -107,5 +108,15 @@ class StatusApiTest {
   private static Node node(String name, boolean up, ShardSet started) {
     var member = new Member(new NodeId(name), "r1", List.of(Role.DATA), "h:1", "http://h:2");
     return new Node(member, up, false, ALL, started);
+  }
+
+  @Test
+  void aWaitForHealthEndsWhenItsClientHangsUp() throws IOException {
+    served.client.send("GET /_cluster/health?wait_for_nodes=999&timeout=5m", new byte[0]);
+    await().until(() -> served.running() == 1);
+
+    served.client.close();
+
+    await().until(() -> served.running() == 0);
   }
 }

@@ -11,12 +11,15 @@ final class FakeRequester implements Requester {
   Supplier<CompletableFuture<Boolean>> answer =
       () -> CompletableFuture.completedFuture(!hungUp.isDone());
 
+  long stalledNanos;
+
   void hangUp() {
     hungUp.complete(null);
   }
 
   @Override
-  public CompletableFuture<Boolean> stillWaits() {
+  public CompletableFuture<Boolean> stillWaits(long stalledNanos) {
+    this.stalledNanos = stalledNanos;
     return answer.get();
   }
 

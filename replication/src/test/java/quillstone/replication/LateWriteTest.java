@@ -67,6 +67,20 @@ class LateWriteTest {
     assertThat(trio.measured("quillstone.coordinator.held.bytes")).isZero();
   }
 
+  @Test
+  void aClientIsToldOfTheLongestStallEvenOnceItsWritesGetOnAgain() {
+    trio.world.await(send(Trio.puts("d", 5_000)));
+    assertThat(client.stalledNanos).isLessThan(SECONDS);
+
+    var cut = trio.world.fabric().isolate(new NodeId("slow"));
+    var late = send(Trio.puts("e", 5_000));
+    trio.world.runFor(33 * SECONDS);
+    cut.lift();
+    trio.world.await(late);
+
+    assertThat(client.stalledNanos).isGreaterThan(32 * SECONDS);
+  }
+
   private CompletableFuture<List<Outcome>> send(List<Write> writes) {
     return slow.write(writes, WriteTerms.within(60 * SECONDS).onBehalfOf(client));
   }

@@ -25,6 +25,7 @@ import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Version;
 import quillstone.model.document.Write;
+import quillstone.model.document.WriteTerms;
 import quillstone.model.runtime.Protocol.Traffic;
 
 /** What a client is told, and what then holds. */
@@ -253,5 +254,31 @@ class WritesTest {
     trio.world.runFor(5 * SECONDS);
     assertThat(trio.documentsOn(A)).isLessThanOrEqualTo(unknown);
     trio.mustWrite(put("d", "x"));
+  }
+
+  @Test
+  void aLongRunOfWritesToOneIdThatOutlastsItsTimeIsNotToldThatAMajorityIsMissing() {
+    var trio = new Trio();
+    List<Write> run = IntStream.rangeClosed(1, 5_000).mapToObj(i -> put("d", "x", i)).toList();
+
+    for (int i = 0; i < 20; i++) {
+      long timeoutNanos = 200 * MILLIS + i * MILLIS / 7;
+      assertThat(trio.world.await(trio.documents.write(run, timeoutNanos)))
+          .filteredOn(Outcome.Refused.class::isInstance)
+          .map(outcome -> ((Outcome.Refused) outcome).reason())
+          .contains(Outcome.Reason.OVERLOADED)
+          .doesNotContain(Outcome.Reason.NO_MAJORITY);
+    }
+  }
+
+  @Test
+  void aLongRunOfWritesToOneIdIsAllStoredForAPatientClient() {
+    var trio = new Trio();
+    List<Write> run = IntStream.rangeClosed(1, 3_000).mapToObj(i -> put("d", "x", i)).toList();
+
+    assertThat(
+            trio.world.await(
+                trio.documents.write(run, WriteTerms.within(200 * MILLIS).patiently())))
+        .hasOnlyElementsOfType(Outcome.Written.class);
   }
 }

@@ -12,12 +12,13 @@ import quillstone.http.document.BulkParser.Invalid;
 import quillstone.http.document.BulkParser.Item;
 import quillstone.http.document.BulkParser.Valid;
 import quillstone.http.server.Access;
+import quillstone.http.server.Lane;
 import quillstone.http.server.Request;
 import quillstone.http.server.Response;
 import quillstone.http.server.Route;
-import quillstone.http.server.Sender;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
+import quillstone.model.document.Requester;
 import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
 import quillstone.model.schema.Archive;
@@ -44,6 +45,7 @@ public final class BulkApi {
         Route.of("POST PUT", "/_bulk /{index}/_bulk", Access.WRITE, this::bulk)
             .orWith(Access.TAKEDOWN)
             .taking(WriteOptions.PARAMETERS)
+            .in(Lane.BULKS)
             .withBodyUpTo(BODY_BYTES));
   }
 
@@ -62,7 +64,13 @@ public final class BulkApi {
     return outcomes.thenApply(
         done ->
             Response.json(200, json -> write(json, rows(items, done.iterator()), arrivalNanos))
-                .expecting(ITEM_RESPONSE_BYTES * items.size()));
+                .expecting(ITEM_RESPONSE_BYTES * items.size() + receiptBytes(done)));
+  }
+
+  private static long receiptBytes(List<Outcome> outcomes) {
+    return outcomes.stream()
+        .mapToLong(outcome -> outcome instanceof Outcome.Written done ? done.receipt().length : 0)
+        .sum();
   }
 
   private CompletableFuture<List<Outcome>> submit(Request request, List<Write> writes) {
@@ -76,13 +84,14 @@ public final class BulkApi {
             ? Timeouts.patienceNanos(request, writes.size())
             : Timeouts.remainingNanos(request, writes.size());
     long askedNanos = System.nanoTime();
-    Sender sender = request.sender();
-    return sender
+    Requester requester = Timeouts.requesterOfMany(request, writes);
+    return request
+        .sender()
         .keepWaiting()
         .thenCompose(
             _ -> {
               long leftNanos = patient ? nanos : nanos - (System.nanoTime() - askedNanos);
-              return documents.write(writes, new WriteTerms(leftNanos, patient, sender));
+              return documents.write(writes, new WriteTerms(leftNanos, patient, requester));
             });
   }
 

@@ -3,8 +3,10 @@ package quillstone.http.document;
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.input.Names;
@@ -19,6 +21,7 @@ import quillstone.http.server.Route;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Documents;
+import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
 import quillstone.model.schema.Archive;
 import quillstone.model.schema.SourceFilter;
@@ -31,6 +34,9 @@ public final class GetApi {
   /** Every read is linearizable, so the last three change nothing. */
   private static final String PARAMETERS =
       SourceChoice.PARAMETERS + " timeout realtime refresh preference";
+
+  /** For an id that no document could have, which is no reason to fail the others of an _mget. */
+  private static final Outcome NONE = new Outcome.Found(Change.absent(new Key(0, "none")));
 
   private final Archive archive;
   private final Documents documents;
@@ -53,6 +59,8 @@ public final class GetApi {
     Parameters url = request.parameters();
     Options.parse("get", request.body()).finish();
     Wanted wanted = wanted(url.text("index"), url.text("id"), SourceChoice.ALL.overriddenBy(url));
+    var _ = Names.requireId(wanted.id);
+    LongSupplier due = Timeouts.dueNanos(request, 1);
     return read(request, List.of(wanted))
         .thenApply(
             outcomes -> {
@@ -61,12 +69,14 @@ public final class GetApi {
               }
               int status = found.change().action() == Action.PUT ? 200 : 404;
               return Response.json(status, json -> writeFields(json, wanted, found))
-                  .expecting(bytesOf(wanted, found));
+                  .expecting(bytesOf(wanted, found))
+                  .dueBy(due.getAsLong());
             });
   }
 
   private CompletableFuture<Response> getMany(Request request) {
     List<Wanted> wanted = parseMany(request.parameters(), Options.parse("mget", request.body()));
+    LongSupplier due = Timeouts.dueNanos(request, wanted.size());
     return read(request, wanted)
         .thenApply(
             outcomes ->
@@ -74,7 +84,8 @@ public final class GetApi {
                     .expecting(
                         IntStream.range(0, wanted.size())
                             .mapToLong(i -> bytesOf(wanted.get(i), outcomes.get(i)))
-                            .sum()));
+                            .sum())
+                    .dueBy(due.getAsLong()));
   }
 
   private List<Wanted> parseMany(Parameters url, Options body) {
@@ -105,7 +116,7 @@ public final class GetApi {
 
   private Wanted wanted(@Nullable String index, @Nullable String id, SourceChoice source) {
     Names.requireIndex(archive, index);
-    return new Wanted(Names.requireId(id), source);
+    return new Wanted(id == null || id.isEmpty() ? Names.requireId(id) : id, source);
   }
 
   private CompletableFuture<List<Outcome>> read(Request request, List<Wanted> wanted) {
@@ -115,12 +126,19 @@ public final class GetApi {
     if (request.parameters().text("preference", "").startsWith("_shards:")) {
       throw ApiException.badRequest("parameter [preference] does not support [_shards]");
     }
-    return documents.get(
-        wanted.stream().map(Wanted::id).toList(), Timeouts.remainingNanos(request, wanted.size()));
+    List<String> ids = wanted.stream().map(Wanted::id).filter(Names::isId).toList();
+    return documents
+        .get(ids, Timeouts.remainingNanos(request, wanted.size()))
+        .thenApply(
+            outcomes -> {
+              Iterator<Outcome> read = outcomes.iterator();
+              return wanted.stream().map(each -> Names.isId(each.id) ? read.next() : NONE).toList();
+            });
   }
 
   private static long bytesOf(Wanted wanted, Outcome outcome) {
     return DOCUMENT_FRAME_BYTES
+        + wanted.id.length()
         + (wanted.source.wanted() && outcome instanceof Outcome.Found(Change change)
             ? change.body().length
             : 0);

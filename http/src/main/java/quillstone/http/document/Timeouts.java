@@ -1,10 +1,13 @@
 package quillstone.http.document;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.function.LongSupplier;
 import quillstone.http.server.ApiException;
 import quillstone.http.server.Request;
 import quillstone.http.server.Sender;
 import quillstone.model.document.Action;
+import quillstone.model.document.Requester;
 import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
 
@@ -34,8 +37,7 @@ public final class Timeouts {
   static WriteTerms termsOfOne(Request request, Write write) {
     Sender sender = request.sender();
     long nanos = remainingNanos(request, 1);
-    if (write.action() == Action.TAKEDOWN) {
-      // It does the same however late it comes.
+    if (isHarmlessLate(write)) {
       return WriteTerms.within(nanos).onBehalfOf(sender);
     }
     if (request.parameters().text("id") == null) {
@@ -48,7 +50,28 @@ public final class Timeouts {
             BEFORE_ANY_GIVES_UP.toNanos(),
             BEFORE_A_RESEND.toNanos());
     return WriteTerms.within(nanos)
-        .onBehalfOf(sender.givingUpAfter(Duration.ofNanos(silenceNanos)));
+        .onBehalfOf(sender.givingUpAfterSilenceOf(Duration.ofNanos(silenceNanos)));
+  }
+
+  /** Whom a bulk is for. */
+  static Requester requesterOfMany(Request request, List<Write> writes) {
+    return writes.stream().allMatch(Timeouts::isHarmlessLate)
+        ? request.sender()
+        : request.sender().givingUpAfterStallOf(BEFORE_A_RESEND);
+  }
+
+  /** A takedown does the same however late it comes. */
+  private static boolean isHarmlessLate(Write write) {
+    return write.action() == Action.TAKEDOWN;
+  }
+
+  /** When the answer to a read must have been written, if it is ready to be written now. */
+  static LongSupplier dueNanos(Request request, int items) {
+    long timeoutNanos = request.parameters().timeout(byDefault(request, items)).toNanos();
+    long marginNanos = timeoutNanos / MARGIN_DIVISOR;
+    long dueNanos = request.arrivalNanos() + timeoutNanos - marginNanos / 2;
+    // One that a pause has made late already still gets some time, as a refusal would be late too.
+    return () -> Math.max(dueNanos, System.nanoTime() + marginNanos);
   }
 
   private static long requireLeft(long remainingNanos) {

@@ -6,6 +6,7 @@ import quillstone.http.input.Names;
 import quillstone.http.input.Options;
 import quillstone.http.server.Access;
 import quillstone.http.server.ApiException;
+import quillstone.http.server.Lane;
 import quillstone.http.server.Parameters;
 import quillstone.http.server.Request;
 import quillstone.http.server.Response;
@@ -39,9 +40,12 @@ public final class WriteApi {
     return List.of(
         putRoute("PUT POST", "/{index}/_doc/{id}"),
         putRoute("POST", "/{index}/_doc"),
-        Route.of("DELETE", "/{index}/_doc/{id}", Access.WRITE, this::delete).taking(VERSIONED),
+        Route.of("DELETE", "/{index}/_doc/{id}", Access.WRITE, this::delete)
+            .taking(VERSIONED)
+            .in(Lane.REMOVALS),
         Route.of("POST", "/{index}/_takedown/{id}", Access.TAKEDOWN, this::takedown)
-            .taking(WriteOptions.PARAMETERS));
+            .taking(WriteOptions.PARAMETERS)
+            .in(Lane.REMOVALS));
   }
 
   private Route putRoute(String methods, String path) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import quillstone.http.input.Lines;
 import quillstone.http.input.Names;
@@ -14,6 +15,7 @@ import quillstone.http.input.Options;
 import quillstone.http.query.QueryParser;
 import quillstone.http.server.Access;
 import quillstone.http.server.ApiException;
+import quillstone.http.server.Lane;
 import quillstone.http.server.Parameters;
 import quillstone.http.server.Request;
 import quillstone.http.server.Response;
@@ -46,21 +48,28 @@ public final class SearchApi {
 
   public List<Route> routes() {
     return List.of(
-        route("_search", this::search)
+        route("_search", this::search, this::forSearch)
             .taking(QueryParser.PARAMETERS)
             .taking(SearchParser.PARAMETERS),
-        route("_count", this::count).taking(QueryParser.PARAMETERS),
-        route("_msearch", this::searchMany).taking("typed_keys max_concurrent_searches"));
+        route("_count", this::count, _ -> defaults.get().forCount()).taking(QueryParser.PARAMETERS),
+        route("_msearch", this::searchMany, _ -> defaults.get().forSearch())
+            .taking("typed_keys max_concurrent_searches"));
   }
 
-  private static Route route(String name, Route.Handler handler) {
+  private static Route route(
+      String name, Route.Handler handler, LongFunction<SearchRequest.Policy> base) {
     return Route.of("GET POST", "/{index}/" + name + " /" + name, Access.READ, handler)
-        .taking(SearchParser.POLICY_PARAMETERS);
+        .taking(SearchParser.POLICY_PARAMETERS)
+        .in(Lane.SEARCHES)
+        .within((url, elapsed) -> SearchParser.policy(base.apply(elapsed), url).timeout());
+  }
+
+  private SearchRequest.Policy forSearch(long elapsedMillis) {
+    return defaults.get().after(elapsedMillis).forSearch();
   }
 
   private CompletableFuture<Response> search(Request request) {
-    SearchRequest.Policy policy =
-        policy(request, defaults.get().after(request.elapsedMillis()).forSearch());
+    SearchRequest.Policy policy = policy(request, forSearch(request.elapsedMillis()));
     if (runner.turnsAway(request, policy)) {
       return CompletableFuture.completedFuture(turnedAway());
     }
@@ -127,6 +136,7 @@ public final class SearchApi {
             });
   }
 
+  /** It never fails, so the other items are answered, and what they hold is given back. */
   private CompletableFuture<Result> searchOneOfMany(
       Request request,
       SearchRequest.Policy shared,
@@ -139,11 +149,12 @@ public final class SearchApi {
       SearchRequest.Policy policy = SearchParser.policy(shared, header);
       header.finish();
       return run(
-          request,
-          parser.search(request.parameters(), body, policy),
-          finding -> hold(finding, heldBytes));
-    } catch (ApiException error) {
-      return CompletableFuture.completedFuture(Result.failed(error));
+              request,
+              parser.search(request.parameters(), body, policy),
+              finding -> hold(finding, heldBytes))
+          .exceptionally(failure -> Result.failed(ApiException.of(failure)));
+    } catch (RuntimeException | StackOverflowError failure) {
+      return CompletableFuture.completedFuture(Result.failed(ApiException.of(failure)));
     }
   }
 

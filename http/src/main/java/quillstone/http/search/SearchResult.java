@@ -14,6 +14,7 @@ import quillstone.model.search.Answer;
 import quillstone.model.search.FacetCounts;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Hit;
+import quillstone.model.search.Value;
 
 /**
  * Writes what a search found, in OpenSearch's form.
@@ -73,6 +74,9 @@ record SearchResult(
     for (Hit hit : page()) {
       bytes += cursor == null ? 0 : cursor.length();
       bytes += HIT_FRAME_BYTES + hit.id().length() + hit.source().length;
+      for (Value value : hit.sortValues()) {
+        bytes += value instanceof Value.Text(String text) ? text.length() : 0;
+      }
       for (List<String> fragments : hit.highlights().values()) {
         for (String fragment : fragments) {
           bytes += fragment.length();

@@ -1,7 +1,5 @@
 package quillstone.http.search;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -37,7 +35,7 @@ record SearchRunner(Searches searches, int shardCount) {
     long waitedNanos = System.nanoTime() - request.arrivalNanos();
     boolean expired =
         waitedNanos > Math.max(timeoutNanos - timeoutNanos / MARGIN_DIVISOR, HARMLESS_NANOS);
-    return !new String(request.body(), ISO_8859_1).contains("\"timeout\"")
+    return !request.namesTimeout()
         && (expired || !searches.gate().admitsSearch(waitedNanos, timeoutNanos));
   }
 

@@ -2,9 +2,14 @@ package quillstone.http.server;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A refusal in OpenSearch's error shape. The reason tells the client what to fix. */
 public final class ApiException extends RuntimeException {
+  private static final Logger LOG = LoggerFactory.getLogger(ApiException.class);
+
   private final int status;
   private final String type;
 
@@ -12,6 +17,16 @@ public final class ApiException extends RuntimeException {
     super(reason, null, false, false);
     this.status = status;
     this.type = type;
+  }
+
+  /** What the client is told of any failure. One that nobody foresaw is logged, and is a 500. */
+  public static ApiException of(Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    if (cause instanceof ApiException refusal) {
+      return refusal;
+    }
+    LOG.error("A request failed", failure);
+    return new ApiException(500, "internal_error", "the request failed: see this node's log");
   }
 
   public static ApiException badRequest(String reason) {

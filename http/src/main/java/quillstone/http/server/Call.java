@@ -1,130 +1,231 @@
 package quillstone.http.server;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.FullHttpResponse;
-import java.util.concurrent.Executor;
-import java.util.function.Consumer;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadPoolExecutor;
+import org.jspecify.annotations.Nullable;
 
-/** One run of a handler, from a whole request to rendered bytes, on the right threads. */
+/**
+ * One run of a handler, from a whole request to rendered bytes, on the right threads. While the
+ * work is with the lane's workers a timer stands by, so that a request with a deadline is answered
+ * by then however busy they are. The channel's event loop owns all but the volatile fields.
+ */
 final class Call {
+  /** The share of a timeout that is kept for sending a refusal. */
+  private static final int MARGIN_DIVISOR = 10;
+
+  /** However short its timeout, a body gets this long to be parsed. */
+  private static final long LEAST_PARSING_NANOS = MILLISECONDS.toNanos(20);
+
+  private final Exchange exchange;
   private final HeadCheck.Pass pass;
   private final Upload upload;
+  private final AnswerBudget.Share answerShare;
   private final long arrivalNanos;
   private final Channel channel;
   private final Sender sender;
   private final Resources resources;
   private final PacedLoop loop;
-  private final Executor workers;
-  private final Consumer<Reply> onReply;
+  private final ThreadPoolExecutor workers;
+  private final Runnable onAnswer;
 
-  /**
-   * A response that is ready for the socket.
-   *
-   * @param heldBytes what it has taken from the budget for responses
-   */
-  record Reply(FullHttpResponse response, long heldBytes) {}
+  /** The job that no worker has taken yet. */
+  private volatile @Nullable Runnable queued;
 
-  /** Calls {@code onReply} once, on the channel's event loop, and perhaps within {@link #start}. */
+  private volatile boolean parsed;
+  private @Nullable Future<?> timer;
+  private boolean answered;
+
+  /** Runs {@code onAnswer} once, on the channel's event loop, and perhaps within {@link #start}. */
   Call(
-      HeadCheck.Pass pass,
-      Upload upload,
-      long arrivalNanos,
+      Exchange exchange,
+      Exchange.Waiting arrival,
       Channel channel,
-      Sender sender,
       Resources resources,
-      Consumer<Reply> onReply) {
-    this.pass = pass;
-    this.upload = upload;
-    this.arrivalNanos = arrivalNanos;
+      Runnable onAnswer) {
+    this.exchange = exchange;
+    this.pass = exchange.admitted().pass();
+    this.upload = exchange.admitted().upload();
+    this.answerShare = exchange.admitted().answerShare();
+    this.arrivalNanos = arrival.arrivalNanos();
     this.channel = channel;
-    this.sender = sender;
+    this.sender = new Sender(channel, exchange, arrival.silentSinceNanos());
     this.resources = resources;
     this.loop = resources.paced(channel.eventLoop());
-    this.workers = resources.workers(pass.route(), upload);
-    this.onReply = onReply;
+    this.workers = resources.workers(upload.lane());
+    this.onAnswer = onAnswer;
   }
 
-  /** Call it on the channel's event loop. */
+  Sender sender() {
+    return sender;
+  }
+
   void start() {
     resources.running.incrementAndGet();
     loop.noteRequest();
     if (upload.isLarge()) {
-      workers.execute(this::handle);
+      limitParsing();
+      enqueue(this::handle);
     } else {
       handle();
     }
   }
 
+  void noteHangUp() {
+    sender.noteHangUp();
+    if (dropQueuedJob()) {
+      finish(Renderer.refusal(channel.alloc(), ApiException.overloaded("the client hung up")));
+    }
+  }
+
+  private void limitParsing() {
+    Route.Timeout timeout = pass.route().timeout();
+    if (timeout == null) {
+      return;
+    }
+    long nanos;
+    try {
+      nanos = timeout.of(pass.parameters(), pass.elapsedMillis()).toNanos();
+    } catch (ApiException _) {
+      return; // The handler will say what is wrong with the parameters.
+    }
+    setTimer(
+        arrivalNanos + Math.max(nanos - nanos / MARGIN_DIVISOR, LEAST_PARSING_NANOS),
+        () -> {
+          if (!parsed && !upload.namesTimeout()) {
+            giveUp(ApiException.overloaded("the timeout passed before the request could be read"));
+          }
+        });
+  }
+
   private void handle() {
     try {
       sender.requirePresent();
+      byte[] body = upload.bytes();
       var request =
           new Request(
               pass.parameters(),
-              upload.bytes(),
+              body,
+              upload.namesTimeout(),
               pass.caller(),
               sender,
               arrivalNanos,
               pass.elapsedMillis(),
               channel.eventLoop());
-      var _ =
-          pass.route()
-              .handler()
-              .handle(request)
-              .exceptionally(Renderer::responseTo)
-              .thenAccept(this::respond);
+      var response = pass.route().handler().handle(request);
+      parsed = true;
+      var _ = response.exceptionally(Renderer::responseTo).thenAccept(this::respond);
     } catch (RuntimeException | StackOverflowError e) {
       respond(Renderer.responseTo(e));
     }
   }
 
   /** Runs on whichever thread completed the handler, which may be a core's: it only hands over. */
-  private void respond(Response response) {
-    boolean small = response.expectedBytes() <= Limits.SMALL_RESPONSE_BYTES;
-    if (small && channel.eventLoop().inEventLoop()) {
-      // As a task it would wait for all the reads of this round of the loop.
-      finish(render(response, 0));
-    } else if (small) {
-      channel.eventLoop().execute(() -> finish(render(response, 0)));
-    } else {
-      workers.execute(
-          () -> {
-            Reply reply = renderLarge(response);
-            channel.eventLoop().execute(() -> finish(reply));
-          });
+  private void respond(Response wanted) {
+    // Room comes first: what the answer is made of waits in memory too.
+    Response response = withRoom(wanted);
+    // Indenting can make an answer fifty times as long.
+    int smallBytes = pass.pretty() ? Limits.TINY_RESPONSE_BYTES : Limits.SMALL_RESPONSE_BYTES;
+    if (response.expectedBytes() <= smallBytes) {
+      onLoop(() -> finish(render(response)));
+      return;
     }
+    response
+        .dueNanos()
+        .ifPresent(due -> onLoop(() -> setTimer(due, () -> giveUp(TimeLimitedOutput.tooLate()))));
+    enqueue(
+        () -> {
+          FullHttpResponse rendered = render(response);
+          onLoop(() -> finish(rendered));
+        });
   }
 
-  private Reply renderLarge(Response response) {
-    if (!pass.route().isSafe()) {
-      // A refusal would tell the client that nothing was written.
-      return render(response, 0);
-    }
-    long bytes = response.expectedBytes();
+  private Response withRoom(Response response) {
     try {
-      if (bytes > resources.responseBytes.capacity()) {
-        throw ApiException.badRequest(
-            "the response would pass this node's limit of %d bytes: ask for fewer hits or less _source"
-                .formatted(resources.responseBytes.capacity()));
-      }
-      resources.responseBytes.take(bytes);
+      answerShare.growTo(response.expectedBytes());
+      return response;
     } catch (ApiException refusal) {
-      return render(refusal.toResponse(), 0);
+      return refusal.toResponse();
     }
-    return render(response, bytes);
   }
 
-  private Reply render(Response response, long heldBytes) {
-    return new Reply(new Renderer(channel.alloc(), pass.pretty()).render(response), heldBytes);
+  private FullHttpResponse render(Response response) {
+    return new Renderer(channel.alloc(), pass.pretty(), answerShare).render(response);
   }
 
-  private void finish(Reply reply) {
-    int status = reply.response().status().code();
-    upload.release();
-    onReply.accept(reply);
+  /** As a task it would wait for all the reads of this round of the loop. */
+  private void onLoop(Runnable work) {
+    if (channel.eventLoop().inEventLoop()) {
+      work.run();
+    } else {
+      channel.eventLoop().execute(work);
+    }
+  }
+
+  private void enqueue(Runnable work) {
+    Runnable job =
+        () -> {
+          queued = null;
+          work.run();
+        };
+    queued = job;
+    workers.execute(job);
+  }
+
+  private boolean dropQueuedJob() {
+    Runnable job = queued;
+    if (job == null || !workers.remove(job)) {
+      return false;
+    }
+    queued = null;
+    return true;
+  }
+
+  private void setTimer(long dueNanos, Runnable onDue) {
+    cancelTimer();
+    timer = channel.eventLoop().schedule(onDue, dueNanos - System.nanoTime(), NANOSECONDS);
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel(false);
+      timer = null;
+    }
+  }
+
+  /** A worker that has begun cannot be stopped, so the call may outlast this answer. */
+  private void giveUp(ApiException refusal) {
+    FullHttpResponse response = Renderer.refusal(channel.alloc(), refusal);
+    if (dropQueuedJob()) {
+      answerShare.settleAt(0);
+      finish(response);
+    } else {
+      answer(response);
+    }
+  }
+
+  private void finish(FullHttpResponse response) {
+    cancelTimer();
+    exchange.noteCallEnded();
+    answer(response);
+    resources.running.decrementAndGet();
+  }
+
+  private void answer(FullHttpResponse response) {
+    if (answered) {
+      response.release();
+      return;
+    }
+    answered = true;
+    int status = response.status().code();
+    exchange.answer(response);
+    onAnswer.run();
     long tookNanos = System.nanoTime() - arrivalNanos;
     pass.endpoint().record(status, tookNanos);
     loop.noteAnswer(tookNanos);
-    resources.running.decrementAndGet();
   }
 }

@@ -19,8 +19,10 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,12 +44,23 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   /** The event that tells a connection that the server is about to close it. */
   record Farewell() {}
 
+  /** The event that has a connection check its client against the {@link LeastRate}. */
+  record Review() {}
+
   private final Channel channel;
   private final HeadCheck headCheck;
   private final Resources resources;
   private final Duration stall;
   private final ArrivalClock arrivalClock;
   private final Queue<Exchange> unanswered = new ArrayDeque<>();
+
+  /** The exchanges whose answers the channel has, and has not yet sent in full. */
+  private final Queue<Exchange> sending = new ArrayDeque<>();
+
+  private final LeastRate leastRate = new LeastRate();
+
+  /** Of bodies received, and of answers given to the channel. */
+  private long passedBytes;
 
   /** The exchange whose body is still arriving. If it was refused, the body is thrown away. */
   private @Nullable Exchange incoming;
@@ -73,7 +86,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (message.decoderResult().isFailure()) {
       garbled(message);
     } else if (message instanceof HttpRequest head) {
-      open(head, admit(head));
+      admit(open(head), head);
     } else if (incoming != null) {
       receive(incoming, (HttpContent) message);
     }
@@ -91,7 +104,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     closing = true;
     // Each leaves the queue first, since a call that hears of the hang-up may answer at once.
     for (Exchange exchange; (exchange = unanswered.poll()) != null; ) {
-      exchange.release(resources);
+      exchange.end();
     }
   }
 
@@ -99,14 +112,11 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof IdleStateEvent idle) {
       stalls = idle.isFirst() ? 1 : stalls + 1;
-      boolean working =
-          awaitsRoom() || unanswered.stream().anyMatch(next -> next.stage instanceof Running);
-      // The socket's buffer can hold more than a slow client reads in one stall.
-      boolean reading = !channel.isWritable() && arrivalClock.sentWithin(stall);
-      boolean stuck = incoming != null || !channel.isWritable() || stalls >= IDLE_STALLS;
-      if (stuck && !working && !reading) {
+      if (isStalled()) {
         var _ = channel.close();
       }
+    } else if (event instanceof Review) {
+      review();
     } else if (event instanceof Farewell && !closing && unanswered.isEmpty()) {
       refuseWhateverComes();
     }
@@ -118,14 +128,42 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     var _ = channel.close();
   }
 
+  /** Nothing has moved for a stall. Whether that is the client's doing. */
+  private boolean isStalled() {
+    if (!sending.isEmpty()) {
+      // Whatever else the connection waits for may be waiting for these answers to be read.
+      // The socket's buffer can hold more than a slow client reads in one stall.
+      return !arrivalClock.sentWithin(stall);
+    }
+    boolean working =
+        awaitsRoom() || unanswered.stream().anyMatch(next -> next.stage() instanceof Running);
+    return !working && (incoming != null || stalls >= IDLE_STALLS);
+  }
+
+  private void review() {
+    long nowNanos = System.nanoTime();
+    PauseWatch pauses = resources.paced(channel.eventLoop()).pauses;
+    if (pauses.heldUpSince(leastRate.lastReviewNanos(), nowNanos) != nowNanos) {
+      leastRate.excuse();
+    }
+    boolean awaitsClient =
+        !sending.isEmpty() || (incoming != null && channel.config().isAutoRead());
+    List<Exchange> awaited =
+        awaitsClient ? Stream.concat(sending.stream(), unanswered.stream()).toList() : List.of();
+    if (leastRate.isBroken(awaited, passedBytes - channel.bytesBeforeWritable(), nowNanos)) {
+      LOG.info(
+          "Closing the slow connection from {}: others need its room", channel.remoteAddress());
+      var _ = channel.close();
+    }
+  }
+
   /**
    * A request may be on its way. Its client takes this 503 for the answer, and so knows that it did
    * nothing. The input stays open, since a reset could make the client miss the answer.
    */
   private void refuseWhateverComes() {
     closing = true;
-    FullHttpResponse response =
-        refused(HeadCheck.notReady(HeadCheck.Phase.STOPPING)).reply().response();
+    FullHttpResponse response = refused(HeadCheck.notReady(HeadCheck.Phase.STOPPING));
     HttpUtil.setKeepAlive(response, false);
     var _ =
         channel
@@ -136,33 +174,35 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
                 });
   }
 
-  private Exchange.Stage admit(HttpRequest head) {
-    try {
-      HeadCheck.Pass pass = headCheck.admit(head);
-      int limitBytes = pass.route().maxBodyBytes();
-      return new Receiving(pass, new Upload(head, limitBytes, resources, this::advanceLater));
-    } catch (ApiException refusal) {
-      return refused(refusal);
-    }
+  private Exchange open(HttpRequest head) {
+    var exchange = new Exchange(head);
+    incoming = exchange;
+    unanswered.add(exchange);
+    return exchange;
   }
 
-  private void open(HttpRequest head, Exchange.Stage stage) {
-    incoming = new Exchange(head, stage);
-    unanswered.add(incoming);
+  private void admit(Exchange exchange, HttpRequest head) {
+    try {
+      HeadCheck.Pass pass = headCheck.admit(head);
+      var upload = new Upload(head, pass.route(), resources, this::advanceLater);
+      exchange.admit(pass, upload, resources.answers(pass.route().lane()));
+    } catch (ApiException refusal) {
+      exchange.answer(refused(refusal));
+    }
   }
 
   private void receive(Exchange exchange, HttpContent content) {
     boolean last = content instanceof LastHttpContent;
     exchange.awaitsContinue = false;
-    if (exchange.stage instanceof Receiving(HeadCheck.Pass pass, Upload upload)) {
+    passedBytes += content.content().readableBytes();
+    if (exchange.stage() instanceof Receiving) {
       try {
-        upload.add(content.content(), last);
+        exchange.admitted().upload().add(content.content(), last);
         if (last) {
-          exchange.stage = arrived(exchange, pass, upload);
+          exchange.arrive(arrived(exchange));
         }
       } catch (ApiException refusal) {
-        upload.release();
-        exchange.stage = refused(refusal);
+        exchange.answer(refused(refusal));
       }
     }
     if (last) {
@@ -170,7 +210,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
-  private Waiting arrived(Exchange exchange, HeadCheck.Pass pass, Upload upload) {
+  private Waiting arrived(Exchange exchange) {
+    Upload upload = exchange.admitted().upload();
     long arrivalNanos = arrivalClock.nanos();
     long silentSinceNanos = Math.min(arrivalNanos, upload.firstWaitNanos().orElse(arrivalNanos));
     // A small request lay whole in the socket through any pause, so the kernel has dated it.
@@ -179,7 +220,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       silentSinceNanos =
           Math.min(silentSinceNanos, pauses.heldUpSince(exchange.headNanos, System.nanoTime()));
     }
-    return new Waiting(pass, upload, arrivalNanos, silentSinceNanos);
+    return new Waiting(arrivalNanos, silentSinceNanos);
   }
 
   /** Nothing after bytes that are not HTTP can be trusted, so this answer is the last. */
@@ -188,23 +229,21 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         ApiException.badRequest(
             "the request is not valid HTTP: " + message.decoderResult().cause().getMessage());
     if (message instanceof HttpRequest head) {
-      open(head, refused(refusal));
+      var _ = open(head);
     }
     if (incoming == null || !unanswered.contains(incoming)) {
       closing = true;
       var _ = channel.close();
       return;
     }
-    incoming.release(resources);
-    incoming.stage = refused(refusal);
+    incoming.answer(refused(refusal));
     incoming.keepAlive = false;
     incoming = null;
   }
 
-  private Answered refused(ApiException refusal) {
+  private FullHttpResponse refused(ApiException refusal) {
     resources.turnedAway.increment();
-    var renderer = new Renderer(channel.alloc(), false);
-    return new Answered(new Call.Reply(renderer.render(Renderer.responseTo(refusal)), 0));
+    return Renderer.refusal(channel.alloc(), refusal);
   }
 
   private void advanceLater() {
@@ -218,8 +257,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   /** Whether the body that is arriving is left in the socket, which makes its sender wait. */
   private boolean awaitsRoom() {
     return incoming != null
-        && incoming.stage instanceof Receiving receiving
-        && receiving.upload().mustWait();
+        && incoming.stage() instanceof Receiving
+        && incoming.admitted().upload().mustWait();
   }
 
   /** A call may answer while it is being started. That asks for another pass, not a nested one. */
@@ -250,19 +289,23 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (!closing && channel.isWritable()) {
       startWhatMayRun();
     }
-    channel.config().setAutoRead(unanswered.size() <= Limits.PIPELINE_DEPTH && !awaitsRoom());
+    boolean reads = unanswered.size() <= Limits.PIPELINE_DEPTH && !awaitsRoom();
+    if (!reads && sending.isEmpty()) {
+      leastRate.excuse();
+    }
+    channel.config().setAutoRead(reads);
   }
 
   /** Writes what the oldest exchange has to say, and tells whether there was anything. */
   private boolean writeFirst(Exchange first) {
-    if (first.stage instanceof Receiving && first.awaitsContinue) {
+    if (first.stage() instanceof Receiving && first.awaitsContinue) {
       first.awaitsContinue = false;
       var _ =
           channel.write(
               new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
       return true;
     }
-    if (!(first.stage instanceof Answered(Call.Reply reply)) || !channel.isWritable()) {
+    if (!(first.stage() instanceof Answered(FullHttpResponse whole)) || !channel.isWritable()) {
       return false;
     }
     boolean last = !first.keepAlive || first.awaitsContinue || headCheck.stopping();
@@ -271,17 +314,21 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       return false;
     }
     unanswered.remove();
-    FullHttpResponse response = reply.response();
+    FullHttpResponse response = whole;
     if (first.headOnly) {
       response = response.replace(Unpooled.EMPTY_BUFFER);
-      reply.response().release();
+      whole.release();
     }
     HttpUtil.setKeepAlive(response.headers(), first.version, !last);
-    ChannelFuture written =
-        channel.write(first.sender == null ? response : first.sender.restOf(response));
-    if (reply.heldBytes() > 0) {
-      var _ = written.addListener(_ -> resources.responseBytes.giveBack(reply.heldBytes()));
-    }
+    passedBytes += response.content().readableBytes();
+    sending.add(first);
+    ChannelFuture written = channel.write(first.send(response));
+    var _ =
+        written.addListener(
+            _ -> {
+              sending.remove(first);
+              first.end();
+            });
     if (last) {
       closing = true;
       var _ = written.addListener(ChannelFutureListener.CLOSE);
@@ -292,39 +339,21 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private void startWhatMayRun() {
     int place = 0;
     for (Exchange exchange : unanswered) {
-      if (exchange.stage
-          instanceof
-          Waiting(HeadCheck.Pass pass, Upload upload, long arrivalNanos, long silentSinceNanos)) {
-        boolean safe = pass.route().isSafe();
-        if (!safe && place > 0) {
+      if (exchange.stage() instanceof Waiting arrival) {
+        if (place > 0 && !mayRunAhead(exchange.route())) {
           return;
         }
-        exchange.stage = new Running(safe);
-        var sender = new Sender(channel, exchange, silentSinceNanos);
-        exchange.sender = sender;
-        new Call(
-                pass,
-                upload,
-                arrivalNanos,
-                channel,
-                sender,
-                resources,
-                reply -> answer(exchange, reply))
-            .start();
+        exchange.run(new Call(exchange, arrival, channel, resources, this::advance));
       }
-      if ((exchange.stage instanceof Running(boolean safe) && !safe)
+      if ((exchange.stage() instanceof Running && !exchange.route().isSafe())
           || ++place == Limits.PIPELINE_DEPTH) {
         return;
       }
     }
   }
 
-  private void answer(Exchange exchange, Call.Reply reply) {
-    exchange.stage = new Answered(reply);
-    if (unanswered.contains(exchange)) {
-      advance();
-    } else {
-      exchange.release(resources);
-    }
+  /** An answer that is made before its turn holds room until then, so it needs room to spare. */
+  private boolean mayRunAhead(Route route) {
+    return route.isSafe() && !resources.answers(route.lane()).isHalfFull();
   }
 }

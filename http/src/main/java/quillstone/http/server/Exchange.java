@@ -2,25 +2,38 @@ package quillstone.http.server;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import org.jspecify.annotations.Nullable;
 
-/** One request's place in its connection's queue. Owned by the connection's event loop. */
+/**
+ * One request, from its first byte to its answer's last. It owns every share of a budget that the
+ * request takes, and only {@link #releaseWhatIsUnused} gives them back. Owned by the connection's
+ * event loop.
+ */
 final class Exchange {
   /** How far the request has come. */
   sealed interface Stage {}
 
-  record Receiving(HeadCheck.Pass pass, Upload upload) implements Stage {}
+  record Receiving() implements Stage {}
 
-  record Waiting(HeadCheck.Pass pass, Upload upload, long arrivalNanos, long silentSinceNanos)
-      implements Stage {}
+  record Waiting(long arrivalNanos, long silentSinceNanos) implements Stage {}
 
-  record Running(boolean safe) implements Stage {}
+  record Running() implements Stage {}
 
-  record Answered(Call.Reply reply) implements Stage {}
+  record Answered(FullHttpResponse response) implements Stage {}
+
+  /** The channel has the answer. */
+  record Sending() implements Stage {}
+
+  /** The answer has left, or the connection has closed. */
+  record Over() implements Stage {}
+
+  /** What a request has once its head has passed. */
+  record Admitted(HeadCheck.Pass pass, Upload upload, AnswerBudget.Share answerShare) {}
 
   final long headNanos = System.nanoTime();
   final HttpVersion version;
@@ -30,29 +43,103 @@ final class Exchange {
   /** The client holds its body back until it is told to go on. */
   boolean awaitsContinue;
 
-  Stage stage;
+  private Stage stage = new Receiving();
+  private @Nullable Admitted admitted;
+  private @Nullable Call call;
 
-  /** Set when the request starts to run. */
-  @Nullable Sender sender;
+  /** A handler or a worker may still be using the memory, even if the request is over. */
+  private boolean calling;
 
-  Exchange(HttpRequest head, Stage stage) {
+  Exchange(HttpRequest head) {
     this.version = head.protocolVersion();
     this.headOnly = head.method().equals(HttpMethod.HEAD);
     this.keepAlive = HttpUtil.isKeepAlive(head);
     this.awaitsContinue = HttpUtil.is100ContinueExpected(head);
-    this.stage = stage;
   }
 
-  /** Frees what the exchange holds. A running one is left to its {@link Call}. */
-  void release(Resources resources) {
-    switch (stage) {
-      case Receiving receiving -> receiving.upload.release();
-      case Waiting waiting -> waiting.upload.release();
-      case Running _ -> requireNonNull(sender).noteHangUp();
-      case Answered(Call.Reply reply) -> {
-        reply.response().release();
-        resources.responseBytes.giveBack(reply.heldBytes());
-      }
+  Stage stage() {
+    return stage;
+  }
+
+  void admit(HeadCheck.Pass pass, Upload upload, AnswerBudget answers) {
+    admitted = new Admitted(pass, upload, answers.open(pass.route().isSafe()));
+  }
+
+  /** Only for a request that was not refused by its head. */
+  Admitted admitted() {
+    return requireNonNull(admitted);
+  }
+
+  Route route() {
+    return admitted().pass.route();
+  }
+
+  void arrive(Waiting waiting) {
+    stage = waiting;
+  }
+
+  void run(Call next) {
+    stage = new Running();
+    call = next;
+    calling = true;
+    next.start();
+  }
+
+  void noteCallEnded() {
+    calling = false;
+    releaseWhatIsUnused();
+  }
+
+  /** Takes the response, in place of any that has not been sent. */
+  void answer(FullHttpResponse response) {
+    if (stage instanceof Over) {
+      response.release();
+      return;
+    }
+    moveTo(new Answered(response));
+  }
+
+  /** What the channel is to write of the answer, which it then owns. */
+  Object send(FullHttpResponse response) {
+    stage = new Sending();
+    return call == null ? response : call.sender().restOf(response);
+  }
+
+  /** The answer has left, or never will. */
+  void end() {
+    boolean unanswered = stage instanceof Running || stage instanceof Answered;
+    moveTo(new Over());
+    if (unanswered && call != null) {
+      call.noteHangUp();
+    }
+  }
+
+  /** Whether it holds room that another request has gone without since then. */
+  boolean holdsRoomWantedSince(long nanos) {
+    return admitted != null
+        && !calling
+        && (admitted.upload.holdsRoomWantedSince(nanos)
+            || admitted.answerShare.holdsRoomWantedSince(nanos));
+  }
+
+  private void moveTo(Stage next) {
+    if (stage instanceof Answered(FullHttpResponse unsent)) {
+      unsent.release();
+    }
+    stage = next;
+    releaseWhatIsUnused();
+  }
+
+  private void releaseWhatIsUnused() {
+    if (admitted == null || calling) {
+      return;
+    }
+    // The answer to a write cannot be refused. Keeping its body's room is what bounds those.
+    if (stage instanceof Over || call == null || route().isSafe()) {
+      admitted.upload.release();
+    }
+    if (stage instanceof Over) {
+      admitted.answerShare.settleAt(0);
     }
   }
 }

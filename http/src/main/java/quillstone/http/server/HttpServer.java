@@ -17,6 +17,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -44,12 +45,13 @@ public final class HttpServer implements AutoCloseable {
   private final Resources resources;
   private final ChannelGroup connections;
   private final Channel listener;
+  private final Future<?> reviews;
 
   /**
    * How to serve.
    *
    * @param tls null for plain HTTP
-   * @param bytesInFlight the most that large request bodies may hold, and large responses again
+   * @param bytesInFlight the most that large bulks may hold, from which each other budget follows
    * @param stall a client that stops in mid-request, or stops reading, is dropped after this long
    */
   public record Settings(
@@ -61,7 +63,7 @@ public final class HttpServer implements AutoCloseable {
       Duration stall) {
     /** Plain HTTP, open to whoever can reach the address. */
     public static Settings open(Address address) {
-      // Requests may hold this, one more body as large, and half as much in modest ones.
+      // Bulks may hold this and one more body as large, and the other lanes have parts of it.
       long forRequests = HeapShare.WRITE_REQUESTS.bytes() * 2 / 5;
       long bytesInFlight = Math.min(Math.min(forRequests, HeapShare.RESPONSES.bytes()), 1 << 30);
       return new Settings(
@@ -97,6 +99,15 @@ public final class HttpServer implements AutoCloseable {
           bound.cause());
     }
     this.listener = bound.channel();
+    long stallNanos = settings.stall().toNanos();
+    this.reviews =
+        threads
+            .group()
+            .scheduleWithFixedDelay(
+                () -> tellAll(new Connection.Review()),
+                stallNanos,
+                stallNanos,
+                TimeUnit.NANOSECONDS);
   }
 
   public int port() {
@@ -129,10 +140,15 @@ public final class HttpServer implements AutoCloseable {
     while (worthWaiting(System.nanoTime() - start)) {
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
     }
-    connections.forEach(each -> each.pipeline().fireUserEventTriggered(new Connection.Farewell()));
+    reviews.cancel(false);
+    tellAll(new Connection.Farewell());
     connections.newCloseFuture().awaitUninterruptibly(FAREWELL.toMillis());
     connections.close().awaitUninterruptibly(DRAIN.toMillis());
     resources.close();
+  }
+
+  private void tellAll(Object event) {
+    connections.forEach(each -> each.pipeline().fireUserEventTriggered(event));
   }
 
   private boolean worthWaiting(long waitedNanos) {

@@ -17,11 +17,14 @@ public final class Limits {
    */
   static final int SMALL_REQUEST_BYTES = 16 << 10;
 
-  /**
-   * A body that costs no more than this has a budget and workers apart from larger ones, so that a
-   * long search or a list of takedowns waits for no large bulk.
-   */
-  static final int MODEST_REQUEST_BYTES = 512 << 10;
+  /** A put or a bulk that costs no more than this has a {@link Lane} apart from larger ones. */
+  static final int SMALL_WRITE_BYTES = 512 << 10;
+
+  /** An answer of up to this size is never refused for want of room, so a refusal always fits. */
+  static final int TINY_RESPONSE_BYTES = 16 << 10;
+
+  /** What a client must send or read in a second, while it holds room that others are denied. */
+  static final int LEAST_BYTES_PER_SECOND = 64 << 10;
 
   /** The largest response that is written on an event loop. */
   static final int SMALL_RESPONSE_BYTES = 256 << 10;

@@ -19,14 +19,14 @@ import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.util.concurrent.CompletionException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
 
-/** Turns a {@link Response} into bytes. */
-record Renderer(ByteBufAllocator allocator, boolean pretty) {
-  private static final Logger LOG = LoggerFactory.getLogger(Renderer.class);
-
+/**
+ * Turns a {@link Response} into bytes.
+ *
+ * @param share is charged for them as they are written
+ */
+record Renderer(ByteBufAllocator allocator, boolean pretty, AnswerBudget.@Nullable Share share) {
   /** Netty checks and writes any other text one character at a time. */
   private static final AsciiString JSON_TYPE = AsciiString.cached(Response.JSON_TYPE);
 
@@ -36,18 +36,18 @@ record Renderer(ByteBufAllocator allocator, boolean pretty) {
               StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build())
           .build();
 
+  /** Renders a refusal by the server itself, which is too short to need room. */
+  static FullHttpResponse refusal(ByteBufAllocator allocator, ApiException refusal) {
+    return new Renderer(allocator, false, null).render(responseTo(refusal));
+  }
+
   /** What the client is told of a failure. */
   static Response responseTo(Throwable failure) {
-    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
-    if (cause instanceof ApiException refusal) {
-      Response response = refusal.toResponse();
-      return refusal.status() == 401
-          ? response.withHeader("www-authenticate", "Basic realm=\"Quillstone\"")
-          : response;
-    }
-    LOG.error("A request failed", failure);
-    return new ApiException(500, "internal_error", "the request failed: see this node's log")
-        .toResponse();
+    ApiException refusal = ApiException.of(failure);
+    Response response = refusal.toResponse();
+    return refusal.status() == 401
+        ? response.withHeader("www-authenticate", "Basic realm=\"Quillstone\"")
+        : response;
   }
 
   /** Renders the response or, if that fails, the failure. */
@@ -57,6 +57,9 @@ record Renderer(ByteBufAllocator allocator, boolean pretty) {
       content = content(response);
     } catch (IOException | RuntimeException | OutOfMemoryError e) {
       return render(responseTo(e));
+    }
+    if (share != null) {
+      share.settleAt(content.capacity());
     }
     var rendered =
         new DefaultFullHttpResponse(
@@ -95,7 +98,8 @@ record Renderer(ByteBufAllocator allocator, boolean pretty) {
         response.dueNanos().isPresent() && response.expectedBytes() > Limits.SMALL_RESPONSE_BYTES;
     ByteBuf buffer = allocator.ioBuffer(Math.toIntExact(response.expectedBytes()));
     try {
-      var out = new ByteBufOutputStream(buffer);
+      OutputStream out = new ByteBufOutputStream(buffer);
+      out = share == null ? out : new ChargedOutput(out, share);
       body.writeTo(timed ? new TimeLimitedOutput(out, response.dueNanos().getAsLong()) : out);
       return buffer.retain();
     } finally {

@@ -1,15 +1,17 @@
 package quillstone.http.server;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SingleThreadEventLoop;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -18,9 +20,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** What a server's connections share. Thread-safe. */
 final class Resources implements AutoCloseable {
-  final UploadBudget modestUploads;
-  final UploadBudget largeUploads;
-  final ByteBudget responseBytes;
+  private static final int WORKERS_PER_LANE = 4;
 
   /** Requests whose handlers have begun, and whose answers are not yet ready to send. */
   final AtomicInteger running = new AtomicInteger();
@@ -29,18 +29,21 @@ final class Resources implements AutoCloseable {
   final Counter turnedAway;
 
   private final Map<SingleThreadEventLoop, PacedLoop> loops = new ConcurrentHashMap<>();
-  private final ThreadPoolExecutor readers = pool("http-read-", 4);
-  private final ThreadPoolExecutor writers = pool("http-write-", 4);
-  private final ThreadPoolExecutor bulkWriters = pool("http-bulk-", 4);
-
+  private final Map<Lane, UploadBudget> uploads = new EnumMap<>(Lane.class);
+  private final Map<Lane, ThreadPoolExecutor> workers = new EnumMap<>(Lane.class);
+  private final AnswerBudget searchAnswers;
+  private final AnswerBudget otherAnswers;
   private final List<Future<?>> ticks = new ArrayList<>();
 
   Resources(long bytesInFlight, EventLoopGroup group, MeterRegistry meters) {
     // Every loop from the start: a connection's first request may have waited through a pause.
     group.forEach(loop -> watchForPauses((EventLoop) loop));
-    modestUploads = new UploadBudget("modest requests", bytesInFlight / 4, meters);
-    largeUploads = new UploadBudget("requests", bytesInFlight, meters);
-    responseBytes = new ByteBudget("responses", bytesInFlight, meters);
+    for (Lane lane : Lane.values()) {
+      uploads.put(lane, new UploadBudget(lane, lane.roomBytes(bytesInFlight), meters));
+      workers.put(lane, pool("http-" + lane.label().replace(' ', '-') + "-"));
+    }
+    searchAnswers = new AnswerBudget("search responses", bytesInFlight, meters);
+    otherAnswers = new AnswerBudget("responses", bytesInFlight, meters);
     turnedAway = meters.counter("quillstone.http.turned.away");
     meters.gauge("quillstone.http.running", running);
   }
@@ -56,24 +59,27 @@ final class Resources implements AutoCloseable {
             () -> pauses.tick(System.nanoTime()), 0, PauseWatch.TICK_NANOS, TimeUnit.NANOSECONDS));
   }
 
-  Executor workers(Route route, Upload upload) {
-    if (route.isSafe()) {
-      return readers;
-    }
-    return upload.isModest() ? writers : bulkWriters;
+  UploadBudget uploads(Lane lane) {
+    return requireNonNull(uploads.get(lane));
+  }
+
+  ThreadPoolExecutor workers(Lane lane) {
+    return requireNonNull(workers.get(lane));
+  }
+
+  AnswerBudget answers(Lane lane) {
+    return lane == Lane.SEARCHES ? searchAnswers : otherAnswers;
   }
 
   @Override
   public void close() {
     ticks.forEach(tick -> tick.cancel(false));
-    readers.shutdown();
-    writers.shutdown();
-    bulkWriters.shutdown();
+    workers.values().forEach(ThreadPoolExecutor::shutdown);
   }
 
   /** Its queue is bounded by the connections and their pipeline depth. Idle threads end. */
-  private static ThreadPoolExecutor pool(String name, int mostThreads) {
-    int threads = Math.min(mostThreads, Runtime.getRuntime().availableProcessors());
+  private static ThreadPoolExecutor pool(String name) {
+    int threads = Math.min(WORKERS_PER_LANE, Runtime.getRuntime().availableProcessors());
     var pool =
         new ThreadPoolExecutor(
             threads,

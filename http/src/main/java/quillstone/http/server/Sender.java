@@ -5,6 +5,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpObject;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import quillstone.model.document.Requester;
 
 /**
@@ -33,7 +34,7 @@ public final class Sender implements Requester {
   }
 
   @Override
-  public CompletableFuture<Boolean> stillWaits() {
+  public CompletableFuture<Boolean> stillWaits(long stalledNanos) {
     return keptWaiting
         ? earlyAnswer.probed().thenCompose(_ -> PeerState.isOpen(channel)).exceptionally(_ -> false)
         : PeerState.isOpen(channel);
@@ -44,17 +45,33 @@ public final class Sender implements Requester {
     var _ = hungUp.thenRun(listener);
   }
 
+  public boolean hasHungUp() {
+    return hungUp.isDone();
+  }
+
   /**
    * This sender, taken to have gone after so much silence. A proxy may hide its hang-up, and an
    * answer whose status is not yet known has no bytes with which to find out.
    */
-  public Requester givingUpAfter(Duration silence) {
+  public Requester givingUpAfterSilenceOf(Duration silence) {
+    return unless(_ -> silentNanos() >= silence.toNanos());
+  }
+
+  /**
+   * This sender, taken to have gone once its writes have stood still for so long. A partition may
+   * have swallowed both our spaces and its hang-up.
+   */
+  public Requester givingUpAfterStallOf(Duration stall) {
+    return unless(stalledNanos -> stalledNanos >= stall.toNanos());
+  }
+
+  private Requester unless(LongPredicate gone) {
     return new Requester() {
       @Override
-      public CompletableFuture<Boolean> stillWaits() {
+      public CompletableFuture<Boolean> stillWaits(long stalledNanos) {
         return Sender.this
-            .stillWaits()
-            .thenApply(waits -> waits && silentNanos() < silence.toNanos());
+            .stillWaits(stalledNanos)
+            .thenApply(waits -> waits && !gone.test(stalledNanos));
       }
 
       @Override

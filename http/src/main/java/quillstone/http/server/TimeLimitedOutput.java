@@ -22,8 +22,12 @@ final class TimeLimitedOutput extends FilterOutputStream {
 
   private void requireTimeLeft() {
     if (System.nanoTime() - dueNanos > 0) {
-      throw ApiException.overloaded(
-          "the response is too large to write in the time left: ask for less, or raise [timeout]");
+      throw tooLate();
     }
+  }
+
+  static ApiException tooLate() {
+    return ApiException.overloaded(
+        "the response is too large to write in the time left: ask for less, or raise [timeout]");
   }
 }

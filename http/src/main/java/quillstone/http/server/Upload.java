@@ -9,6 +9,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.Locale;
 import java.util.OptionalLong;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
@@ -30,6 +31,11 @@ final class Upload {
   /** Inflating cannot wait for room, so compressed bytes take room for this many times as much. */
   private static final int GZIP_RATIO = 5;
 
+  /** So much of a gzipped bulk is inflated on arrival, to see whether it begins with a put. */
+  private static final int PEEK_BYTES = 4 << 10;
+
+  private final Lane routeLane;
+  private final BodyScan scan;
   private final Resources resources;
   private final Runnable onRoom;
   private final long limitBytes;
@@ -39,15 +45,19 @@ final class Upload {
   private final ByteArrayBuilder blocks;
 
   private UploadBudget.@Nullable Share share;
-  private boolean modest;
-  private long lines;
+  private Lane lane;
+  private boolean small;
+  private boolean peeked;
+  private boolean peekedAtPut;
   private OptionalLong firstWaitNanos = OptionalLong.empty();
 
   /** The listener hears, on any thread, when the upload no longer {@link #mustWait}. */
-  Upload(HttpRequest head, int routeLimitBytes, Resources resources, Runnable onRoom) {
+  Upload(HttpRequest head, Route route, Resources resources, Runnable onRoom) {
+    this.routeLane = route.lane();
+    this.scan = new BodyScan(routeLane);
     this.resources = resources;
     this.onRoom = onRoom;
-    this.limitBytes = Math.min(routeLimitBytes, resources.largeUploads.capacity());
+    this.limitBytes = Math.min(route.maxBodyBytes(), resources.uploads(Lane.BULKS).capacity());
     String encoding = head.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity");
     this.gzip =
         switch (encoding.toLowerCase(Locale.ROOT)) {
@@ -61,7 +71,8 @@ final class Upload {
         };
     long declaredBytes = HttpUtil.getContentLength(head, 0L);
     requireWithinLimit(declaredBytes);
-    this.modest = declaredBytes <= Limits.MODEST_REQUEST_BYTES;
+    this.small = declaredBytes <= Limits.SMALL_WRITE_BYTES;
+    this.lane = laneSoFar();
     this.blocks = new ByteArrayBuilder((int) Math.min(declaredBytes, Limits.SMALL_REQUEST_BYTES));
   }
 
@@ -82,8 +93,17 @@ final class Upload {
     return share != null && share.mustWait();
   }
 
-  boolean isModest() {
-    return modest;
+  /** Whether it holds room for want of which another body waits, or was refused since then. */
+  boolean holdsRoomWantedSince(long nanos) {
+    return share != null && resources.uploads(lane).wasShortSince(nanos);
+  }
+
+  Lane lane() {
+    return lane;
+  }
+
+  boolean namesTimeout() {
+    return scan.namesTimeout();
   }
 
   /** Whether {@link #bytes}, and parsing them, would be too much for an event loop. */
@@ -97,12 +117,7 @@ final class Upload {
     if (!gzip || sent.length == 0) {
       return sent;
     }
-    // The JDK's own reader takes anything unreadable after a member for the end of the input.
-    try (var in =
-        GzipCompressorInputStream.builder()
-            .setByteArray(sent)
-            .setDecompressConcatenated(true)
-            .get()) {
+    try (InputStream in = inflating(sent)) {
       byte[] step;
       do {
         step = in.readNBytes(INFLATE_STEP_BYTES);
@@ -123,30 +138,55 @@ final class Upload {
     }
   }
 
+  /** The JDK's own reader takes anything unreadable after a member for the end of the input. */
+  private static InputStream inflating(byte[] bytes) throws IOException {
+    return GzipCompressorInputStream.builder()
+        .setByteArray(bytes)
+        .setDecompressConcatenated(true)
+        .get();
+  }
+
   private void append(byte[] bytes, boolean compressed, boolean moreToRead) {
     long total = (long) blocks.size() + bytes.length;
     requireWithinLimit(total);
-    if (!compressed) {
-      for (byte each : bytes) {
-        lines += each == '\n' ? 1 : 0;
-      }
-    }
-    if (total > Limits.SMALL_REQUEST_BYTES) {
-      long costBytes = (compressed ? GZIP_RATIO : 1) * total;
-      hold(costBytes + LINE_BYTES * Math.min(lines, MOST_LINES), moreToRead);
-    }
     blocks.write(bytes, 0, bytes.length);
+    boolean needsRoom = total > Limits.SMALL_REQUEST_BYTES;
+    if (!compressed) {
+      scan.add(bytes);
+    } else if (routeLane == Lane.BULKS && !peeked && (needsRoom || !moreToRead)) {
+      peek();
+    }
+    long costBytes =
+        (compressed ? GZIP_RATIO : 1) * total + LINE_BYTES * Math.min(scan.lines(), MOST_LINES);
+    small &= costBytes <= Limits.SMALL_WRITE_BYTES;
+    if (lane != laneSoFar()) {
+      release();
+      lane = laneSoFar();
+    }
+    if (needsRoom) {
+      if (share == null) {
+        share = resources.uploads(lane).open(onRoom);
+      }
+      share.growTo(costBytes, moreToRead);
+    }
   }
 
-  private void hold(long costBytes, boolean moreToRead) {
-    if (modest && costBytes > Limits.MODEST_REQUEST_BYTES) {
-      modest = false;
-      release();
+  private void peek() {
+    peeked = true;
+    var start = new BodyScan(routeLane);
+    try (InputStream in = inflating(blocks.toByteArray())) {
+      start.add(in.readNBytes(PEEK_BYTES));
+      peekedAtPut = !start.onlyRemovals();
+    } catch (IOException _) {
+      peekedAtPut = true; // If it is damaged, bytes() will say so.
     }
-    if (share == null) {
-      share = (modest ? resources.modestUploads : resources.largeUploads).open(onRoom);
+  }
+
+  private Lane laneSoFar() {
+    if (scan.onlyRemovals() && !peekedAtPut) {
+      return Lane.REMOVALS;
     }
-    share.growTo(costBytes, moreToRead);
+    return small ? routeLane.whileSmall() : routeLane;
   }
 
   private byte[] drain() {

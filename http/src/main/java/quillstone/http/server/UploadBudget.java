@@ -18,13 +18,17 @@ final class UploadBudget {
   private static final int REFUSE_AT = 2;
 
   private final long capacity;
+  private final boolean mayWait;
   private final NavigableSet<Share> waiting =
       new TreeSet<>(Comparator.comparingLong(share -> share.number));
   private @Nullable Share overdrawn;
   private long heldBytes;
   private long shares;
+  private long lastShortNanos = Long.MIN_VALUE;
 
-  UploadBudget(String what, long capacity, MeterRegistry meters) {
+  UploadBudget(Lane lane, long capacity, MeterRegistry meters) {
+    String what = lane.label();
+    this.mayWait = lane != Lane.SEARCHES;
     this.capacity = capacity;
     meters.gauge("quillstone.http.bytes.in.flight", Tags.of("of", what), this, UploadBudget::held);
     meters.gauge("quillstone.http.uploads.waiting", Tags.of("of", what), this, UploadBudget::waits);
@@ -37,6 +41,11 @@ final class UploadBudget {
   /** The listener hears of the end of each wait, on any thread, and must not block. */
   synchronized Share open(Runnable onRoom) {
     return new Share(shares++, onRoom);
+  }
+
+  /** Whether a body waits, or one has had to wait or was refused since then. */
+  synchronized boolean wasShortSince(long nanos) {
+    return !waiting.isEmpty() || lastShortNanos >= nanos;
   }
 
   private synchronized long held() {
@@ -77,7 +86,11 @@ final class UploadBudget {
           overdrawn = this;
         }
         boolean full = heldBytes > capacity && overdrawn != this;
-        if (full && overdrawn != null && heldBytes - overdrawn.bytes > REFUSE_AT * capacity) {
+        if (full) {
+          lastShortNanos = System.nanoTime();
+        }
+        long othersBytes = heldBytes - (overdrawn == null ? 0 : overdrawn.bytes);
+        if (full && (!mayWait || othersBytes > REFUSE_AT * capacity)) {
           throw ApiException.overloaded(
               "this node holds its limit of " + capacity + " bytes of requests: try again shortly");
         }

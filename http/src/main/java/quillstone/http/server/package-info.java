@@ -6,7 +6,8 @@
  * <p>A request passes the {@link HeadCheck} before its body is read. In overload a handler then
  * asks the {@link quillstone.model.search.Gate} before it parses that body.
  *
- * <p>Small requests are parsed and answered on the connection's event loop. Large ones move to
- * worker threads, reads apart from writes, so that a bulk load delays no search.
+ * <p>Small requests are parsed and answered on the connection's event loop. Large ones move to the
+ * workers of their {@link Lane}, so that no kind of request waits behind another. An {@link
+ * Exchange} owns all that a request holds, until the last byte of its answer has left.
  */
 package quillstone.http.server;

@@ -12,7 +12,7 @@ public interface Requester {
   Requester INSIDE =
       new Requester() {
         @Override
-        public CompletableFuture<Boolean> stillWaits() {
+        public CompletableFuture<Boolean> stillWaits(long stalledNanos) {
           return CompletableFuture.completedFuture(true);
         }
 
@@ -20,8 +20,13 @@ public interface Requester {
         public void onHangUp(Runnable listener) {}
       };
 
-  /** Completes with true if it is seen to be waiting at some moment after this call. */
-  CompletableFuture<Boolean> stillWaits();
+  /**
+   * Completes with true if it is seen to be waiting at some moment after this call.
+   *
+   * @param stalledNanos the longest time for which its writes have made no progress. Whatever kept
+   *     the replicas away may have kept its hang-up away too.
+   */
+  CompletableFuture<Boolean> stillWaits(long stalledNanos);
 
   /** The listener runs on any thread, and at once if it has hung up already. */
   void onHangUp(Runnable listener);

@@ -10,6 +10,7 @@ import quillstone.http.document.WriteResult;
 import quillstone.http.input.Names;
 import quillstone.http.server.Access;
 import quillstone.http.server.ApiException;
+import quillstone.http.server.Lane;
 import quillstone.http.server.Parameters;
 import quillstone.http.server.Request;
 import quillstone.http.server.Response;
@@ -50,6 +51,7 @@ public final class RestoreApi {
             .taking("backup parts restored_from"),
         Route.of("POST", "/{index}/_restore", Access.ADMIN, this::restore)
             .taking("timeout backup part bundle")
+            .in(Lane.BULKS)
             .withBodyUpTo(BUNDLE_BYTES),
         Route.of("DELETE", "/_cluster/restoring", Access.ADMIN, _ -> end()));
   }

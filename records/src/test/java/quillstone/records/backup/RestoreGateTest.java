@@ -82,7 +82,7 @@ class RestoreGateTest {
     var gone =
         new Requester() {
           @Override
-          public CompletableFuture<Boolean> stillWaits() {
+          public CompletableFuture<Boolean> stillWaits(long stalledNanos) {
             return completedFuture(false);
           }
 

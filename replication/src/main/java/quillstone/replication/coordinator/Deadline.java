@@ -13,20 +13,30 @@ final class Deadline {
   private final long timeoutNanos;
   private final boolean patient;
   private long startNanos;
+  private long progressNanos;
+  private long longestStallNanos;
 
   Deadline(Loop loop, long timeoutNanos, boolean patient) {
     this.loop = loop;
     this.calledNanos = loop.nanos();
     this.startNanos = calledNanos;
+    this.progressNanos = calledNanos;
     this.timeoutNanos = timeoutNanos;
     this.patient = patient;
   }
 
   /** Notes progress. */
   void extend() {
+    longestStallNanos = longestStallNanos();
+    progressNanos = loop.nanos();
     if (patient && loop.nanos() - calledNanos < LONGEST_NANOS) {
       startNanos = loop.nanos();
     }
+  }
+
+  /** The longest time that the call has gone without progress. */
+  long longestStallNanos() {
+    return Math.max(longestStallNanos, loop.nanos() - progressNanos);
   }
 
   /** The time until this share of the timeout is spent, which is negative once it has been. */

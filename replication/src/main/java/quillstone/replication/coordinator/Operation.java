@@ -20,6 +20,8 @@ final class Operation {
   /** About what an operation takes in memory, apart from its body. */
   static final int OVERHEAD_BYTES = 400;
 
+  private static final double LATE_START = 0.75;
+
   /** An item of the client's call, and the one before it that it overwrites. */
   private record Item(int index, @Nullable Write write, @Nullable Item earlier) {}
 
@@ -125,7 +127,10 @@ final class Operation {
 
   void beginSurvey() {
     surveys++;
-    obstacle = Reason.NO_MAJORITY;
+    // One that begins this late, behind others of its id, may simply run out of time.
+    if (surveys > 1 || !deadline().hasSpent(LATE_START)) {
+      obstacle = Reason.NO_MAJORITY;
+    }
   }
 
   int surveys() {

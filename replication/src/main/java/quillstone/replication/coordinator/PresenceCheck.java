@@ -42,11 +42,13 @@ record PresenceCheck(Loop loop, Consumer<Item> storeLater) {
   }
 
   private void ask(Errand errand, List<Item> items) {
-    CompletableFuture<Boolean> answer = errand.requester().stillWaits();
+    CompletableFuture<Boolean> answer =
+        errand.requester().stillWaits(errand.deadline().longestStallNanos());
     if (answer.isDone()) {
       note(errand, items, answer.resultNow());
       return;
     }
+    items.forEach(item -> item.operation().blockedBy(Reason.OVERLOADED));
     var _ =
         answer.thenAcceptAsync(
             waits -> {
