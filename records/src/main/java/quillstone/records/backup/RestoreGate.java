@@ -53,7 +53,9 @@ public record RestoreGate(Documents documents, Controllers controllers) implemen
   private static boolean admits(ClusterState state, Write write) {
     Restore restore = state.restore();
     boolean guarded = restore != null && restore.hasTakedownsInPlace();
-    return !state.restoring() || (!write.isPlain() && (write.action() != Action.PUT || guarded));
+    return !state.restoring()
+        || write.restored()
+        || (!write.isPlain() && (write.action() != Action.PUT || guarded));
   }
 
   private CompletableFuture<List<Outcome>> writeAdmitted(
