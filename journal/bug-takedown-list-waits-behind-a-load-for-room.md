@@ -10,4 +10,4 @@ This is also searches-and-takedown-lists-over-16-kib-wait-seconds-behind-small-b
 
 **Cost.** The lanes together can hold more than the two budgets did. Large single puts have a quarter of the room that they had, so fewer are read at once. The `of` label of the two gauges of bodies now names the lane.
 
-**Tests.** `LanesTest.searchesRemovalsAndSinglePutsPassBulksThatFillTheirRoom` and `aLongSearchForWhichThereIsNoRoomIsRefusedAtOnce`. `ServerTest.largeBodiesPastTheBudgetWaitUntilADeadClientGivesItBack` now gives the server four times the room, so that its single puts have the same as before.
+**Tests.** `LanesTest.searchesRemovalsAndSinglePutsPassBulksThatFillTheirRoom` and `aLongSearchForWhichThereIsNoRoomIsRefusedAtOnce`. `ServerTest.largeBodiesPastTheBudgetWaitUntilADeadClientGivesItBack` and `manyBodiesThatEachNearlyFillTheBudgetAreAllTaken` now give the server four times the room, so that their single puts have the same as before. I first missed the second, which then failed now and then.

@@ -25,7 +25,7 @@ import quillstone.http.server.Route;
 
 /** No kind of request waits behind another, for room or for a worker. */
 class LanesTest {
-  private static final int ROOM_BYTES = 4 << 20;
+  private static final int ROOM_BYTES = 10 << 20;
   private static final int WORKERS = Math.min(4, Runtime.getRuntime().availableProcessors());
 
   /** It is too long to be parsed on an event loop. */
@@ -88,14 +88,14 @@ class LanesTest {
   @Test
   void documentsThatWaitForAWorkerHoldRoomAndAreRefusedAtTheirDeadline() throws IOException {
     block(Lane.READS);
-    String three = "{'ids':['long','long','long']}";
-    assertThat(client.call("POST /archive/_mget?_source=title", three).reason())
+    String six = "{'ids':['long','long','long','long','long','long']}";
+    assertThat(client.call("POST /archive/_mget?_source=title", six).reason())
         .contains("in the time left");
     RawClient first = another();
-    first.send("POST /archive/_mget?_source=title&timeout=1m", json(three));
-    await().until(() -> served.held("responses") > 2_700_000 && served.running() > WORKERS);
+    first.send("POST /archive/_mget?_source=title&timeout=1m", json(six));
+    await().until(() -> served.held("responses") > 5_400_000 && served.running() > WORKERS);
 
-    assertThat(client.call("POST /archive/_mget?_source=title&timeout=1m", three).reason())
+    assertThat(client.call("POST /archive/_mget?_source=title&timeout=1m", six).reason())
         .contains("holds its limit");
 
     first.close();
@@ -138,19 +138,22 @@ class LanesTest {
   @Test
   void aPutOfAFewPagesPassesALargeDocumentThatFillsItsRoom() throws IOException {
     RawClient large = another();
-    large.sendHead("PUT /archive/_doc/large", 3_000_000);
-    large.write(new byte[2_000_000]);
-    await().until(() -> served.held("writes") == 2_000_000);
+    large.sendHead("PUT /archive/_doc/large", 4_000_000);
+    large.write(new byte[3_000_000]);
+    await().until(() -> served.held("writes") == 3_000_000);
 
     assertThat(client.call("POST /archive/_doc", document(400_000)).status()).isEqualTo(201);
   }
 
   @Test
   void aLongSearchForWhichThereIsNoRoomIsRefusedAtOnce() throws IOException {
-    RawClient hog = another();
-    hog.sendHead("POST /_search", 2_000_000);
-    hog.write(new byte[1_500_000]);
-    await().until(() -> served.held("searches") == 1_500_000);
+    for (int hogs = 1; hogs <= 2; hogs++) {
+      RawClient hog = another();
+      hog.sendHead("POST /_search", 2_000_000);
+      hog.write(new byte[1_500_000]);
+      long heldBytes = hogs * 1_500_000L;
+      await().until(() -> served.held("searches") == heldBytes);
+    }
 
     assertThat(client.call("POST /_search", LONG_SEARCH).reason()).contains("holds its limit");
   }

@@ -177,7 +177,8 @@ class ServerTest {
   void manyBodiesThatEachNearlyFillTheBudgetAreAllTaken() throws IOException {
     try (var served =
         Served.ready(
-            s -> new Settings(s.address(), null, s.authenticator(), 9, BUDGET, s.stall()))) {
+            s -> new Settings(s.address(), null, s.authenticator(), 9, 4 * BUDGET, s.stall()))) {
+      // Single puts have a quarter of the room of bulks.
       byte[] large = document(1, BUDGET - 1_000);
       var answers = new ArrayList<CompletableFuture<Integer>>();
       for (int i = 0; i < 8; i++) {

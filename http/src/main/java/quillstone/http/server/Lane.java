@@ -16,7 +16,7 @@ public enum Lane {
   /** One of those is here while it is small, so that it waits for no large document. */
   SMALL_WRITES(8),
   /** Deletes and takedowns. A bulk is here until its first put. */
-  REMOVALS(8),
+  REMOVALS(4),
   /** A bulk with puts is here while it is small, so that a steady feed waits for no large load. */
   SMALL_BULKS(4),
   BULKS(1);
