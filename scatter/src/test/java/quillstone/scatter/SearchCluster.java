@@ -6,9 +6,11 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import quillstone.model.cluster.Member;
@@ -52,6 +54,9 @@ final class SearchCluster {
 
   /** The shards that each node cannot prove fresh. */
   final Map<NodeId, ShardSet> unproven = new HashMap<>();
+
+  /** The nodes that reach no other replica, and so can prove nothing without the marks. */
+  final Set<NodeId> peerless = new HashSet<>();
 
   Supplier<CompletableFuture<Evidence>> evidence =
       () -> CompletableFuture.completedFuture(new Evidence.ByPeer());
@@ -169,8 +174,11 @@ final class SearchCluster {
     var searcher = new MemorySearcher(boot, bruteForce);
     searchers.put(node, searcher);
     Prover prover =
-        (shards, _, _, verdict) -> {
-          ShardSet behind = shards.intersect(unproven.getOrDefault(node, ShardSet.EMPTY));
+        (shards, given, _, verdict) -> {
+          ShardSet behind =
+              given instanceof Evidence.ByPeer && peerless.contains(node)
+                  ? shards
+                  : shards.intersect(unproven.getOrDefault(node, ShardSet.EMPTY));
           verdict.unproven(behind);
           verdict.fresh(shards.minus(behind));
         };

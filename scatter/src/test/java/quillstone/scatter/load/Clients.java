@@ -13,6 +13,7 @@ import quillstone.model.search.Answer;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Query;
 import quillstone.model.search.Search;
+import quillstone.model.search.Statistics;
 import quillstone.testkit.world.World;
 
 /** Open-loop queries. One whose coordinator has gone quiet is sent to another as well. */
@@ -31,6 +32,7 @@ final class Clients {
     final long dueNanos;
     final boolean huge;
     long tookNanos = Long.MAX_VALUE;
+    int covered;
     boolean complete;
     boolean shed;
 
@@ -56,6 +58,7 @@ final class Clients {
   private final Set<NodeId> shunned = new HashSet<>();
   private double perSecond;
   private double hugeShare;
+  private boolean surveyed = true;
 
   Clients(ModelCluster cluster, double perSecond) {
     this.cluster = cluster;
@@ -72,6 +75,11 @@ final class Clients {
 
   void setHugeShare(double share) {
     hugeShare = share;
+  }
+
+  /** Without surveys, as when all statistics are cached, a ranking is a query's only round. */
+  void setSurveyed(boolean surveyed) {
+    this.surveyed = surveyed;
   }
 
   Stream<Call> dueBetween(long fromNanos, long toNanos) {
@@ -98,7 +106,8 @@ final class Clients {
             .toList();
     float cost = (float) Math.min(15, StrictMath.exp(random.nextGaussian() - 0.5));
     var any = new Query.Bool(List.of(), words, List.of(), List.of(), 0);
-    return Search.top(new Query.Boost(any, huge ? HUGE_COST : cost), 20, Fetch.NOTHING);
+    Search search = Search.top(new Query.Boost(any, huge ? HUGE_COST : cost), 20, Fetch.NOTHING);
+    return surveyed ? search : search.scoredOn(Statistics.NONE);
   }
 
   private void send(Call call, Search search) {
@@ -154,6 +163,7 @@ final class Clients {
     if (call.tookNanos == Long.MAX_VALUE) {
       call.tookNanos = world.nanos() - call.dueNanos;
       call.complete = answer instanceof Answer.Found found && !found.coverage().partial();
+      call.covered = answer instanceof Answer.Found found ? found.coverage().covered().size() : 0;
       call.shed = answer instanceof Answer.Overloaded;
     }
   }

@@ -48,6 +48,7 @@ final class ModelNode implements ShardSearcher, Prover {
   private long owedNanos;
   private long owedAtNanos;
   private double slowShare;
+  private long slowNanos = SECONDS;
   private boolean lagging;
 
   ModelNode(Loop loop, Shape shape) {
@@ -59,6 +60,11 @@ final class ModelNode implements ShardSearcher, Prover {
 
   void setSlowShare(double share) {
     slowShare = share;
+  }
+
+  /** How late its slow shards answer, which is a second at first. */
+  void setSlowNanos(long nanos) {
+    slowNanos = nanos;
   }
 
   void setLagging(boolean lagging) {
@@ -145,7 +151,7 @@ final class ModelNode implements ShardSearcher, Prover {
       ShardSet slow = drawSlow(job.shards());
       answer(job, job.shards().minus(slow), extraMatches);
       if (!slow.isEmpty()) {
-        loop.schedule(SECONDS, () -> answer(job, slow, extraMatches));
+        loop.schedule(slowNanos, () -> answer(job, slow, extraMatches));
       }
     }
   }
