@@ -1,5 +1,6 @@
 package quillstone.control.server;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +22,8 @@ public final class LogTail {
   private static final int MAX_ENTRIES = 8;
 
   private final Consensus consensus;
-  private Position appliedAtLastLook = Position.START;
-  private Standing standingAtLastLook = Standing.UNSURE;
-  private @Nullable UnappliedMarks found;
+  private List<ByteBuffer> lastEntries = List.of();
+  private @Nullable List<Mark> lastMarks;
 
   public LogTail(Consensus consensus) {
     this.consensus = consensus;
@@ -31,26 +31,30 @@ public final class LogTail {
 
   /** Null if there are no such entries, or if a read must wait for them. */
   public @Nullable UnappliedMarks marksBetween(Position applied, Standing standing) {
-    if (!applied.equals(appliedAtLastLook) || !standing.equals(standingAtLastLook)) {
-      appliedAtLastLook = applied;
-      standingAtLastLook = standing;
-      found = look(applied, standing);
-    }
-    return found;
-  }
-
-  private @Nullable UnappliedMarks look(Position applied, Standing standing) {
-    long entries = standing.bound() - applied.index();
-    if (entries <= 0 || entries > MAX_ENTRIES || applied.era() != Position.eraOf(standing.term())) {
+    long count = standing.bound() - applied.index();
+    if (count <= 0 || count > MAX_ENTRIES || applied.era() != Position.eraOf(standing.term())) {
       return null;
     }
-    var marks = new ArrayList<Mark>();
+    var entries = new ArrayList<ByteBuffer>();
     for (long index = applied.index() + 1; index <= standing.bound(); index++) {
       byte[] entry = consensus.entryAt(index);
       if (entry == null) {
         return null;
       }
-      for (Order order : LedgerMachine.ordersIn(entry)) {
+      entries.add(ByteBuffer.wrap(entry));
+    }
+    // A new leader can replace entries and leave the standing as it was, so only their bytes tell.
+    if (!entries.equals(lastEntries)) {
+      lastEntries = entries;
+      lastMarks = marksIn(entries);
+    }
+    return lastMarks == null ? null : new UnappliedMarks(applied.index(), lastMarks);
+  }
+
+  private static @Nullable List<Mark> marksIn(List<ByteBuffer> entries) {
+    var marks = new ArrayList<Mark>();
+    for (ByteBuffer entry : entries) {
+      for (Order order : LedgerMachine.ordersIn(entry.array())) {
         if (!(order.command() instanceof Command.OnShards(ShardCommand command))) {
           return null;
         }
@@ -64,6 +68,6 @@ public final class LogTail {
         }
       }
     }
-    return new UnappliedMarks(applied.index(), List.copyOf(marks));
+    return List.copyOf(marks);
   }
 }

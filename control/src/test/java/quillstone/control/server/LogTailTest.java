@@ -3,6 +3,7 @@ package quillstone.control.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.control.Fleet.node;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,20 @@ class LogTailTest {
   @Test
   void aChangeOfSeatMustBeWaitedFor() {
     assertThat(marksIn(ADD, new ShardCommand.TakeSeat(node(4), 1, 1, SHARD))).isNull();
+  }
+
+  @Test
+  void anEntryThatANewLeaderPutsInAnothersPlaceIsRead() {
+    var clear = new ShardCommand.ClearMark(node(1), 1, SHARD, node(2), END);
+    var log = new Unapplied(new ArrayList<>(List.of(entryOf(clear))));
+    var tail = new LogTail(log);
+    assertThat(tail.marksBetween(Position.START, log.standing()))
+        .isEqualTo(new UnappliedMarks(-1, List.of()));
+
+    log.entries().set(0, entryOf(ADD));
+
+    assertThat(tail.marksBetween(Position.START, log.standing()))
+        .isEqualTo(new UnappliedMarks(-1, List.of(MARK)));
   }
 
   private static UnappliedMarks marksIn(ShardCommand... commands) {
