@@ -18,14 +18,25 @@ import quillstone.model.store.ShardStore;
  * @param omitted how many more there were
  */
 record OpenTakedowns(long view, List<Key> keys, long omitted) {
-  /** Names at most {@code limit} of them. */
+  /** Ids may have 512 bytes, so a limit on their number alone would not bound the heap. */
+  private static final int USUAL_ID_CHARS = 48;
+
+  /** Names at most {@code limit} of them, and fewer if their ids are long, but at least one. */
   static CompletableFuture<OpenTakedowns> list(ShardStore store, int shard, long view, int limit) {
     return store
         .openTakedowns(shard, "", limit)
         .thenCompose(
             first ->
                 countAfter(store, first, limit)
-                    .thenApply(rest -> new OpenTakedowns(view, keysOf(first.stream()), rest)));
+                    .thenApply(rest -> firstOf(view, first, rest, limit)));
+  }
+
+  private static OpenTakedowns firstOf(long view, List<Head> page, long rest, int limit) {
+    int named = 0;
+    for (long chars = 0; named < page.size() && chars < (long) USUAL_ID_CHARS * limit; named++) {
+      chars += page.get(named).key().id().length();
+    }
+    return new OpenTakedowns(view, keysOf(page.stream().limit(named)), rest + page.size() - named);
   }
 
   /** Those whose receipts still do not say erased. */
