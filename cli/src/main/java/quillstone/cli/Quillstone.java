@@ -6,6 +6,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.security.Security;
+import java.util.Locale;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -58,6 +59,8 @@ public final class Quillstone {
   private Quillstone() {}
 
   public static void main(String[] args) {
+    // Much of what is formatted is parsed again, and some locales have digits of their own.
+    Locale.setDefault(Locale.ROOT);
     // A node may return under its host name at another IP address. By default Java would keep the
     // old one for 30 s, and the fact that there was none for 10 s.
     Security.setProperty("networkaddress.cache.ttl", "1");
