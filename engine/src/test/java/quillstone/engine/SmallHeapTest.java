@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.engine.SmallHeapLoad.Shape;
@@ -17,28 +18,40 @@ class SmallHeapTest {
   private record Run(Process process, Path log) {}
 
   @TempDir Path folder;
+  private final List<Run> runs = new ArrayList<>();
 
   @Test
   void aLoadOfAnyShapeFitsWithSlowReadersAndWithout() throws IOException, InterruptedException {
-    var runs = new ArrayList<Run>();
-    try {
-      for (Shape shape : Shape.values()) {
-        for (boolean read : List.of(false, true)) {
-          runs.add(start(shape, read));
-        }
+    for (Shape shape : Shape.values()) {
+      for (boolean read : List.of(false, true)) {
+        runs.add(start(SmallHeapLoad.class, shape, read));
       }
-      for (Run run : runs) {
-        assertThat(run.process.waitFor(5, TimeUnit.MINUTES)).as("%s ends", run.log).isTrue();
-        assertThat(run.process.exitValue())
-            .as("%s: %s", run.log, Files.readString(run.log))
-            .isZero();
-      }
-    } finally {
-      runs.forEach(run -> run.process.destroyForcibly().onExit().join());
+    }
+    assertAllEndWell();
+  }
+
+  @Test
+  void theLargestDocumentsThatAreTakenFitWhateverTheMapping()
+      throws IOException, InterruptedException {
+    for (var shape : LargestDocumentsLoad.Shape.values()) {
+      runs.add(start(LargestDocumentsLoad.class, shape, false));
+    }
+    assertAllEndWell();
+  }
+
+  @AfterEach
+  void stop() {
+    runs.forEach(run -> run.process.destroyForcibly().onExit().join());
+  }
+
+  private void assertAllEndWell() throws IOException, InterruptedException {
+    for (Run run : runs) {
+      assertThat(run.process.waitFor(5, TimeUnit.MINUTES)).as("%s ends", run.log).isTrue();
+      assertThat(run.process.exitValue()).as("%s: %s", run.log, Files.readString(run.log)).isZero();
     }
   }
 
-  private Run start(Shape shape, boolean read) throws IOException {
+  private Run start(Class<?> program, Enum<?> shape, boolean read) throws IOException {
     Path index = folder.resolve(shape + (read ? "-read" : "-unread"));
     Path log = Path.of(index + ".log");
     var command =
@@ -51,7 +64,7 @@ class SmallHeapTest {
             "--enable-native-access=ALL-UNNAMED",
             "-cp",
             System.getProperty("java.class.path"),
-            SmallHeapLoad.class.getName(),
+            program.getName(),
             index.toString(),
             shape.name(),
             Boolean.toString(read));

@@ -18,6 +18,9 @@ public final class AnalyzedDocument {
     }
   }
 
+  /** A document with no value in any field. */
+  public static final AnalyzedDocument EMPTY = new AnalyzedDocument(new Field[0]);
+
   private final @Nullable Field[] fields;
 
   AnalyzedDocument(@Nullable Field[] fields) {
@@ -26,6 +29,6 @@ public final class AnalyzedDocument {
 
   /** Null if the document has no value there. */
   public @Nullable Field field(int number) {
-    return fields[number];
+    return fields.length == 0 ? null : fields[number];
   }
 }

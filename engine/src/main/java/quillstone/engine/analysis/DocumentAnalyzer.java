@@ -2,6 +2,7 @@ package quillstone.engine.analysis;
 
 import com.carrotsearch.hppc.LongArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import quillstone.model.schema.Mapping;
@@ -9,12 +10,24 @@ import quillstone.model.schema.SourceParser;
 
 /** Analyzes sources into the terms and positions that Lucene would index. Thread-safe. */
 public final class DocumentAnalyzer {
+  /** For each field of the mapping, the first that indexes the same values in the same way. */
   private final List<Mapping.Field> fields;
+
   private final SourceParser parser;
 
   public DocumentAnalyzer(Mapping mapping) {
-    fields = mapping.fields();
-    parser = new SourceParser(mapping);
+    var first = new HashMap<List<?>, Mapping.Field>();
+    fields =
+        mapping.fields().stream()
+            .map(
+                field ->
+                    first.computeIfAbsent(
+                        List.of(field.path(), field.type(), field.analysis(), field.ignoreAbove()),
+                        _ -> field))
+            .toList();
+    parser =
+        new SourceParser(
+            new Mapping(fields.stream().distinct().toList(), mapping.k1(), mapping.b()));
   }
 
   /** Analyzes a source that has passed {@link SourceParser#validate}. */

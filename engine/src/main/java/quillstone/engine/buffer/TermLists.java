@@ -133,11 +133,13 @@ final class TermLists implements PostingsBuffer {
     if (states.length < 2 * termCount) {
       states = Arrays.copyOf(states, Math.max(2 * termCount, 2 * states.length));
     }
-    if (terms.length < rowLength) {
-      terms = new int[ArrayUtil.oversize(rowLength, Integer.BYTES)];
+    int mostTerms = Math.min(rowLength, termCount);
+    if (terms.length < mostTerms) {
+      terms = new int[ArrayUtil.oversize(mostTerms, Integer.BYTES)];
       frequencies = new int[terms.length];
       positions = new int[terms.length];
     }
+    Arrays.fill(frequencies, 0, mostTerms, 0);
   }
 
   private void touchStates(int[] row) {
@@ -150,7 +152,6 @@ final class TermLists implements PostingsBuffer {
 
   /** Lists the row's different terms, with their frequencies and their last positions. */
   private int countTerms(int[] row) {
-    Arrays.fill(frequencies, 0, row.length, 0);
     long first = postingCount + 1;
     int count = 0;
     int position = 0;

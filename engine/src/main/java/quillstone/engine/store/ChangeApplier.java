@@ -4,12 +4,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import quillstone.engine.analysis.DocumentAnalyzer;
 import quillstone.engine.store.disk.VersionKey;
 import quillstone.engine.store.state.Catalog;
 import quillstone.engine.store.state.IndexSnapshot;
 import quillstone.engine.store.state.IndexState;
-import quillstone.engine.store.state.PreparedChange;
+import quillstone.engine.store.state.Preparer;
 import quillstone.engine.store.upkeep.Pace;
 import quillstone.engine.store.upkeep.Workers;
 import quillstone.model.document.Action;
@@ -17,16 +16,13 @@ import quillstone.model.document.Change;
 
 /** Analyzes changes and hands them to the index. Removals never queue behind puts. Thread-safe. */
 final class ChangeApplier implements AutoCloseable {
-  /** A large batch is cut into pieces of about this size, which threads prepare side by side. */
+  /** A large batch is cut into pieces of about this weight, which threads prepare side by side. */
   private static final int PIECE_BYTES = 64 << 10;
 
   private static final int PIECE_CHANGES = 64;
 
-  /** Analysis can take 20 times a text's size in heap, so larger pieces go one at a time. */
-  private static final int LARGE_PIECE_BYTES = 1 << 20;
-
   private final IndexState state;
-  private final DocumentAnalyzer analyzer;
+  private final Preparer preparer;
   private final Pace pace;
   private final Workers promptPuts;
   private final Workers puts;
@@ -34,10 +30,10 @@ final class ChangeApplier implements AutoCloseable {
   private final Workers largePuts = new Workers("index-apply-large", 1);
   private final Workers removals = new Workers("index-takedown", 1);
 
-  ChangeApplier(IndexState state, DocumentAnalyzer analyzer, Pace pace, StoreSettings settings) {
+  ChangeApplier(IndexState state, Preparer preparer, Pace pace, StoreSettings settings) {
     this.pace = pace;
     this.state = state;
-    this.analyzer = analyzer;
+    this.preparer = preparer;
     promptPuts = new Workers("index-put", settings.applyThreads());
     puts = new Workers("index-apply", settings.applyThreads());
     fewPuts = new Workers("index-apply-few", settings.threadsBesideSearches());
@@ -58,9 +54,9 @@ final class ChangeApplier implements AutoCloseable {
     for (int from = 0, to = 0; from < changes.size(); from = to) {
       long bytes = 0;
       while (to < Math.min(changes.size(), from + PIECE_CHANGES) && bytes < PIECE_BYTES) {
-        bytes += changes.get(to++).body().length;
+        bytes += preparer.weightOf(changes.get(to++));
       }
-      Workers threads = onlyRemovals ? removals : bytes > LARGE_PIECE_BYTES ? largePuts : usual;
+      Workers threads = onlyRemovals ? removals : bytes > Preparer.LARGE_WEIGHT ? largePuts : usual;
       List<Change> piece = List.copyOf(changes.subList(from, to));
       pieces.add(threads.run(() -> keep(piece)));
     }
@@ -77,12 +73,15 @@ final class ChangeApplier implements AutoCloseable {
   }
 
   private void keep(List<Change> changes) throws IOException, InterruptedException {
-    var prepared = new ArrayList<PreparedChange>(changes.size());
-    for (Change change : unlessHeld(changes)) {
-      prepared.add(PreparedChange.of(change, analyzer));
+    List<Change> fresh = unlessHeld(changes);
+    long weight =
+        fresh.stream().filter(c -> c.action() == Action.PUT).mapToLong(preparer::weightOf).sum();
+    if (weight > Preparer.LARGE_WEIGHT) {
+      // Otherwise its analysis would share the heap with the flush of the last large one.
+      state.awaitRoomFor(Preparer.HEAP_PER_WEIGHT * weight);
     }
-    if (!prepared.isEmpty()) {
-      state.apply(prepared);
+    if (!fresh.isEmpty()) {
+      preparer.add(fresh, state::apply);
     }
   }
 

@@ -13,7 +13,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.lucene.util.IOSupplier;
-import quillstone.engine.analysis.DocumentAnalyzer;
 import quillstone.engine.store.copy.ShardExporter;
 import quillstone.engine.store.copy.ShardImporter;
 import quillstone.engine.store.disk.Bodies;
@@ -29,7 +28,9 @@ import quillstone.engine.store.state.Catalog;
 import quillstone.engine.store.state.IndexSnapshot;
 import quillstone.engine.store.state.IndexState;
 import quillstone.engine.store.state.NotHeldException;
+import quillstone.engine.store.state.Preparer;
 import quillstone.engine.store.state.SegmentBuilder;
+import quillstone.engine.store.state.Unindexed;
 import quillstone.engine.store.upkeep.CatalogLoader;
 import quillstone.engine.store.upkeep.Pace;
 import quillstone.engine.store.upkeep.Upkeep;
@@ -57,6 +58,8 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
   private final IndexState state;
   private final Pace pace;
   private final Upkeep upkeep;
+  private final Unindexed unindexed;
+  private final Preparer preparer;
   private final ChangeApplier applier;
   private final Workers janitor = new Workers("index-remove", 1);
   private final Workers readers = new Workers("index-read", READ_THREADS);
@@ -88,7 +91,9 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
     files = new SegmentFiles(folder, archive.mapping(), janitor);
     pace = new Pace(settings.upkeepShare(), settings.threadsBesideSearches());
     try {
-      LegacyMigration.run(archive, files, settings);
+      unindexed = new Unindexed(folder);
+      preparer = new Preparer(archive.mapping(), unindexed);
+      LegacyMigration.run(archive, files, preparer, settings);
       var limits =
           new BufferLimits(settings.bufferBytes(), settings.flushThreads(), pace::isSearched);
       var loader = new CatalogLoader(archive, files, settings.badSectorAge());
@@ -100,7 +105,8 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
     }
     janitor.repeat(REMOVAL_PAUSE, files::retryRemovals);
     upkeep = Upkeep.start(archive, state, files, pace, settings, meters);
-    applier = new ChangeApplier(state, new DocumentAnalyzer(archive.mapping()), pace, settings);
+    applier = new ChangeApplier(state, preparer, pace, settings);
+    janitor.repeat(Unindexed.REVIEW_PAUSE, () -> unindexed.review(state));
     importAnalysts = new Workers("index-apply-import", settings.applyThreads());
     Gauge.builder("quillstone.index.recent.bytes", state::bufferedBytes).register(meters);
     Gauge.builder("quillstone.index.segments", () -> files.all().size()).register(meters);
@@ -231,9 +237,8 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
   public ShardImport receive(int shard) {
     // Several peers may send a shard each at once.
     var builder = new SegmentBuilder(files, settings.bufferBytes() / 8);
-    var analyzer = new DocumentAnalyzer(files.mapping());
     return new ShardImporter(
-        shard, analyzer, builder, upkeep.committer(), importer, importAnalysts);
+        shard, preparer, builder, upkeep.committer(), importer, importAnalysts);
   }
 
   @Override
@@ -263,6 +268,11 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
   /** Merges now what the node would merge once writes had slowed. */
   public CompletableFuture<Void> tidy() {
     return upkeep.merger().tidy();
+  }
+
+  /** The documents that searches miss, for an operator. Any thread may call it. */
+  public List<HealthProblem> unindexed() {
+    return unindexed.problems();
   }
 
   /** Stops as a crash would: what was applied since the last commit is left to the log. */

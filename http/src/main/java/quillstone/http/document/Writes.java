@@ -10,17 +10,16 @@ import quillstone.http.server.Caller;
 import quillstone.http.server.Values;
 import quillstone.model.document.Action;
 import quillstone.model.document.Write;
+import quillstone.model.schema.DocumentRoom;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.SourceParser;
 
 /** Builds valid writes, from a URL's parameters and from a bulk's action lines alike. */
 final class Writes {
-  /** A node that takes many such documents can hold 25 times the size of one. */
-  private static final int HEAP_PER_DOCUMENT = 40;
-
   static final int DOCUMENT_BYTES =
-      (int) Math.min(32 << 20, Runtime.getRuntime().maxMemory() / HEAP_PER_DOCUMENT);
+      (int)
+          Math.min(32 << 20, Runtime.getRuntime().maxMemory() / DocumentRoom.HEAP_PER_SOURCE_BYTE);
 
   private final SourceParser parser;
 

@@ -39,18 +39,6 @@ public final class SourceParser {
     void number(Field field, long value);
   }
 
-  private static final class CharCount implements Sink {
-    private long chars;
-
-    @Override
-    public void text(Field field, String value) {
-      chars += value.length();
-    }
-
-    @Override
-    public void number(Field field, long value) {}
-  }
-
   private final Map<String, List<Field>> fieldsByPath = new HashMap<>();
   private final Set<String> objectPaths = new HashSet<>();
 
@@ -64,8 +52,13 @@ public final class SourceParser {
     }
   }
 
-  /** Throws {@link InvalidValueException} unless the source can be stored and indexed. */
+  /** Throws {@link InvalidValueException} unless a new write may have the source. */
   public void validate(byte[] source) {
+    validate(source, Math.min(Runtime.getRuntime().maxMemory(), DocumentRoom.AMPLE_HEAP_BYTES));
+  }
+
+  /** Throws it unless nodes with so much heap can store and index the source. */
+  public void validate(byte[] source, long heapBytes) {
     // Sources are copied raw into responses, and Jackson lets some malformed UTF-8 through.
     CharsetDecoder decoder = UTF_8.newDecoder();
     ByteBuffer bytes = ByteBuffer.wrap(source);
@@ -75,12 +68,7 @@ public final class SourceParser {
         throw new InvalidValueException("the document is not valid UTF-8");
       }
     }
-    var count = new CharCount();
-    parse(source, count);
-    // Analysis is costly, and a text has no more words than characters.
-    if (count.chars > WordCount.MAX_DIFFERENT_WORDS) {
-      parse(source, new WordCount());
-    }
+    DocumentRoom.require(this, source, heapBytes);
   }
 
   /** Gives the sink every value of every mapped field. */

@@ -99,19 +99,55 @@ class SourceParserTest {
 
   @Test
   void refusesADocumentWithMoreDifferentWordsThanAReplicaHasRoomFor() {
-    parser.validate(titled(WordCount.MAX_DIFFERENT_WORDS, Integer::toString));
+    parser.validate(titled(DocumentRoom.MAX_DIFFERENT_WORDS, Integer::toString));
 
     assertThatThrownBy(
-            () -> parser.validate(titled(WordCount.MAX_DIFFERENT_WORDS + 1, Integer::toString)))
+            () -> parser.validate(titled(DocumentRoom.MAX_DIFFERENT_WORDS + 1, Integer::toString)))
         .isInstanceOf(InvalidValueException.class)
         .hasMessageContaining("500000 different ones");
   }
 
   @Test
   void refusesADocumentWithTooManyWords() {
-    assertThatThrownBy(() -> parser.validate(titled(WordCount.MAX_WORDS + 1, _ -> "a")))
+    assertThatThrownBy(() -> parser.validate(titled(DocumentRoom.MAX_WORDS + 1, _ -> "a")))
         .isInstanceOf(InvalidValueException.class)
         .hasMessageContaining("12000000 words");
+  }
+
+  @Test
+  void countsTheHeapForEverySubField() {
+    byte[] table = titled(5_800_000, _ -> "0");
+    withSubFields(0, Mapping.Type.TEXT).validate(table, 512L << 20);
+    withSubFields(1, Mapping.Type.TEXT).validate(table, DocumentRoom.AMPLE_HEAP_BYTES);
+
+    assertThatThrownBy(() -> withSubFields(1, Mapping.Type.TEXT).validate(table, 512L << 20))
+        .isInstanceOf(InvalidValueException.class)
+        .hasMessageContaining("at least 720 MB of heap, and 512 MB is the limit");
+  }
+
+  @Test
+  void countsTextWithoutWordsAndKeywordsAndTheSourceItself() {
+    byte[] ruled = titled(50_000, _ -> "-".repeat(79));
+    byte[] keywords =
+        IntStream.range(0, 100)
+            .mapToObj(i -> "\"" + i + "k".repeat(30_000) + "\"")
+            .collect(joining(",", "{\"title\":[", "]}"))
+            .getBytes(UTF_8);
+
+    assertThatThrownBy(() -> withSubFields(80, Mapping.Type.TEXT).validate(ruled))
+        .hasMessageContaining("MB of heap");
+    assertThatThrownBy(() -> withSubFields(30, Mapping.Type.KEYWORD).validate(keywords))
+        .hasMessageContaining("MB of heap");
+    assertThatThrownBy(() -> withSubFields(0, Mapping.Type.TEXT).validate(ruled, 128 << 20))
+        .hasMessageContaining("at least 153 MB of heap");
+  }
+
+  private static SourceParser withSubFields(int count, Mapping.Type type) {
+    List<Mapping.Field> fields =
+        IntStream.rangeClosed(0, count)
+            .mapToObj(i -> new Mapping.Field("f" + i, "title", type, Mapping.Analysis.STANDARD))
+            .toList();
+    return new SourceParser(new Mapping(fields, 1.2f, 0.75f));
   }
 
   private static byte[] titled(int words, IntFunction<String> word) {

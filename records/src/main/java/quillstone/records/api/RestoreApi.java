@@ -130,7 +130,8 @@ public final class RestoreApi {
     }
     try {
       if (write.action() == Action.PUT) {
-        sources.validate(write.body());
+        // It was acknowledged once, so only the heap that this node has can keep it out.
+        sources.validate(write.body(), Runtime.getRuntime().maxMemory());
       }
       // That another cluster erased the text says nothing of this one's disks.
       return write.action() == Action.TAKEDOWN

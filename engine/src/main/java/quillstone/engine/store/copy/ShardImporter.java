@@ -3,12 +3,11 @@ package quillstone.engine.store.copy;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import quillstone.engine.analysis.DocumentAnalyzer;
 import quillstone.engine.store.state.PreparedChange;
+import quillstone.engine.store.state.Preparer;
 import quillstone.engine.store.state.SegmentBuilder;
 import quillstone.engine.store.upkeep.Committer;
 import quillstone.engine.store.upkeep.Workers;
@@ -21,11 +20,8 @@ public final class ShardImporter implements ShardImport {
   /** Far more than a piece that ends with the largest document. */
   private static final int MAX_PIECE_BYTES = 256 << 20;
 
-  /** Changes are analyzed this much at a time. */
-  private static final int BATCH_BYTES = 1 << 20;
-
   private final int shard;
-  private final DocumentAnalyzer analyzer;
+  private final Preparer preparer;
   private final SegmentBuilder builder;
   private final Committer committer;
   private final Workers thread;
@@ -39,13 +35,13 @@ public final class ShardImporter implements ShardImport {
 
   public ShardImporter(
       int shard,
-      DocumentAnalyzer analyzer,
+      Preparer preparer,
       SegmentBuilder builder,
       Committer committer,
       Workers thread,
       Workers analysts) {
     this.shard = shard;
-    this.analyzer = analyzer;
+    this.preparer = preparer;
     this.builder = builder;
     this.committer = committer;
     this.thread = thread;
@@ -111,20 +107,32 @@ public final class ShardImporter implements ShardImport {
   }
 
   private void add(List<Change> changes) throws IOException {
-    for (Iterator<Change> rest = changes.iterator(); rest.hasNext(); ) {
-      var batch = new ArrayList<CompletableFuture<PreparedChange>>();
-      for (long bytes = 0; rest.hasNext() && bytes < BATCH_BYTES; ) {
-        Change change = rest.next();
-        bytes += change.body().length;
+    var batch = new ArrayList<CompletableFuture<PreparedChange>>();
+    long batchWeight = 0;
+    for (Change change : changes) {
+      long weight = preparer.weightOf(change);
+      if (batchWeight + weight > Preparer.LARGE_WEIGHT) {
+        addAndClear(batch);
+        batchWeight = 0;
+      }
+      if (weight > Preparer.LARGE_WEIGHT) {
+        preparer.add(List.of(change), builder::add);
+      } else {
+        batchWeight += weight;
         batch.add(
             change.action() == Action.PUT
-                ? analysts.call(() -> PreparedChange.of(change, analyzer))
-                : CompletableFuture.completedFuture(PreparedChange.of(change, analyzer)));
-      }
-      for (CompletableFuture<PreparedChange> prepared : batch) {
-        builder.add(List.of(prepared.join()));
+                ? analysts.call(() -> preparer.prepare(change))
+                : CompletableFuture.completedFuture(preparer.prepare(change)));
       }
     }
+    addAndClear(batch);
+  }
+
+  private void addAndClear(List<CompletableFuture<PreparedChange>> batch) throws IOException {
+    for (CompletableFuture<PreparedChange> prepared : batch) {
+      preparer.addPrepared(List.of(prepared.join()), builder::add);
+    }
+    batch.clear();
   }
 
   private void end() {

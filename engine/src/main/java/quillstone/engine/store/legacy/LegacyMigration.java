@@ -19,14 +19,13 @@ import org.apache.lucene.store.NIOFSDirectory;
 import org.apache.lucene.util.IOUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quillstone.engine.analysis.DocumentAnalyzer;
 import quillstone.engine.io.CorruptSectionException;
 import quillstone.engine.store.StoreSettings;
 import quillstone.engine.store.disk.IndexFolder;
 import quillstone.engine.store.disk.Manifest;
 import quillstone.engine.store.disk.SegmentFiles;
 import quillstone.engine.store.state.MaskedSource;
-import quillstone.engine.store.state.PreparedChange;
+import quillstone.engine.store.state.Preparer;
 import quillstone.engine.store.state.SegmentBuilder;
 import quillstone.engine.store.upkeep.PatientReader;
 import quillstone.engine.store.upkeep.Workers;
@@ -51,11 +50,14 @@ public final class LegacyMigration {
 
   private final LegacyManifest old;
   private final SegmentFiles files;
+  private final Preparer preparer;
   private final StoreSettings settings;
   private final Queue<Integer> waiting;
   private final Set<Integer> damaged = ConcurrentHashMap.newKeySet();
 
-  private LegacyMigration(LegacyManifest old, SegmentFiles files, StoreSettings settings) {
+  private LegacyMigration(
+      LegacyManifest old, SegmentFiles files, Preparer preparer, StoreSettings settings) {
+    this.preparer = preparer;
     this.old = old;
     this.files = files;
     this.settings = settings;
@@ -63,7 +65,8 @@ public final class LegacyMigration {
   }
 
   /** Does nothing to a folder that has no files of format 1, or that is of a later format. */
-  public static void run(Archive archive, SegmentFiles files, StoreSettings settings)
+  public static void run(
+      Archive archive, SegmentFiles files, Preparer preparer, StoreSettings settings)
       throws IOException {
     IndexFolder folder = files.folder();
     Manifest.Frame frame;
@@ -83,7 +86,7 @@ public final class LegacyMigration {
       Manifest.requireSame(old.archive(), archive, folder);
       remove(folder, EXPENDABLE);
       files.keepOnly(Set.of());
-      new LegacyMigration(old, files, settings).migrate();
+      new LegacyMigration(old, files, preparer, settings).migrate();
     }
     remove(folder, EXPENDABLE);
     remove(folder, SEGMENT);
@@ -145,14 +148,13 @@ public final class LegacyMigration {
         damaged.add(shard);
         return;
       }
-      var analyzer = new DocumentAnalyzer(files.mapping());
       for (int i = 0; i < segments.size(); i++) {
         LegacySegment segment = segments.get(i);
         BitSet dead = entries.get(i).supersededRows();
         for (int row = dead.nextClearBit(0);
             row < segment.rows();
             row = dead.nextClearBit(row + 1)) {
-          builder.add(List.of(PreparedChange.of(segment.change(shard, row), analyzer)));
+          preparer.add(List.of(segment.change(shard, row)), builder::add);
         }
       }
     } finally {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -103,12 +104,25 @@ public final class IndexState {
         awaitReaders();
         VersionBuffer target = awaitRoom(() -> fill() >= 1);
         List<PreparedChange> fresh = target.withoutStale(changes);
-        VersionBuffer.Indexed indexed = wholeOrFatal(() -> target.index(fresh));
-        if (keepUnlessFrozen(fresh, target, indexed)) {
+        if (keepUnlessFrozen(fresh, target, index(fresh, target))) {
           return;
         }
       }
     }
+  }
+
+  /**
+   * Waits until the buffers have room for so much more, or else until those that are frozen now
+   * have been flushed. Later puts cannot keep it waiting.
+   */
+  public synchronized void awaitRoomFor(long bytes) throws InterruptedException {
+    BooleanSupplier lacking = () -> bufferedBytes() + bytes > limits.totalBytes();
+    if (lacking.getAsBoolean()) {
+      freezeIfDue();
+      List<FrozenBuffer> earlier = frozen();
+      var _ = awaitRoom(() -> lacking.getAsBoolean() && !Collections.disjoint(earlier, frozen));
+    }
+    awaitReaders();
   }
 
   /** Freezes the open buffer if it is large enough. */
@@ -194,6 +208,26 @@ public final class IndexState {
     int[] docs = new int[changes.size()];
     Arrays.fill(docs, StoredVersion.TOMBSTONE);
     keepAll(changes, docs, requireNonNull(openSource.index()));
+  }
+
+  /** Nothing is shown until it is kept, so a buffer that fails is good up to there. */
+  private VersionBuffer.Indexed index(List<PreparedChange> changes, VersionBuffer target) {
+    try {
+      return target.index(changes);
+    } catch (RuntimeException | Error e) {
+      abandon(target);
+      throw e;
+    }
+  }
+
+  private synchronized void abandon(VersionBuffer buffer) {
+    if (buffer.equals(open) && open.isEmpty()) {
+      catalog = catalog.keeping(masked -> !masked.source().equals(openSource));
+      openBuffer(false);
+      publish(catalog, List.of());
+    } else if (buffer.equals(open)) {
+      freeze();
+    }
   }
 
   private synchronized boolean keepUnlessFrozen(

@@ -28,6 +28,12 @@ public record PreparedChange(
         put ? analyzer.analyze(change.body()) : null);
   }
 
+  /** A put that hides the id's older versions and can be read by id, but has no terms. */
+  static PreparedChange unindexed(Key key, Version version, byte[] body) {
+    var content = new StoredVersion.InHeap(new byte[0], body);
+    return new PreparedChange(key, version, content, AnalyzedDocument.EMPTY);
+  }
+
   /** The result does not keep the analyzed document in the heap. */
   StoredVersion stored(int doc) {
     return new StoredVersion(VersionKey.of(key), version, doc, content);

@@ -26,7 +26,13 @@ public final class SegmentBuilder {
   }
 
   public void add(List<PreparedChange> changes) throws IOException {
-    VersionBuffer.Indexed indexed = buffer.index(changes);
+    VersionBuffer.Indexed indexed;
+    try {
+      indexed = buffer.index(changes);
+    } catch (IndexingFailure e) {
+      flush();
+      throw e;
+    }
     buffer.show(indexed);
     for (int i = 0; i < changes.size(); i++) {
       buffer.keep(changes.get(i).stored(indexed.docs()[i]));

@@ -88,12 +88,17 @@ final class VersionBuffer {
     return fresh;
   }
 
+  /** After an {@link IndexingFailure} it must be given no more. What it showed before stays. */
   Indexed index(List<PreparedChange> changes) {
     int[] docs = new int[changes.size()];
     for (int i = 0; i < docs.length; i++) {
       PreparedChange change = changes.get(i);
       AnalyzedDocument document = change.document();
-      docs[i] = document == null ? StoredVersion.TOMBSTONE : writer.add(change.key(), document);
+      try {
+        docs[i] = document == null ? StoredVersion.TOMBSTONE : writer.add(change.key(), document);
+      } catch (RuntimeException | AssertionError | StackOverflowError e) {
+        throw new IndexingFailure(change, e);
+      }
     }
     return new Indexed(writer.snapshot(), writer.heapBytes(), docs);
   }
