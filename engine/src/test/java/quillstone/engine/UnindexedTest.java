@@ -44,7 +44,7 @@ class UnindexedTest {
       index.apply(List.of(changes.put("filing", "mended")));
       Awaitility.await()
           .atMost(Duration.ofMinutes(1))
-          .until(() -> index.node.store().unindexed().isEmpty());
+          .until(() -> index.node.store().problems().isEmpty());
     }
   }
 
@@ -71,6 +71,6 @@ class UnindexedTest {
         .isEqualTo(odd.body());
     Awaitility.await()
         .atMost(Duration.ofMinutes(1))
-        .until(() -> index.node.store().unindexed().toString().contains("[filing]"));
+        .until(() -> index.node.store().problems().toString().contains("[filing]"));
   }
 }

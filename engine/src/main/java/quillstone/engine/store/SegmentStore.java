@@ -254,25 +254,22 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
     return upkeep.eraser().neededBytes();
   }
 
-  /** What an operator should know of the disk. Any thread may call it. */
+  /** What an operator should know of the index. Any thread may call it. */
   public List<HealthProblem> problems() {
     List<String> unreadable = upkeep.inspector().unreadable();
-    return unreadable.isEmpty()
-        ? List.of()
-        : List.of(
-            HealthProblem.yellow(
-                "the disk fails to read %d of the index's files, such as %s"
-                    .formatted(unreadable.size(), unreadable.getFirst())));
+    var problems = new ArrayList<>(unindexed.problems());
+    if (!unreadable.isEmpty()) {
+      problems.add(
+          HealthProblem.yellow(
+              "the disk fails to read %d of the index's files, such as %s"
+                  .formatted(unreadable.size(), unreadable.getFirst())));
+    }
+    return problems;
   }
 
   /** Merges now what the node would merge once writes had slowed. */
   public CompletableFuture<Void> tidy() {
     return upkeep.merger().tidy();
-  }
-
-  /** The documents that searches miss, for an operator. Any thread may call it. */
-  public List<HealthProblem> unindexed() {
-    return unindexed.problems();
   }
 
   /** Stops as a crash would: what was applied since the last commit is left to the log. */
