@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import quillstone.control.ControlClient;
 import quillstone.engine.IndexSettings;
 import quillstone.engine.NodeIndex;
+import quillstone.engine.store.upkeep.BadSectors;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.runtime.Loop;
 import quillstone.model.schema.Archive;
@@ -48,6 +49,7 @@ final class DataRole {
 
     // The leaf shares the replica's loop, so that nothing can come between a proof and its search.
     Loop loop = machine.newLoop("replica");
+    BadSectors.zeroIn(machine.folder().log(), settings.store().badSectorAge());
     var log = machine.disk(machine.folder().log());
     var replica =
         Replica.start(

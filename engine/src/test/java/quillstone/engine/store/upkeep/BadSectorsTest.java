@@ -1,0 +1,91 @@
+package quillstone.engine.store.upkeep;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quillstone.engine.fault.Fault.Call;
+import quillstone.engine.fault.FaultyDisk;
+
+class BadSectorsTest {
+  private static final Duration AGE = Duration.ofMillis(30);
+  private static final String NAME = "000000000001.log";
+
+  @TempDir Path real;
+  private final FaultyDisk disk = new FaultyDisk();
+  private final byte[] content = new byte[30_000];
+
+  @BeforeEach
+  void write() throws IOException {
+    new SplittableRandom(1).nextBytes(content);
+    Files.write(real.resolve(NAME), content);
+  }
+
+  @Test
+  void onlyTheBadBlockIsLost() throws IOException {
+    disk.inject((call, file, from, to) -> failIf(isBad(call, file, from, to)));
+
+    BadSectors.zeroIn(disk.mount(real), AGE);
+
+    Arrays.fill(content, 8192, 12_288, (byte) 0);
+    assertOnlyTheContentIsThere();
+  }
+
+  @Test
+  void anErrorThatPassesCostsNothing() throws IOException {
+    var left = new AtomicInteger(20);
+    disk.inject(
+        (call, file, from, to) ->
+            failIf(isBad(call, file, from, to) && left.decrementAndGet() > 0));
+
+    BadSectors.zeroIn(disk.mount(real), AGE);
+
+    assertOnlyTheContentIsThere();
+  }
+
+  @Test
+  void aDiskThatFailsAsAWholeCostsNothing() throws IOException {
+    disk.inject((call, file, _, _) -> failIf(call == Call.READ && file.matches("probe|.*log")));
+
+    assertThatThrownBy(() -> BadSectors.zeroIn(disk.mount(real), AGE))
+        .hasMessageContaining("has removed nothing");
+
+    assertOnlyTheContentIsThere();
+  }
+
+  @Test
+  void aCopyThatCannotBeSyncedReplacesNothing() throws IOException {
+    disk.inject(
+        (call, file, from, to) ->
+            failIf(isBad(call, file, from, to) || (call == Call.SYNC && file.equals("mended"))));
+
+    assertThatThrownBy(() -> BadSectors.zeroIn(disk.mount(real), AGE))
+        .isInstanceOf(IOException.class);
+
+    assertOnlyTheContentIsThere();
+  }
+
+  private static boolean isBad(Call call, String file, long from, long to) {
+    return call == Call.READ && file.equals(NAME) && from <= 9000 && 9000 < to;
+  }
+
+  private static void failIf(boolean fails) throws IOException {
+    if (fails) {
+      throw new IOException("Input/output error");
+    }
+  }
+
+  private void assertOnlyTheContentIsThere() throws IOException {
+    assertThat(real.toFile().list()).containsExactly(NAME);
+    assertThat(Files.readAllBytes(real.resolve(NAME))).isEqualTo(content);
+  }
+}
