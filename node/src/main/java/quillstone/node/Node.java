@@ -102,6 +102,11 @@ public final class Node {
   private static CompletableFuture<Void> inBackground(boolean needed, Runnable exercise) {
     return needed
         ? CompletableFuture.runAsync(exercise, Thread.ofPlatform().name("warm-up").daemon()::start)
+            .exceptionally(
+                failure -> {
+                  log.warn("The warm-up failed, so the first searches may be slow", failure);
+                  return null;
+                })
         : CompletableFuture.completedFuture(null);
   }
 
