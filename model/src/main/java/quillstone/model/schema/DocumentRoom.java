@@ -2,7 +2,7 @@ package quillstone.model.schema;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.Map;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
@@ -73,7 +73,7 @@ public final class DocumentRoom {
 
   private static final class Terms implements SourceParser.Sink {
     /** Hashes, so that counting takes little heap however long the terms are. */
-    private final Map<Field, LongHashSet> seen = new IdentityHashMap<>();
+    private final Map<Field, LongHashSet> seen = new HashMap<>();
 
     private int words;
     private int differentWords;
