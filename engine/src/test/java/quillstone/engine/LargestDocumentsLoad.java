@@ -43,7 +43,13 @@ final class LargestDocumentsLoad {
       this.value = value;
       var fields = new ArrayList<Mapping.Field>();
       for (int i = 0; i < count; i++) {
-        fields.add(new Mapping.Field("f" + i, "f0", type, Analysis.values()[i % 2], 10_000 + i));
+        fields.add(
+            new Mapping.Field(
+                "f" + i,
+                "f0",
+                type,
+                i % 2 == 0 ? Analysis.STANDARD : Analysis.ENGLISH,
+                10_000 + i));
       }
       mapping = new Mapping(fields, 1.2f, 0.75f);
     }

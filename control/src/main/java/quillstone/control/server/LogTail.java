@@ -1,7 +1,7 @@
 package quillstone.control.server;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.log.Consensus;
@@ -22,7 +22,7 @@ public final class LogTail {
   private static final int MAX_ENTRIES = 8;
 
   private final Consensus consensus;
-  private List<ByteBuffer> lastEntries = List.of();
+  private byte[][] lastEntries = new byte[0][];
   private @Nullable List<Mark> lastMarks;
 
   public LogTail(Consensus consensus) {
@@ -35,26 +35,26 @@ public final class LogTail {
     if (count <= 0 || count > MAX_ENTRIES || applied.era() != Position.eraOf(standing.term())) {
       return null;
     }
-    var entries = new ArrayList<ByteBuffer>();
-    for (long index = applied.index() + 1; index <= standing.bound(); index++) {
-      byte[] entry = consensus.entryAt(index);
+    var entries = new byte[(int) count][];
+    for (int i = 0; i < count; i++) {
+      byte[] entry = consensus.entryAt(applied.index() + 1 + i);
       if (entry == null) {
         return null;
       }
-      entries.add(ByteBuffer.wrap(entry));
+      entries[i] = entry;
     }
     // A new leader can replace entries and leave the standing as it was, so only their bytes tell.
-    if (!entries.equals(lastEntries)) {
+    if (!Arrays.deepEquals(entries, lastEntries)) {
       lastEntries = entries;
       lastMarks = marksIn(entries);
     }
     return lastMarks == null ? null : new UnappliedMarks(applied.index(), lastMarks);
   }
 
-  private static @Nullable List<Mark> marksIn(List<ByteBuffer> entries) {
+  private static @Nullable List<Mark> marksIn(byte[][] entries) {
     var marks = new ArrayList<Mark>();
-    for (ByteBuffer entry : entries) {
-      for (Order order : LedgerMachine.ordersIn(entry.array())) {
+    for (byte[] entry : entries) {
+      for (Order order : LedgerMachine.ordersIn(entry)) {
         if (!(order.command() instanceof Command.OnShards(ShardCommand command))) {
           return null;
         }
