@@ -213,6 +213,59 @@ class FetchTest {
         .isEqualTo(Map.of("source", List.of("<em>US Code</em>")));
   }
 
+  @Test
+  void noCutFallsWithinAPhrase() {
+    var holmes = new Query.Phrase("body", List.of("mr", "justice", "holmes"), List.of(0, 1, 2), 0);
+    String marked = "<em>Mr</em>. <em>Justice</em> <em>Holmes</em>";
+    for (int words = 0; words < 30; words++) {
+      String text =
+          "Decided. " + "Word ".repeat(words) + "Mr. Justice Holmes and Mr. Justice Holmes sat.";
+      index.apply(List.of(changes.put("d", text)));
+      for (int chars : List.of(0, 5, 30, 100)) {
+        List<String> snippets = snippets(holmes, chars, 5, false);
+
+        assertThat(snippets).allMatch(snippet -> !snippet.replace(marked, "").contains("<em>"));
+        assertThat(String.join("|", snippets).split(marked, -1)).hasSize(3);
+      }
+    }
+  }
+
+  @Test
+  void aPhraseWithSlopIsShownWholeIfItFits() {
+    index.apply(List.of(changes.put("d", "One. It went under. The seal held. Two.")));
+
+    assertThat(snippets(phrase(1, "under", "seal"), 30, 5, false))
+        .containsExactly("It went <em>under</em>. The <em>seal</em> held.");
+  }
+
+  @Test
+  void aPhraseThatFillsTheFilingIsStillShownWholeBesideARareWord() {
+    String filler = "A court order. ".repeat(500);
+    index.apply(List.of(changes.put("d", filler + "The seal of the court. Order it so.")));
+    var either =
+        new Query.Bool(
+            List.of(), List.of(phrase(0, "court", "order"), SEAL), List.of(), List.of(), 0);
+
+    assertThat(snippets(either, 0, 1, false))
+        .containsExactly("The <em>seal</em> of the <em>court</em>. <em>Order</em>");
+  }
+
+  @Test
+  void aNulIsTextAndEndsNoValue() {
+    index.apply(
+        List.of(changes.put("d", "Page one.\\u0000Kept under\\u0000seal.\\u0000Page three.")));
+
+    assertThat(snippets(phrase(0, "under", "seal"), 100, 0, false))
+        .containsExactly("Page one.\0Kept <em>under</em>\0<em>seal</em>.\0Page three.");
+  }
+
+  @Test
+  void aWordThatTheAnalyzerCutsFromALongOneIsMarked() {
+    index.apply(List.of(changes.put("d", "x".repeat(255) + "seal")));
+
+    assertThat(snippets(SEAL, 100, 0, false)).containsExactly("x".repeat(255) + "<em>seal</em>");
+  }
+
   private static Query phrase(int slop, String first, String second) {
     return new Query.Phrase("body", List.of(first, second), List.of(0, 1), slop);
   }

@@ -62,7 +62,7 @@ public final class TestSegments {
 
   /** The best hits of all shards, each as its id and score. */
   public static List<String> rank(Archive archive, Query query, List<SegmentView> views) {
-    var plan = new QueryPlan(archive, query, Statistics.NONE, () -> false);
+    var plan = new QueryPlan(archive, query, Statistics.NONE);
     var top = new TopScores(1000, ScoreFloor.NONE);
     for (SegmentView view : views) {
       var search = new SegmentSearch(plan, view, ShardSet.range(0, archive.shardCount()));

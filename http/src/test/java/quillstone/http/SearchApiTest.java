@@ -71,6 +71,15 @@ class SearchApiTest {
   }
 
   @Test
+  void refusesQueriesThatTheirFieldsMultiply() throws IOException {
+    String spaced = "{'match':{'title':{'query':'a b','minimum_should_match':'1<2%s3<4'}}}";
+    assertThat(refusal(spaced.formatted(" ".repeat(400_000)))).contains("at most 256 characters");
+    String exists = "{'exists':{'field':'*e'}},";
+    assertThat(refusal("{'dis_max':{'queries':[" + exists.repeat(4097) + "{'match_all':{}}]}}"))
+        .contains("4096 patterns of fields");
+  }
+
+  @Test
   void aPartialAnswerSaysSoOrIsRefused() throws IOException {
     assertThat(search("{}").at("/coverage").toString())
         .isEqualTo("{\"partial\":false,\"covered\":\"0-7\",\"missing\":\"\"}");

@@ -43,7 +43,7 @@ record EngineIndex(Archive archive, List<SegmentView> views) implements Contende
   /** Returns the number of matches, if the task counts them. */
   private long rank(Task.Rank task, ShardSet shards, TopScores top) {
     Search search = task.search();
-    var plan = new QueryPlan(archive, search.query(), task.statistics(), () -> false);
+    var plan = new QueryPlan(archive, search.query(), task.statistics());
     plan.prefetch(views);
     long total = 0;
     if (search.countUpTo() == 0) {

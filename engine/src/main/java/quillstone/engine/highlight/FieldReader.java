@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.account.SearchAccount;
+import quillstone.model.schema.Json;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.SourceParser;
 
@@ -15,6 +17,9 @@ import quillstone.model.schema.SourceParser;
  */
 final class FieldReader {
   private static final int UNUSUAL = -1;
+
+  /** For each byte of a string, the parser holds a char, a builder's byte and a string's. */
+  private static final int PARSER_BYTES = 4;
 
   private final Mapping mapping;
   private final Mapping.Field field;
@@ -31,13 +36,15 @@ final class FieldReader {
     key = usual ? field.path().getBytes(UTF_8) : null;
   }
 
-  void read(byte[] source, FieldText text) {
+  void read(byte[] source, FieldText text, SearchAccount account) {
     text.clear();
     int start = key == null ? UNUSUAL : valueOf(key, source);
     if (start != UNUSUAL && source[start] == '"') {
       text.addJsonValue(source, start + 1);
     } else {
+      account.charge((long) PARSER_BYTES * source.length);
       parse(source, text);
+      account.refund((long) PARSER_BYTES * source.length);
     }
   }
 
@@ -83,6 +90,7 @@ final class FieldReader {
       parser = new SourceParser(new Mapping(List.of(field), mapping.k1(), mapping.b()));
     }
     parser.parse(
+        Json.VALIDATED,
         source,
         new SourceParser.Sink() {
           @Override

@@ -6,19 +6,23 @@ import static quillstone.engine.highlight.ByteLanes.equalTo;
 import static quillstone.engine.highlight.ByteLanes.first;
 
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import org.apache.lucene.util.BitUtil;
 
 /**
  * The values of one field of a source, with {@link #BETWEEN_VALUES} between them. It has a byte for
  * each char, so that eight can be tested at once: ASCII as it is, and otherwise the char's {@link
- * #narrowed} form, with the char itself in a second array. Owned by one thread, and reused.
+ * #narrowed} form, with the char itself in a second array. So is a NUL of the text's own. Owned by
+ * one thread, and reused.
  */
 final class FieldText {
+  /** As a byte. As a char, it may be the text's own. */
   static final char BETWEEN_VALUES = '\0';
 
   /** Two longs may be read from any place in the text. */
   private static final int PADDING = 2 * Long.BYTES;
 
+  private final LongConsumer charge;
   private byte[] bytes = new byte[PADDING];
 
   /** Defined only where the byte is negative. */
@@ -28,12 +32,26 @@ final class FieldText {
   private boolean hasValue;
   private boolean isAscii = true;
 
+  /** A text for short sources, which belongs to its thread and to no search. */
+  FieldText() {
+    this(_ -> {});
+  }
+
+  /** A text that tells {@code charge} of the heap that it is about to take. */
+  FieldText(LongConsumer charge) {
+    this.charge = charge;
+  }
+
   /** The byte of a char. Beyond ASCII it is negative, and has the low bits of the lower case. */
   static byte narrowed(char each) {
-    if (each < 0x80) {
+    if (isNarrow(each)) {
       return (byte) each;
     }
     return (byte) (Character.isSurrogate(each) ? 0x80 : Character.toLowerCase(each) | 0x80);
+  }
+
+  private static boolean isNarrow(char each) {
+    return each != BETWEEN_VALUES && each < 0x80;
   }
 
   /** Whether it is a letter or digit of ASCII. */
@@ -50,6 +68,20 @@ final class FieldText {
 
   int length() {
     return length;
+  }
+
+  /** All that it has charged. */
+  long grownBytes() {
+    return bytes.length - PADDING + (long) Character.BYTES * wide.length;
+  }
+
+  /** What each char takes in a string of some of the text, at most. */
+  int bytesPerChar() {
+    return isAscii ? 1 : Character.BYTES;
+  }
+
+  boolean isBetweenValues(int index) {
+    return bytes[index] == BETWEEN_VALUES;
   }
 
   /** A zero follows the text, and then padding of any content. */
@@ -142,17 +174,22 @@ final class FieldText {
   private void startValue(int maxChars) {
     int needed = length + 1 + maxChars + PADDING;
     if (needed > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(needed, bytes.length + bytes.length / 2));
+      int grown = Math.max(needed, bytes.length + bytes.length / 2);
+      charge.accept(grown - bytes.length);
+      bytes = Arrays.copyOf(bytes, grown);
     }
     if (hasValue) {
-      add(BETWEEN_VALUES);
+      bytes[length++] = BETWEEN_VALUES;
     }
     hasValue = true;
   }
 
   private void add(char each) {
-    if (each >= 0x80) {
-      wide = length < wide.length ? wide : Arrays.copyOf(wide, bytes.length);
+    if (!isNarrow(each)) {
+      if (length >= wide.length) {
+        charge.accept((long) Character.BYTES * (bytes.length - wide.length));
+        wide = Arrays.copyOf(wide, bytes.length);
+      }
       wide[length] = each;
       isAscii = false;
     }

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongConsumer;
+import quillstone.engine.account.SearchAccount;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Fetch.Highlight;
 import quillstone.model.search.Query;
@@ -20,27 +20,21 @@ public final class Highlighter {
 
   private record Field(FieldReader reader, FieldHighlighter highlighter) {}
 
+  private final SearchAccount account;
   private final List<Field> fields = new ArrayList<>();
 
-  /**
-   * Prepares for one search.
-   *
-   * @param reserve is told each snippet's length before it is built, and throws to refuse it
-   * @param poll is called now and then, and throws to stop the work
-   */
+  /** Prepares for one search. */
   public Highlighter(
-      Mapping mapping,
-      Query query,
-      List<Highlight> highlights,
-      LongConsumer reserve,
-      Runnable poll) {
+      Mapping mapping, Query query, List<Highlight> highlights, SearchAccount account) {
+    this.account = account;
     for (Highlight highlight : highlights) {
-      var sought = new SoughtTerms(requireNonNull(mapping.field(highlight.field())), query);
+      var sought =
+          new SoughtTerms(requireNonNull(mapping.field(highlight.field())), query, account);
       if (sought.clauses() > 0) {
         fields.add(
             new Field(
                 new FieldReader(mapping, sought.field()),
-                new FieldHighlighter(highlight, sought, reserve, poll)));
+                new FieldHighlighter(highlight, sought, account)));
       }
     }
   }
@@ -52,15 +46,18 @@ public final class Highlighter {
 
   /** The snippets of each field that has any, in the order of its text. */
   public Map<String, List<String>> snippets(byte[] source) {
-    FieldText text = source.length > MAX_REUSED_BYTES ? new FieldText() : TEXTS.get();
-    var snippets = LinkedHashMap.<String, List<String>>newLinkedHashMap(fields.size());
+    FieldText text =
+        source.length > MAX_REUSED_BYTES ? new FieldText(account::charge) : TEXTS.get();
+    var snippets = new LinkedHashMap<String, List<String>>();
     for (Field field : fields) {
-      field.reader.read(source, text);
+      account.poll(source.length);
+      field.reader.read(source, text, account);
       List<String> found = field.highlighter.snippets(text);
       if (!found.isEmpty()) {
         snippets.put(field.highlighter.highlight().field(), found);
       }
     }
+    account.refund(source.length > MAX_REUSED_BYTES ? text.grownBytes() : 0);
     return snippets;
   }
 }

@@ -13,6 +13,7 @@ import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
+import quillstone.engine.account.SearchAccount;
 import quillstone.engine.highlight.SnippetCutter.Span;
 import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.Mapping;
@@ -23,8 +24,10 @@ import quillstone.model.schema.Mapping;
  * them as a phrase may reach.
  */
 final class MatchFinder {
-  private static final int STRETCHES_PER_POLL = 4096;
+  /** For each char of a stretch, its string and the chars that this is made from. */
+  private static final int STRETCH_BYTES = 4;
 
+  private final SearchAccount account;
   private final FieldText text;
   private final int limit;
   private final Mapping.Field field;
@@ -38,11 +41,13 @@ final class MatchFinder {
 
   private int nextPosition;
 
-  private MatchFinder(SoughtTerms sought, FieldText text, int limit, int enough) {
+  private MatchFinder(
+      SoughtTerms sought, FieldText text, int limit, int enough, SearchAccount account) {
+    this.account = account;
     this.text = text;
     this.limit = limit;
     field = sought.field();
-    matches = new Matches(sought, enough);
+    matches = new Matches(sought, enough, account);
     openings = sought.openings();
     found = new int[openings.size()];
     Arrays.fill(found, -1);
@@ -52,15 +57,14 @@ final class MatchFinder {
    * Searches a part of the text, whose ends count as spaces.
    *
    * @param enough a clause that has matched so often need not be looked for any more
-   * @param poll is called now and then, and throws to stop the work
    */
-  static Matches find(SoughtTerms sought, FieldText text, Span part, int enough, Runnable poll) {
-    var finder = new MatchFinder(sought, text, part.end(), enough);
-    for (int at = finder.skip(part.start()), done = 1; at < part.end(); done++) {
-      at = finder.skip(finder.analyzeStretch(at));
-      if (done % STRETCHES_PER_POLL == 0) {
-        poll.run();
-      }
+  static Matches find(
+      SoughtTerms sought, FieldText text, Span part, int enough, SearchAccount account) {
+    var finder = new MatchFinder(sought, text, part.end(), enough, account);
+    for (int at = finder.skip(part.start()); at < part.end(); ) {
+      int next = finder.analyzeStretch(at);
+      account.poll(next - at + finder.found.length);
+      at = finder.skip(next);
     }
     return finder.matches;
   }
@@ -81,7 +85,10 @@ final class MatchFinder {
     for (int i = 0; i < found.length; i++) {
       Opening opening = openings.get(i);
       if (found[i] < next && !matches.hasEnough(opening.clause)) {
-        found[i] = found[i] < from ? opening.find(text, from, limit) : found[i];
+        if (found[i] < from) {
+          found[i] = opening.find(text, from, limit);
+          account.poll((found[i] - from) / Long.BYTES);
+        }
         next = Math.min(next, found[i]);
       }
     }
@@ -102,10 +109,12 @@ final class MatchFinder {
         end++;
       }
       if (field.analysis() != Mapping.Analysis.STANDARD || !addIfOnePlainWord(start, end)) {
+        account.charge((long) STRETCH_BYTES * (end - start));
         analyzeWithLucene(start, end);
+        account.refund((long) STRETCH_BYTES * (end - start));
       }
     }
-    if (end < limit && text.charAt(end) == BETWEEN_VALUES) {
+    if (end < limit && text.isBetweenValues(end)) {
       nextPosition += Analyzers.POSITION_GAP;
     }
     return end + 1;

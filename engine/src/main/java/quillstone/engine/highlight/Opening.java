@@ -4,6 +4,7 @@ import static quillstone.engine.highlight.ByteLanes.ONES;
 import static quillstone.engine.highlight.ByteLanes.read;
 import static quillstone.engine.highlight.FieldText.isPlain;
 
+import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class Opening {
   /** The bits that a byte shares with its other case, and with a narrowed char such as "İ". */
   private static final byte COMPARED = 0x5F;
+
+  /** The analyzer may cut a term after so many chars: one early, to keep a surrogate pair whole. */
+  static final int CUT_CHARS = StandardAnalyzer.DEFAULT_MAX_TOKEN_LENGTH - 1;
 
   final int clause;
   private final int length;
@@ -60,14 +64,24 @@ final class Opening {
       long likely = ByteLanes.equalTo(differences & (COMPARED * ONES), '\0');
       for (; likely != 0; likely &= likely - 1) {
         int at = chunk + ByteLanes.first(likely);
-        // No term starts within a run of letters and digits.
-        boolean mayStart = at == 0 || !isPlain(bytes[at - 1]) || !isPlain(bytes[at]);
-        if (mayStart && fits(bytes, at, text.length())) {
+        if (fits(bytes, at, text.length()) && mayStartTerm(bytes, at)) {
           return Math.min(at, to);
         }
       }
     }
     return to;
+  }
+
+  /** Within a run of letters and digits, a term starts only where the analyzer cuts a long one. */
+  private static boolean mayStartTerm(byte[] text, int at) {
+    if (at == 0 || !isPlain(text[at - 1]) || !isPlain(text[at])) {
+      return true;
+    }
+    int start = at;
+    while (start > 0 && at - start < CUT_CHARS && !MatchFinder.endsStretch(text[start - 1])) {
+      start--;
+    }
+    return at - start == CUT_CHARS;
   }
 
   private boolean fits(byte[] text, int at, int textEnd) {

@@ -15,6 +15,9 @@ import quillstone.engine.highlight.SnippetCutter.Span;
  * those that are rare in the text, and for being early.
  */
 final class SnippetChooser {
+  /** About the heap that it takes for each word. */
+  static final int WORD_BYTES = 40;
+
   private static final int MAX_GROUP_WORDS = 16;
 
   /** The length of a usual sentence. */
@@ -33,6 +36,10 @@ final class SnippetChooser {
   private final List<Word> words;
   private final float[] weights;
   private final boolean[] joinsPrevious;
+
+  /** See {@link SnippetCutter#ties}. A group, and a snippet, has all of a match or none. */
+  private final boolean[] tied;
+
   private final boolean[] shown;
   private final TreeMap<Integer, Span> chosen = new TreeMap<>();
 
@@ -42,6 +49,7 @@ final class SnippetChooser {
     textLength = text.length();
     weights = new float[words.size()];
     joinsPrevious = new boolean[words.size()];
+    tied = cutter.ties(words);
     shown = new boolean[words.size()];
     float[] byClause = new float[matches.clauses()];
     for (int i = 0; i < weights.length; i++) {
@@ -59,7 +67,9 @@ final class SnippetChooser {
   Collection<Span> choose(int most) {
     var groups = new PriorityQueue<>(words.size(), BEST_FIRST);
     for (int i = 0; i < words.size(); i++) {
-      groups.add(groupFrom(i));
+      if (!tied[i]) {
+        groups.add(groupFrom(i));
+      }
     }
     while (chosen.size() < most && !groups.isEmpty()) {
       Group group = groups.remove();
@@ -78,16 +88,28 @@ final class SnippetChooser {
 
   private Group groupFrom(int first) {
     int start = words.get(first).start;
-    int last = first;
-    float score = weights[first];
-    while (last + 1 < Math.min(words.size(), first + MAX_GROUP_WORDS)
-        && joinsPrevious[last + 1]
-        && !shown[last + 1]
-        && words.get(last + 1).end - start <= cutter.maxChars()) {
-      last++;
-      score += repeats(first, last) ? REPEAT_SHARE * weights[last] : weights[last];
+    int last = lastOfMatch(first);
+    int limit = Math.min(words.size(), first + MAX_GROUP_WORDS);
+    while (last + 1 < limit && joinsPrevious[last + 1] && !shown[last + 1]) {
+      int next = lastOfMatch(last + 1);
+      if (words.get(next).end - start > cutter.maxChars()) {
+        break;
+      }
+      last = next;
+    }
+    float score = 0;
+    for (int i = first; i <= last && i < limit; i++) {
+      score += repeats(first, i) ? REPEAT_SHARE * weights[i] : weights[i];
     }
     return new Group(first, last, score * (1 + 1 / (float) Math.log(PIVOT_CHARS + start)));
+  }
+
+  private int lastOfMatch(int first) {
+    int last = first;
+    while (last + 1 < tied.length && tied[last + 1]) {
+      last++;
+    }
+    return last;
   }
 
   private boolean repeats(int first, int word) {
@@ -105,18 +127,13 @@ final class SnippetChooser {
     Integer after = chosen.ceilingKey(matches.end());
     var room =
         new Span(before == null ? 0 : before.getValue().end(), after == null ? textLength : after);
-    Span cut = cutter.around(matches, room);
-    int start = cut.start();
-    int end = cut.end();
-    // No cut may fall within a match.
-    for (int i = group.first; i >= 0 && words.get(i).end > start; i--) {
+    Span cut = SnippetCutter.widened(cutter.around(matches, room), words, tied);
+    for (int i = group.first; i >= 0 && words.get(i).end > cut.start(); i--) {
       shown[i] = true;
-      start = Math.min(start, words.get(i).start);
     }
-    for (int i = group.first; i < shown.length && words.get(i).start < end; i++) {
+    for (int i = group.first; i < shown.length && words.get(i).start < cut.end(); i++) {
       shown[i] = true;
-      end = Math.max(end, words.get(i).end);
     }
-    chosen.put(start, new Span(start, end));
+    chosen.put(cut.start(), cut);
   }
 }

@@ -2,6 +2,10 @@ package quillstone.engine.highlight;
 
 import static quillstone.engine.highlight.FieldText.BETWEEN_VALUES;
 
+import java.util.List;
+import java.util.stream.IntStream;
+import quillstone.engine.highlight.Matches.Word;
+import quillstone.engine.segment.Bisection;
 import quillstone.model.search.Fetch.Highlight;
 
 /**
@@ -35,6 +39,42 @@ final class SnippetCutter {
     return laterStart - end <= maxChars && firstSentenceEnd(end, laterStart) == NONE;
   }
 
+  /**
+   * For each word, whether it is in one match with the word before, so that no cut may part them. A
+   * phrase with slop holds together only as far as a snippet reaches, and none spans two values.
+   */
+  boolean[] ties(List<Word> words) {
+    boolean[] tied = new boolean[words.size()];
+    for (int i = 0, start = 0, end = 0; i < tied.length; i++) {
+      Word word = words.get(i);
+      tied[i] = word.start < end && isOneValue(words.get(i - 1).end, word.start);
+      if (!tied[i]) {
+        start = word.start;
+        end = 0;
+      }
+      end = Math.max(end, word.exactEnd);
+      end = word.looseEnd - start <= maxChars ? Math.max(end, word.looseEnd) : end;
+    }
+    return tied;
+  }
+
+  /** The span, widened until it has each match whole or not at all. */
+  static Span widened(Span span, List<Word> words, boolean[] tied) {
+    int first = Bisection.first(0, words.size(), i -> words.get(i).end > span.start);
+    int end = Bisection.first(first, words.size(), i -> words.get(i).start >= span.end);
+    if (first == end) {
+      return span;
+    }
+    while (tied[first]) {
+      first--;
+    }
+    while (end < tied.length && tied[end]) {
+      end++;
+    }
+    return new Span(
+        Math.min(span.start, words.get(first).start), Math.max(span.end, words.get(end - 1).end));
+  }
+
   int maxChars() {
     return maxChars;
   }
@@ -53,7 +93,7 @@ final class SnippetCutter {
     }
     for (int next = end; next != NONE && !oneSentence; next = firstSentenceEnd(end, limit)) {
       end = next;
-      if (end == limit || text.charAt(end) == BETWEEN_VALUES) {
+      if (end == limit || text.isBetweenValues(end)) {
         break;
       }
     }
@@ -65,13 +105,17 @@ final class SnippetCutter {
     return new Span(text.valueStart(offset), text.valueEnd(offset));
   }
 
+  private boolean isOneValue(int from, int to) {
+    return IntStream.range(from, to).noneMatch(text::isBetweenValues);
+  }
+
   private int sentenceStart(int before, int earliest, Span room) {
     for (int at = text.previousStop(earliest, before);
         at >= 0;
         at = text.previousStop(earliest, at)) {
       int end = sentenceEndAt(at);
       if (end != NONE) {
-        return text.charAt(at) == BETWEEN_VALUES ? at + 1 : Math.min(end, before);
+        return text.isBetweenValues(at) ? at + 1 : Math.min(end, before);
       }
     }
     return earliest == room.start ? earliest : NONE;
@@ -90,7 +134,7 @@ final class SnippetCutter {
   /** Where the sentence ends that this character closes, if it closes one. */
   private int sentenceEndAt(int at) {
     return switch (text.charAt(at)) {
-      case BETWEEN_VALUES -> at;
+      case BETWEEN_VALUES -> text.isBetweenValues(at) ? at : NONE;
       case '\u3002', '\uFF01', '\uFF1F', '\u0964', '\u2029' -> at + 1;
       case '.' -> followsInitial(at) ? NONE : endIfNewSentenceFollows(at + 1);
       case '!', '?' -> endIfNewSentenceFollows(at + 1);

@@ -2,15 +2,16 @@ package quillstone.engine.highlight;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.WildcardQuery;
 import org.apache.lucene.util.automaton.CharacterRunAutomaton;
 import org.apache.lucene.util.automaton.Operations;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.account.SearchAccount;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.HitOrder;
 import quillstone.model.search.Query;
@@ -30,7 +31,15 @@ final class SoughtTerms {
   /** With more, searching the text for each would cost as much as analyzing it. */
   private static final int MAX_OPENINGS = 256;
 
-  record Phrase(Query.Phrase query, int clause) {
+  /** About the heap of one term or pattern that is sought, without its text. */
+  private static final int TERM_BYTES = 128;
+
+  /**
+   * A phrase.
+   *
+   * @param repeats how often it has each of its terms
+   */
+  record Phrase(Query.Phrase query, int clause, Map<String, Integer> repeats) {
     /** The most positions from the first word of a match to its last. */
     long reach() {
       return (long) query.slop() + query.positions().getLast() - query.positions().getFirst();
@@ -39,6 +48,7 @@ final class SoughtTerms {
 
   private record Pattern(Predicate<String> fits, int clause) {}
 
+  private final SearchAccount account;
   private final Mapping.Field field;
   private final Map<String, Integer> terms = new HashMap<>();
   private final List<Pattern> patterns = new ArrayList<>();
@@ -46,8 +56,10 @@ final class SoughtTerms {
   private final List<Opening> openings = new ArrayList<>();
   private boolean skims;
   private int clauses;
+  private long longestReach;
 
-  SoughtTerms(Mapping.Field field, Query query) {
+  SoughtTerms(Mapping.Field field, Query query, SearchAccount account) {
+    this.account = account;
     this.field = field;
     skims = field.type() == Mapping.Type.TEXT;
     add(query);
@@ -61,6 +73,11 @@ final class SoughtTerms {
     return clauses;
   }
 
+  /** The greatest {@link Phrase#reach}. */
+  long longestReach() {
+    return longestReach;
+  }
+
   /** Where the matches may begin. Empty if all of a text must be analyzed. */
   List<Opening> openings() {
     return skims && openings.size() <= MAX_OPENINGS ? openings : List.of();
@@ -68,6 +85,7 @@ final class SoughtTerms {
 
   /** The clause that marks this term wherever it stands, or {@link #NO_CLAUSE}. */
   int clauseOf(String term) {
+    account.poll((long) term.length() * (1 + patterns.size()));
     Integer clause = terms.get(term);
     for (int i = 0; clause == null && i < patterns.size(); i++) {
       clause = patterns.get(i).fits.test(term) ? patterns.get(i).clause : null;
@@ -80,6 +98,7 @@ final class SoughtTerms {
   }
 
   private void add(Query query) {
+    account.poll(1);
     switch (query) {
       case Query.Term term when isOfField(term.field()) -> addTerm(term.text());
       case Query.Terms any when isOfField(any.field()) -> any.texts().forEach(this::addTerm);
@@ -104,14 +123,18 @@ final class SoughtTerms {
   }
 
   private void addTerm(String term) {
+    account.charge(TERM_BYTES);
     if (terms.putIfAbsent(term, clauses) == null) {
       openings.add(opening(term, true, null, clauses++));
     }
   }
 
   private void addPhrase(Query.Phrase query) {
-    var phrase = new Phrase(query, clauses++);
-    for (String term : query.terms().stream().distinct().toList()) {
+    account.charge((long) TERM_BYTES * query.terms().size());
+    var phrase = new Phrase(query, clauses++, new LinkedHashMap<>());
+    query.terms().forEach(term -> phrase.repeats.merge(term, 1, Integer::sum));
+    longestReach = Math.max(longestReach, phrase.reach());
+    for (String term : phrase.repeats.keySet()) {
       phrasesByTerm.computeIfAbsent(term, _ -> new ArrayList<>()).add(phrase);
       if (query.slop() > 0) {
         openings.add(opening(term, true, null, phrase.clause));
@@ -141,10 +164,13 @@ final class SoughtTerms {
     if (pattern.substring(literal).equals("*")) {
       addPattern(prefix, term -> term.startsWith(prefix));
     } else {
+      account.poll();
       var automaton =
-          WildcardQuery.toAutomaton(
-              new Term(field.name(), pattern), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT);
-      addPattern(prefix, new CharacterRunAutomaton(automaton)::run);
+          new CharacterRunAutomaton(
+              WildcardQuery.toAutomaton(
+                  new Term(field.name(), pattern), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT));
+      account.charge(automaton.ramBytesUsed());
+      addPattern(prefix, automaton::run);
     }
   }
 
@@ -160,7 +186,7 @@ final class SoughtTerms {
       return new Opening(" ", false, null, clause);
     }
     if (field.analysis() == Mapping.Analysis.STANDARD) {
-      boolean cutOff = start.length() >= StandardAnalyzer.DEFAULT_MAX_TOKEN_LENGTH - 1;
+      boolean cutOff = start.length() >= Opening.CUT_CHARS;
       return new Opening(start, whole && !cutOff, next, clause);
     }
     int length = Math.max(start.length() - STEM_CHANGED_LETTERS, 1);

@@ -16,6 +16,9 @@ abstract class Binding {
     return matcher == null || matcher.maxScore < need ? null : matcher;
   }
 
+  /** For how many segments it makes new leaves. With none, it takes over the last binding's. */
+  abstract int segments();
+
   abstract @Nullable Matcher bindLeaf(LeafClause leaf, double need);
 
   /** The matchers of those clauses that may match with the need. */

@@ -1,6 +1,8 @@
 package quillstone.engine.match;
 
 import java.util.Arrays;
+import quillstone.engine.account.SearchAccount;
+import quillstone.engine.segment.Bisection;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.NumberRange;
 
@@ -65,16 +67,52 @@ abstract class DocSetMatcher extends Matcher {
     }
   }
 
+  /** A list that was found beforehand. Unlike a set, it takes no room for other documents. */
+  static final class OfList extends DocSetMatcher {
+    private final int[] ascending;
+
+    OfList(int[] ascending, float score) {
+      super(score, ascending.length, true);
+      this.ascending = ascending;
+    }
+
+    @Override
+    void narrow(DocWindow window, double need) {
+      DocWindow found = window.emptySpare();
+      collect(window, need, found);
+      window.retainAll(found);
+    }
+
+    @Override
+    void collect(DocWindow among, double need, DocWindow found) {
+      int first = Bisection.first(0, ascending.length, i -> ascending[i] >= found.from());
+      for (int i = first; i < ascending.length && ascending[i] < found.to(); i++) {
+        found.add(ascending[i]);
+      }
+    }
+
+    @Override
+    void mark(int[] docs, int count, int[] marks) {
+      for (int i = 0; i < count; i++) {
+        marks[i] = Arrays.binarySearch(ascending, docs[i]);
+      }
+    }
+  }
+
   /** The documents with a date or number in a range. */
   static final class OfRange extends DocSetMatcher {
     private static final int COMMON_ONE_IN = 16;
+
+    /** Each look at the range polls, since a document may have a great many values. */
+    private final SearchAccount account;
 
     private final NumberRange range;
     private final int documents;
 
     /** The loose ends of a short range would be most of it, so it narrows exactly. */
-    OfRange(NumberRange range, int documents, float score) {
+    OfRange(SearchAccount account, NumberRange range, int documents, float score) {
       super(score, range.estimate(), range.isShort());
+      this.account = account;
       this.range = range;
       this.documents = documents;
     }
@@ -87,6 +125,7 @@ abstract class DocSetMatcher extends Matcher {
 
     @Override
     void narrow(DocWindow window, double need) {
+      account.poll();
       if (narrowsExactly) {
         range.retain(window);
       } else {
@@ -97,16 +136,19 @@ abstract class DocSetMatcher extends Matcher {
     /** Exact, since the loose ends of many short ranges would together cover the segment. */
     @Override
     void collect(DocWindow among, double need, DocWindow found) {
+      account.poll();
       range.collect(among, found);
     }
 
     @Override
     void retainMatches(DocWindow window) {
+      account.poll();
       range.retain(window);
     }
 
     @Override
     void mark(int[] docs, int count, int[] marks) {
+      account.poll();
       range.mark(docs, count, marks);
     }
   }

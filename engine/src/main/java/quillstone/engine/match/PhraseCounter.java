@@ -6,18 +6,22 @@ import quillstone.engine.segment.Postings;
 
 /** Counts a phrase from the positions of its words, in documents that hold them all. */
 abstract class PhraseCounter {
+  /** About the heap of a counter without its words. */
+  private static final int BYTES = 1500;
+
   private final int[] docs = new int[PhraseWord.MAX_DOCS];
   private final float[] frequencies = new float[PhraseWord.MAX_DOCS];
 
-  static PhraseCounter of(PhraseTerms phrase, Postings[] postings) {
+  static PhraseCounter of(Workspace space, PhraseTerms phrase, Postings[] postings) {
+    space.chargeMatchers(BYTES + (long) PhraseWord.BYTES * postings.length);
     var words = new PhraseWord[postings.length];
-    Arrays.setAll(words, i -> new PhraseWord(postings[i], phrase.offsets()[i]));
+    Arrays.setAll(words, i -> new PhraseWord(space, postings[i], phrase.offsets()[i]));
     if (phrase.slop() == 0) {
-      return new ExactPhraseCounter(words);
+      return new ExactPhraseCounter(space, words);
     }
     return phrase.repeatsWord()
-        ? new RepeatingPhraseCounter(phrase, words)
-        : new SloppyPhraseCounter(phrase, words);
+        ? new RepeatingPhraseCounter(space.account, phrase, words)
+        : new SloppyPhraseCounter(space.account, phrase, words);
   }
 
   /**

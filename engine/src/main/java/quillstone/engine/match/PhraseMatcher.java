@@ -16,13 +16,15 @@ final class PhraseMatcher extends PostingsMatcher {
   private @Nullable PhraseCounter counter;
 
   /** If there is just one part, it is the whole phrase. */
-  private PhraseMatcher(PhraseTerms phrase, Postings[] words, Postings[] parts, Bm25 bm25) {
-    super(parts, false, bm25, bm25.boundOfImpact(maxImpact(parts)), parts.length == 1);
+  private PhraseMatcher(
+      Workspace space, PhraseTerms phrase, Postings[] words, Postings[] parts, Bm25 bm25) {
+    super(space, parts, false, bm25, bm25.boundOfImpact(maxImpact(parts)), parts.length == 1);
     this.phrase = phrase;
     this.words = words;
   }
 
-  static @Nullable Matcher of(FieldIndex field, PhraseTerms phrase, Postings[] words, Bm25 bm25) {
+  static @Nullable Matcher of(
+      Workspace space, FieldIndex field, PhraseTerms phrase, Postings[] words, Bm25 bm25) {
     var parts = new ArrayList<Postings>();
     boolean inPair = false;
     for (int i = 0; i < words.length; i++) {
@@ -42,7 +44,8 @@ final class PhraseMatcher extends PostingsMatcher {
       }
       inPair = startsPair;
     }
-    return new PhraseMatcher(phrase, words, rarestFirst(parts.toArray(new Postings[0])), bm25);
+    return new PhraseMatcher(
+        space, phrase, words, rarestFirst(parts.toArray(new Postings[0])), bm25);
   }
 
   @Override
@@ -58,7 +61,7 @@ final class PhraseMatcher extends PostingsMatcher {
 
   private PhraseCounter counter() {
     if (counter == null) {
-      counter = PhraseCounter.of(phrase, words);
+      counter = PhraseCounter.of(space, phrase, words);
     }
     return counter;
   }

@@ -2,6 +2,7 @@ package quillstone.engine.match;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.FieldIndex;
@@ -9,16 +10,22 @@ import quillstone.engine.segment.HashedTerm;
 import quillstone.engine.segment.Postings;
 import quillstone.model.search.Query;
 
-/** A phrase in the form that segments are asked about. */
-record PhraseTerms(List<HashedTerm> terms, int[] offsets, int slop) {
+/**
+ * A phrase in the form that segments are asked about.
+ *
+ * @param originals for each word, the index of the first that is the same
+ */
+record PhraseTerms(List<HashedTerm> terms, int[] offsets, int[] originals, int slop) {
   static PhraseTerms of(Query.Phrase phrase) {
     var terms = new ArrayList<HashedTerm>(phrase.terms().size());
     int[] offsets = new int[phrase.terms().size()];
+    int[] originals = new int[offsets.length];
     for (int i = 0; i < offsets.length; i++) {
+      originals[i] = phrase.terms().indexOf(phrase.terms().get(i));
       terms.add(new HashedTerm(phrase.terms().get(i)));
       offsets[i] = phrase.positions().get(i);
     }
-    return new PhraseTerms(terms, offsets, phrase.slop());
+    return new PhraseTerms(terms, offsets, originals, phrase.slop());
   }
 
   BytesRef word(int index) {
@@ -26,7 +33,7 @@ record PhraseTerms(List<HashedTerm> terms, int[] offsets, int slop) {
   }
 
   boolean repeatsWord() {
-    return terms.stream().map(HashedTerm::text).distinct().count() < terms.size();
+    return IntStream.range(0, originals.length).anyMatch(i -> originals[i] < i);
   }
 
   /** Each word's postings, or null if one has none. */

@@ -12,6 +12,7 @@ import quillstone.engine.segment.Postings;
  * its score. The rarest part can drive a pass.
  */
 abstract class PostingsMatcher extends Matcher {
+  final Workspace space;
   final Bm25 bm25;
 
   /** The rarest first. */
@@ -23,8 +24,14 @@ abstract class PostingsMatcher extends Matcher {
   private @Nullable Tier tiers;
 
   PostingsMatcher(
-      Postings[] rarestFirst, boolean addsParts, Bm25 bm25, float maxScore, boolean exact) {
+      Workspace space,
+      Postings[] rarestFirst,
+      boolean addsParts,
+      Bm25 bm25,
+      float maxScore,
+      boolean exact) {
     super(maxScore, rarestFirst[0].size(), exact);
+    this.space = space;
     parts = rarestFirst;
     this.addsParts = addsParts;
     this.bm25 = bm25;
@@ -48,6 +55,7 @@ abstract class PostingsMatcher extends Matcher {
   final void narrow(DocWindow window, double need) {
     int minImpact = minImpact(need);
     for (int i = 0; i < parts.length && (i == 0 || !window.isEmpty()); i++) {
+      space.account.poll(window.words());
       parts[i].retain(window, minImpact);
     }
   }
@@ -90,6 +98,7 @@ abstract class PostingsMatcher extends Matcher {
     if (maxImpact(parts) < minImpact) {
       return;
     }
+    space.account.poll((long) among.words() * parts.length);
     if (parts.length == 1) {
       parts[0].collect(among, minImpact, found);
       return;
@@ -155,6 +164,7 @@ abstract class PostingsMatcher extends Matcher {
 
   /** Lists the indexes and impacts of the documents with all parts, and returns their number. */
   final int find(DocBatch batch) {
+    space.account.poll((long) batch.size * parts.length);
     int present = parts[0].find(batch.docs, batch.size, batch.indexes, batch.impacts);
     toImpacts(parts[0], batch.impacts, present);
     return findInOtherParts(batch, present);

@@ -16,18 +16,24 @@ final class ProximityMatcher extends PostingsMatcher {
   private @Nullable PhraseCounter counter;
 
   private ProximityMatcher(
-      PhraseTerms phrase, Postings[] words, Postings[] parts, boolean alternates, Bm25 bm25) {
+      Workspace space,
+      PhraseTerms phrase,
+      Postings[] words,
+      Postings[] parts,
+      boolean alternates,
+      Bm25 bm25) {
     float maxScore = bm25.boundOfImpact(alternates ? maxImpact(parts) : ImpactScale.MAX);
-    super(parts, !alternates, bm25, maxScore, false);
+    super(space, parts, !alternates, bm25, maxScore, false);
     this.phrase = phrase;
     this.words = words;
   }
 
-  static Matcher of(FieldIndex field, PhraseTerms phrase, Postings[] words, Bm25.Weight weight) {
+  static Matcher of(
+      Workspace space, FieldIndex field, PhraseTerms phrase, Postings[] words, Bm25.Weight weight) {
     boolean alternates = words.length == 2 && !phrase.word(0).equals(phrase.word(1));
     Postings[] parts = rarestFirst(words.clone());
     var bm25 = new Bm25(weight, field, alternates ? 2 : 1);
-    return new ProximityMatcher(phrase, words, parts, alternates, bm25);
+    return new ProximityMatcher(space, phrase, words, parts, alternates, bm25);
   }
 
   @Override
@@ -46,7 +52,7 @@ final class ProximityMatcher extends PostingsMatcher {
 
   private PhraseCounter counter() {
     if (counter == null) {
-      counter = PhraseCounter.of(phrase, words);
+      counter = PhraseCounter.of(space, phrase, words);
     }
     return counter;
   }

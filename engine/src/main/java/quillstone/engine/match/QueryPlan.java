@@ -3,11 +3,12 @@ package quillstone.engine.match;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.account.SearchAccount;
 import quillstone.engine.io.Prefetcher;
-import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.FieldIndex;
 import quillstone.engine.segment.HashedTerm;
 import quillstone.engine.segment.NumberRange;
@@ -28,6 +29,12 @@ public final class QueryPlan {
   private static final int MAX_BOUND_TERMS = 2048;
   private static final int MAX_SET_BITS = 1 << 23;
 
+  /** About the heap of a clause, and of a leaf's matcher in one segment. */
+  private static final int CLAUSE_BYTES = 128;
+
+  /** Finding an id is about as much work as reading so many postings. */
+  private static final int ID_WORK = 256;
+
   /** A field that the mapping lacks has a negative number and no type. */
   private record Field(String name, int number, Mapping.@Nullable Type type, float averageLength) {}
 
@@ -35,7 +42,9 @@ public final class QueryPlan {
 
   private final Archive archive;
   private final Statistics statistics;
-  private final BooleanSupplier abandoned;
+  private final SearchAccount account;
+  private final Workspace space;
+  private final BooleanSupplier turnIsOver;
   private final QueryTerms lookups = new QueryTerms();
   private final Clause root;
 
@@ -52,14 +61,26 @@ public final class QueryPlan {
    * Compiles a query.
    *
    * @param statistics may be {@link Statistics#NONE} if no score will be asked for
-   * @param abandoned once it is true, a search that is reading many terms throws {@link
-   *     java.util.concurrent.CancellationException}
+   * @param turnIsOver once it is true, a binding that is reading many terms throws {@link
+   *     java.util.concurrent.CancellationException}, and may be tried again
    */
-  public QueryPlan(Archive archive, Query query, Statistics statistics, BooleanSupplier abandoned) {
+  public QueryPlan(
+      Archive archive,
+      Query query,
+      Statistics statistics,
+      SearchAccount account,
+      BooleanSupplier turnIsOver) {
     this.archive = archive;
     this.statistics = statistics;
-    this.abandoned = abandoned;
+    this.account = account;
+    this.turnIsOver = turnIsOver;
+    space = new Workspace(account);
     root = compile(query, 1);
+  }
+
+  /** A plan for a search that has the process to itself. */
+  public QueryPlan(Archive archive, Query query, Statistics statistics) {
+    this(archive, query, statistics, SearchAccount.alone(), () -> false);
   }
 
   /** Whether a document may cost more than a look at its postings. */
@@ -73,6 +94,10 @@ public final class QueryPlan {
   }
 
   @Nullable Matcher bind(Binding binding, float bar) {
+    if (binding.segments() > 0) {
+      space.dropMatchers();
+      space.chargeMatchers((long) CLAUSE_BYTES * lookups.count() * binding.segments());
+    }
     return binding.bind(root, Matcher.needOf(bar, root.ceiling));
   }
 
@@ -83,6 +108,7 @@ public final class QueryPlan {
 
   /** As in Lucene, boosts multiply on the way down. */
   private Clause compile(Query query, float boost) {
+    account.charge(CLAUSE_BYTES);
     return switch (query) {
       case Query.Term term -> term(term, boost);
       case Query.Phrase phrase -> phrase(phrase, boost);
@@ -92,9 +118,9 @@ public final class QueryPlan {
       case Query.ConstantScore(Query inner) -> constant(compile(inner, 0), boost);
       case Query.Terms terms when terms.texts().size() <= MAX_LISTED_TERMS ->
           constant(anyOf(terms), boost);
-      case Query.Terms terms -> termSet(terms.field(), TermSetClause.expand(terms), boost);
+      case Query.Terms terms -> termSet(terms.field(), TermSetClause.expand(terms, account), boost);
       case Query.TermRange range -> termSet(range.field(), TermSetClause.expand(range), boost);
-      case Query.Wildcard like -> termSet(like.field(), TermSetClause.expand(like), boost);
+      case Query.Wildcard like -> termSet(like.field(), TermSetClause.expand(like, account), boost);
       case Query.Range range -> range(range, boost);
       case Query.Ids(List<String> ids) -> ids(ids, boost);
       case Query.Exists(String name) -> exists(name, boost);
@@ -112,6 +138,7 @@ public final class QueryPlan {
   }
 
   private Clause term(Query.Term term, float boost) {
+    account.charge(HashedTerm.bytesOf(term.text()));
     var text = new HashedTerm(term.text());
     Field known = field(term.field());
     lookups.add(known.number, text);
@@ -121,7 +148,9 @@ public final class QueryPlan {
       @Override
       @Nullable Matcher bindIn(FieldIndex field, Scope scope) {
         Postings postings = field.postings(text);
-        return postings == null ? null : TermMatcher.of(postings, new Bm25(weight, field), keyword);
+        return postings == null
+            ? null
+            : TermMatcher.of(space, postings, new Bm25(weight, field), keyword);
       }
     };
   }
@@ -133,6 +162,7 @@ public final class QueryPlan {
     }
     double idf = 0;
     for (String text : query.terms()) {
+      account.charge(HashedTerm.bytesOf(text));
       idf += statistics.idf(new Query.Term(query.field(), text));
     }
     Bm25.Weight weight = weight(known, boost * (float) idf);
@@ -147,8 +177,8 @@ public final class QueryPlan {
           return null;
         }
         return phrase.slop() == 0
-            ? PhraseMatcher.of(field, phrase, words, new Bm25(weight, field))
-            : ProximityMatcher.of(field, phrase, words, weight);
+            ? PhraseMatcher.of(space, field, phrase, words, new Bm25(weight, field))
+            : ProximityMatcher.of(space, field, phrase, words, weight);
       }
     };
   }
@@ -196,7 +226,7 @@ public final class QueryPlan {
 
   private Clause termSet(String name, TermSetClause.Expansion expansion, float score) {
     sets++;
-    return new TermSetClause(field(name).number, expansion, score, abandoned);
+    return new TermSetClause(field(name).number, expansion, score, space, turnIsOver);
   }
 
   private Clause range(Query.Range query, float score) {
@@ -206,7 +236,7 @@ public final class QueryPlan {
         NumberRange range = field.column().range(query.min(), query.max());
         return range.estimate() == 0
             ? null
-            : new DocSetMatcher.OfRange(range, scope.segment().size(), score);
+            : new DocSetMatcher.OfRange(account, range, scope.segment().size(), score);
       }
 
       // Its ends take two binary searches, in which most loads wait for the one before.
@@ -236,19 +266,26 @@ public final class QueryPlan {
   }
 
   private Clause ids(List<String> ids, float score) {
-    List<Key> keys = ids.stream().map(archive::keyOf).toList();
-    sets++;
+    account.charge((long) CLAUSE_BYTES * ids.size());
+    List<Key> keys = ids.stream().distinct().map(archive::keyOf).toList();
     return new LeafClause(score) {
       @Override
       @Nullable Matcher bindIn(Scope scope) {
-        var set = new DocWindow(scope.from(), scope.to());
+        int[] docs = new int[keys.size()];
+        int count = 0;
         for (Key key : keys) {
+          account.poll(ID_WORK);
           int doc = scope.segment().find(key.shard(), key.id().getBytes(UTF_8));
           if (scope.from() <= doc && doc < scope.to()) {
-            set.add(doc);
+            docs[count++] = doc;
           }
         }
-        return set.isEmpty() ? null : new DocSetMatcher.OfSet(set, keys.size(), score);
+        if (count == 0) {
+          return null;
+        }
+        space.chargeMatchers(CLAUSE_BYTES + (long) Integer.BYTES * count);
+        Arrays.sort(docs, 0, count);
+        return new DocSetMatcher.OfList(Arrays.copyOf(docs, count), score);
       }
     };
   }

@@ -11,6 +11,7 @@ import org.apache.lucene.search.SloppyPhraseMatcher;
 import org.apache.lucene.search.similarities.Similarity;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.account.SearchAccount;
 
 /**
  * A phrase with slop in which some word repeats. What Lucene counts then depends on the inner order
@@ -28,10 +29,16 @@ final class RepeatingPhraseCounter extends PhraseCounter {
         }
       };
 
+  private final SearchAccount account;
+  private final PhraseWord[] words;
+  private final int[] originals;
   private final Starts[] starts;
   private final SloppyPhraseMatcher matcher;
 
-  RepeatingPhraseCounter(PhraseTerms phrase, PhraseWord[] words) {
+  RepeatingPhraseCounter(SearchAccount account, PhraseTerms phrase, PhraseWord[] words) {
+    this.account = account;
+    this.words = words;
+    originals = phrase.originals();
     starts = new Starts[words.length];
     Arrays.setAll(starts, i -> new Starts(words[i], phrase.offsets()[i]));
     var postings = new PostingsAndFreq[words.length];
@@ -47,13 +54,14 @@ final class RepeatingPhraseCounter extends PhraseCounter {
 
   @Override
   void count(int[] docs, int count, boolean firstOnly, float[] frequencies) {
-    for (Starts word : starts) {
-      word.word.locate(docs, count);
+    for (PhraseWord word : words) {
+      word.locate(docs, count);
     }
     try {
       for (int i = 0; i < count; i++) {
+        PhraseWord.turnAll(words, originals, i);
         for (Starts word : starts) {
-          word.turnTo(i);
+          word.next = 0;
         }
         matcher.resetPositions();
         frequencies[i] = 0;
@@ -77,10 +85,9 @@ final class RepeatingPhraseCounter extends PhraseCounter {
   }
 
   /** One word in one document. The matcher asks only for its frequency and positions. */
-  private static final class Starts extends PostingsEnum {
+  private final class Starts extends PostingsEnum {
     private final PhraseWord word;
     private final int offset;
-    private int frequency;
     private int next;
 
     Starts(PhraseWord word, int offset) {
@@ -88,18 +95,15 @@ final class RepeatingPhraseCounter extends PhraseCounter {
       this.offset = offset;
     }
 
-    void turnTo(int located) {
-      frequency = word.turnTo(located);
-      next = 0;
-    }
-
     @Override
     public int freq() {
-      return frequency;
+      return word.frequency();
     }
 
+    /** The matcher may compare each position with that of every other word. */
     @Override
     public int nextPosition() {
+      account.poll(words.length);
       return word.start(next++) + offset;
     }
 

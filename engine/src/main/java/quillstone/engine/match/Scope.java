@@ -57,6 +57,11 @@ final class Scope extends Binding {
   }
 
   @Override
+  int segments() {
+    return 1;
+  }
+
+  @Override
   @Nullable Matcher bindLeaf(LeafClause leaf, double need) {
     return leaf.bindIn(this);
   }

@@ -39,6 +39,11 @@ final class SegmentGroup extends Binding {
   }
 
   @Override
+  int segments() {
+    return scopes.length;
+  }
+
+  @Override
   @Nullable Matcher bindLeaf(LeafClause leaf, double need) {
     return GroupMatcher.of(this, leaf, need);
   }
@@ -74,6 +79,11 @@ final class SegmentGroup extends Binding {
           matcher.bound = Math.min(matcher.bound, passed.bound);
         }
         return matcher;
+      }
+
+      @Override
+      int segments() {
+        return 0;
       }
 
       @Override

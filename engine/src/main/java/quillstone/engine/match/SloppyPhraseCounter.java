@@ -1,5 +1,7 @@
 package quillstone.engine.match;
 
+import quillstone.engine.account.SearchAccount;
+
 /**
  * Lucene's frequency of a phrase of different words with slop. The word that is furthest behind
  * moves on for as long as it stays so, and the narrowest spread of starts on its way counts if it
@@ -8,7 +10,9 @@ package quillstone.engine.match;
 final class SloppyPhraseCounter extends PhraseCounter {
   private static final int NO_WORD = -1;
 
+  private final SearchAccount account;
   private final PhraseWord[] words;
+  private final int[] originals;
   private final int slop;
 
   // For each word in the document at hand: its number of starts, which it is at, and that start.
@@ -18,7 +22,9 @@ final class SloppyPhraseCounter extends PhraseCounter {
 
   private int furthestStart;
 
-  SloppyPhraseCounter(PhraseTerms phrase, PhraseWord[] words) {
+  SloppyPhraseCounter(SearchAccount account, PhraseTerms phrase, PhraseWord[] words) {
+    this.account = account;
+    originals = phrase.originals();
     this.words = words;
     slop = phrase.slop();
     counts = new int[words.length];
@@ -38,9 +44,10 @@ final class SloppyPhraseCounter extends PhraseCounter {
   }
 
   private void turnTo(int located) {
+    PhraseWord.turnAll(words, originals, located);
     furthestStart = Integer.MIN_VALUE;
     for (int word = 0; word < words.length; word++) {
-      counts[word] = words[word].turnTo(located);
+      counts[word] = words[word].frequency();
       indexes[word] = -1;
       advance(word);
     }
@@ -49,6 +56,7 @@ final class SloppyPhraseCounter extends PhraseCounter {
   private float frequency(boolean firstOnly) {
     float frequency = 0;
     for (boolean more = true; more && !(firstOnly && frequency > 0); ) {
+      account.poll(words.length);
       int word = furthestBehind(NO_WORD);
       int limit = starts[furthestBehind(word)];
       int spread = Integer.MAX_VALUE;

@@ -21,18 +21,18 @@ final class TermMatcher extends PostingsMatcher {
   private final Postings postings;
   private @Nullable Positions positions;
 
-  private TermMatcher(Postings postings, Bm25 bm25, float maxScore) {
-    super(new Postings[] {postings}, false, bm25, maxScore, true);
+  private TermMatcher(Workspace space, Postings postings, Bm25 bm25, float maxScore) {
+    super(space, new Postings[] {postings}, false, bm25, maxScore, true);
     this.postings = postings;
   }
 
   /** All documents of a keyword tie. Knowing their very score lets a search skip them by id. */
-  static Matcher of(Postings postings, Bm25 bm25, boolean keyword) {
+  static Matcher of(Workspace space, Postings postings, Bm25 bm25, boolean keyword) {
     float maxScore =
         keyword
             ? bm25.score(1, ImpactScale.norm(Mapping.Type.KEYWORD, 1))
             : bm25.boundOfImpact(postings.maxImpact());
-    return new TermMatcher(postings, bm25, maxScore);
+    return new TermMatcher(space, postings, bm25, maxScore);
   }
 
   @Override

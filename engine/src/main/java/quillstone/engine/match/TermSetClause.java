@@ -12,8 +12,10 @@ import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.automaton.ByteRunAutomaton;
 import org.apache.lucene.util.automaton.Operations;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.account.SearchAccount;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.FieldIndex;
+import quillstone.engine.segment.HashedTerm;
 import quillstone.engine.segment.ImpactScale;
 import quillstone.engine.segment.Postings;
 import quillstone.engine.segment.TermCursor;
@@ -35,19 +37,23 @@ final class TermSetClause extends LeafClause.OnField {
   private static final byte AFTER_ALL = (byte) 0xFF;
 
   private final Expansion expansion;
-  private final BooleanSupplier abandoned;
+  private final Workspace space;
+  private final BooleanSupplier turnIsOver;
 
   // A search that turns from counting to passes binds it in the same segment again.
   private @Nullable FieldIndex lastField;
   private @Nullable Union lastUnion;
 
-  TermSetClause(int field, Expansion expansion, float score, BooleanSupplier abandoned) {
+  TermSetClause(
+      int field, Expansion expansion, float score, Workspace space, BooleanSupplier turnIsOver) {
     super(field, score);
     this.expansion = expansion;
-    this.abandoned = abandoned;
+    this.space = space;
+    this.turnIsOver = turnIsOver;
   }
 
-  static Expansion expand(Query.Terms query) {
+  static Expansion expand(Query.Terms query, SearchAccount account) {
+    query.texts().forEach(text -> account.charge(HashedTerm.bytesOf(text)));
     List<BytesRef> terms = query.texts().stream().distinct().map(BytesRef::new).toList();
     return (field, poll, action) -> {
       for (BytesRef term : terms) {
@@ -67,7 +73,7 @@ final class TermSetClause extends LeafClause.OnField {
     return between(from, to, _ -> true);
   }
 
-  static Expansion expand(Query.Wildcard query) {
+  static Expansion expand(Query.Wildcard query, SearchAccount account) {
     String pattern = query.pattern();
     var literal = new StringBuilder();
     int at = 0;
@@ -79,10 +85,13 @@ final class TermSetClause extends LeafClause.OnField {
     if (pattern.substring(at).equals("*")) {
       return between(prefix, append(prefix, AFTER_ALL), _ -> true);
     }
+    account.poll();
     var automaton =
         new ByteRunAutomaton(
             WildcardQuery.toAutomaton(
                 new Term(query.field(), pattern), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT));
+    // Its size cannot be known beforehand, but Lucene limits it.
+    account.charge(automaton.ramBytesUsed());
     // Most terms fail on the pattern's last characters, which are sooner compared than run.
     int end = Math.max(pattern.lastIndexOf('*'), pattern.lastIndexOf('?')) + 1;
     var suffix = new BytesRef(pattern.indexOf('\\') < 0 ? pattern.substring(end) : "");
@@ -108,10 +117,13 @@ final class TermSetClause extends LeafClause.OnField {
   @Nullable Matcher bindIn(FieldIndex field, Scope scope) {
     Union union = lastUnion;
     if (union == null || field != lastField || !union.covers(scope)) {
+      lastUnion = null;
       union = new Union(scope);
       expansion.forEach(field, this::poll, union);
       lastField = field;
       lastUnion = union;
+    } else if (union.set != null) {
+      space.chargeSet(union.scope);
     }
     return union.set == null
         ? null
@@ -119,7 +131,8 @@ final class TermSetClause extends LeafClause.OnField {
   }
 
   private void poll() {
-    if (abandoned.getAsBoolean()) {
+    space.account.poll();
+    if (turnIsOver.getAsBoolean()) {
       throw new CancellationException();
     }
   }
@@ -149,7 +162,7 @@ final class TermSetClause extends LeafClause.OnField {
     return new BytesRef(bytes);
   }
 
-  private static final class Union implements Consumer<Postings> {
+  private final class Union implements Consumer<Postings> {
     private final Scope scope;
     private @Nullable DocWindow set;
     private long postings;
@@ -165,8 +178,10 @@ final class TermSetClause extends LeafClause.OnField {
     @Override
     public void accept(Postings term) {
       if (set == null) {
+        space.chargeSet(scope);
         set = new DocWindow(scope.from(), scope.to());
       }
+      space.account.poll(term.size());
       if (scope.isSparse()
           && !PassChooser.readsAcrossGaps(term.size(), term.size() / 4, scope.ranges.length / 2)) {
         addRanges(term, set);

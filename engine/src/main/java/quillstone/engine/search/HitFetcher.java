@@ -6,9 +6,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CancellationException;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.account.SearchAccount;
 import quillstone.engine.highlight.Highlighter;
 import quillstone.engine.search.HitCollector.Candidate;
 import quillstone.engine.segment.Segment;
@@ -20,6 +19,7 @@ import quillstone.model.schema.SourceFilter;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Hit;
 import quillstone.model.search.Query;
+import quillstone.model.search.Value;
 
 /** Makes hits of the very versions that were ranked. One search owns it. */
 final class HitFetcher {
@@ -27,7 +27,7 @@ final class HitFetcher {
   private static final byte[] NO_SOURCE = new byte[0];
 
   private final Snapshot snapshot;
-  private final SearchMemory memory;
+  private final SearchAccount account;
   private final boolean stamped;
   private final int firstHits;
   private final SourceFilter filter;
@@ -53,29 +53,20 @@ final class HitFetcher {
       boolean stamped,
       List<Candidate> candidates,
       Snapshot snapshot,
-      SearchMemory memory,
-      BooleanSupplier abandoned) {
+      SearchAccount account) {
     this.snapshot = snapshot;
-    this.memory = memory;
+    this.account = account;
     this.candidates = candidates;
     hits = new ArrayList<>(candidates.size());
     this.stamped = stamped;
     firstHits = fetch.firstHits();
+    account.charge(SourceFilter.bytesOf(fetch.includes()) + SourceFilter.bytesOf(fetch.excludes()));
     filter = new SourceFilter(fetch.includes(), fetch.excludes());
     summaries = fetch.source() ? new Summary(filter) : null;
     Highlighter wanted =
         fetch.highlights().isEmpty()
             ? null
-            : new Highlighter(
-                mapping,
-                query,
-                fetch.highlights(),
-                memory::addText,
-                () -> {
-                  if (abandoned.getAsBoolean()) {
-                    throw new CancellationException();
-                  }
-                });
+            : new Highlighter(mapping, query, fetch.highlights(), account);
     highlighter = wanted == null || wanted.marksNothing() ? null : wanted;
   }
 
@@ -124,15 +115,17 @@ final class HitFetcher {
   }
 
   private Hit fetch(Candidate candidate, StoredDocument stored) {
+    account.charge(stored.id().length);
+    account.chargeText(Value.textBytes(candidate.sortValues()));
     boolean withText = hits.size() < firstHits;
     Highlighter marker = withText ? highlighter : null;
     byte[] source = summaries == null || !withText ? NO_SOURCE : summaries.filter(stored.summary());
     readBody = source == null || marker != null;
-    byte[] body = readBody ? stored.body() : NO_SOURCE;
-    if (source == null) {
-      source = filter.apply(body);
-      memory.addText(source.length);
-    }
+    byte[] body = readBody ? bodyOf(stored) : NO_SOURCE;
+    Map<String, List<String>> snippets = marker == null ? Map.of() : marker.snippets(body);
+    source = source == null ? filtered(body) : source;
+    account.refund(body.length);
+    account.chargeText(source.length);
     return new Hit(
         stored.shard(),
         new String(stored.id(), UTF_8),
@@ -140,7 +133,23 @@ final class HitFetcher {
         candidate.score(),
         candidate.sortValues(),
         source,
-        marker == null ? Map.of() : marker.snippets(body),
+        snippets,
         stamped || !withText ? stored.version().stamp() : null);
+  }
+
+  /** It stays charged. While it is unpacked, its packed form is held too. */
+  private byte[] bodyOf(StoredDocument stored) {
+    account.charge(2L * stored.bodyBytes());
+    byte[] body = stored.body();
+    account.refund(stored.bodyBytes());
+    return body;
+  }
+
+  private byte[] filtered(byte[] body) {
+    long workingBytes = filter.workingBytes(body.length);
+    account.charge(workingBytes);
+    byte[] kept = filter.apply(body, account::poll);
+    account.refund(workingBytes);
+    return kept;
   }
 }

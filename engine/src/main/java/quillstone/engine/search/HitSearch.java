@@ -2,8 +2,8 @@ package quillstone.engine.search;
 
 import java.util.List;
 import java.util.concurrent.CancellationException;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.account.SearchAccount;
 import quillstone.engine.match.PassRanker;
 import quillstone.engine.match.QueryPlan;
 import quillstone.engine.match.SegmentSearch;
@@ -37,9 +37,8 @@ final class HitSearch implements SteppedTask {
   /** Of all the collection's shards. */
   private final double share;
 
-  private final SearchMemory memory;
+  private final SearchAccount account;
   private final CpuBudget budget;
-  private final BooleanSupplier abandoned;
   private final QueryPlan plan;
   private final HitCollector collector;
   private final @Nullable FacetCounter facets;
@@ -65,34 +64,33 @@ final class HitSearch implements SteppedTask {
       Task.Rank task,
       Snapshot snapshot,
       ShardSet shards,
-      SearchMemory memory,
-      CpuBudget budget,
-      BooleanSupplier abandoned) {
+      SearchAccount account,
+      CpuBudget budget) {
     this.snapshot = snapshot;
     this.shards = shards;
-    this.memory = memory;
+    this.account = account;
     this.budget = budget;
-    this.abandoned = abandoned;
     mapping = context.archive().mapping();
     search = task.search();
     share = (double) shards.size() / context.archive().shardCount();
     hasFloor = task.floor().score() > 0 || task.floor().lastId() != null;
-    memory.add(search.limit() * Finding.ITEM_BYTES);
+    account.charge(search.limit() * Finding.ITEM_BYTES);
     plan =
         new QueryPlan(
             context.archive(),
             search.query(),
             task.statistics(),
-            () -> abandoned.getAsBoolean() || (opening && budget.isSpent()));
+            account,
+            () -> opening && budget.isSpent());
     HitCollector byScore = ScoreCollector.of(mapping, search, task.floor());
-    collector = byScore == null ? new SortCollector(mapping, search) : byScore;
+    collector = byScore == null ? new SortCollector(mapping, search, account) : byScore;
     windows =
         new WindowSizer(wantedDocs(snapshot.views().size()), byScore == null || plan.hasPhrases());
     facets =
         search.facets().isEmpty()
             ? null
             : new FacetCounter(
-                mapping, search.facets(), snapshot.views(), context.bucketTables(), memory);
+                mapping, search.facets(), snapshot.views(), context.bucketTables(), account);
   }
 
   @Override
@@ -218,8 +216,7 @@ final class HitSearch implements SteppedTask {
               false,
               candidates,
               snapshot,
-              memory,
-              abandoned);
+              account);
     }
     return fetcher.fetchSome() ? null : finding(fetcher.hits());
   }

@@ -2,11 +2,13 @@ package quillstone.engine.search;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CancellationException;
 import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quillstone.engine.account.SearchAccount;
+import quillstone.engine.account.SearchStoppedException;
+import quillstone.engine.account.TooMuchWorkException;
 import quillstone.engine.store.Snapshot;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Mapping;
@@ -25,7 +27,7 @@ final class JobExecution implements ScheduledWork {
   private final Job job;
   private final ShardSet shards;
   private final Snapshot snapshot;
-  private final SearchMemory memory;
+  private final SearchAccount account;
   private final SearchKind kind;
   private final CpuBudget budget = new CpuBudget();
   private @Nullable SteppedTask task;
@@ -38,7 +40,7 @@ final class JobExecution implements ScheduledWork {
     this.job = job;
     this.shards = shards;
     this.snapshot = snapshot;
-    memory = new SearchMemory(context.memory());
+    account = new SearchAccount(context.heap(), this::isUnwanted);
     kind = SearchKind.of(job.task(), shards.size(), job.remainingNanos());
   }
 
@@ -85,7 +87,7 @@ final class JobExecution implements ScheduledWork {
       finding = new Finding.Rejected(String.valueOf(e.getMessage()));
     } catch (TooComplexToDeterminizeException _) {
       finding = new Finding.Rejected("a wildcard pattern is too complex");
-    } catch (CancellationException _) {
+    } catch (SearchStoppedException _) {
       // Abandoned in the middle of a step, or left no memory.
     } catch (RuntimeException | Error e) {
       LOG.warn("A search of shards {} failed", shards, e);
@@ -141,10 +143,8 @@ final class JobExecution implements ScheduledWork {
       Mapping mapping = context.archive().mapping();
       task =
           switch (job.task()) {
-            case Task.Rank rank ->
-                new HitSearch(context, rank, snapshot, shards, memory, budget, this::isUnwanted);
-            case Task.Read read ->
-                new TextReader(mapping, read, snapshot, shards, memory, this::isUnwanted);
+            case Task.Rank rank -> new HitSearch(context, rank, snapshot, shards, account, budget);
+            case Task.Read read -> new TextReader(mapping, read, snapshot, shards, account);
             case Task.Measure measure -> new TermSurvey(mapping, measure.terms(), snapshot, shards);
             case Task.ListWords list -> new WordLister(mapping, list.slice(), snapshot, shards);
             case Task.CountWords count -> new WordCounter(mapping, count.words(), snapshot, shards);
@@ -155,7 +155,7 @@ final class JobExecution implements ScheduledWork {
 
   private void release() {
     snapshot.close();
-    memory.close();
+    account.close();
   }
 
   private void finish(@Nullable Finding finding) {

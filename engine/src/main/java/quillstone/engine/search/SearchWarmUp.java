@@ -5,11 +5,11 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import quillstone.engine.account.SearchAccount;
+import quillstone.engine.account.SearchHeap;
 import quillstone.engine.search.facet.BucketTables;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Key;
-import quillstone.model.runtime.Allowance;
-import quillstone.model.runtime.HeapShare;
 import quillstone.model.schema.Archive;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Finding;
@@ -38,8 +38,7 @@ public final class SearchWarmUp {
 
   private SearchWarmUp() throws IOException {
     snapshot = new WarmUpSnapshot(ARCHIVE, workload::source);
-    context =
-        new SearchContext(ARCHIVE, snapshot, Allowance.of(HeapShare.SEARCHES), new BucketTables());
+    context = new SearchContext(ARCHIVE, snapshot, SearchHeap.ofProcess(), new BucketTables());
   }
 
   /** Blocks for about this long at most, and returns how many hits it found. */
@@ -86,25 +85,21 @@ public final class SearchWarmUp {
     var task = new Task.Rank(search, ((Finding.Measured) finish(survey)).statistics(), floor);
     var budget = new CpuBudget();
     budget.startTurn(Duration.ofDays(1).toNanos());
-    try (var memory = new SearchMemory(context.memory())) {
+    try (var account = new SearchAccount(context.heap(), () -> false)) {
       var ranked =
-          (Finding.Ranked)
-              finish(new HitSearch(context, task, snapshot, shards, memory, budget, () -> false));
+          (Finding.Ranked) finish(new HitSearch(context, task, snapshot, shards, account, budget));
       if (!search.facets().isEmpty()) {
-        readText(search, ranked, memory);
+        readText(search, ranked, account);
       }
       return ranked;
     }
   }
 
   /** The second round of a page of results. */
-  private void readText(Search search, Finding.Ranked ranked, SearchMemory memory) {
+  private void readText(Search search, Finding.Ranked ranked, SearchAccount account) {
     List<Key> keys = ranked.hits().stream().map(hit -> new Key(hit.shard(), hit.id())).toList();
     var read = new Task.Read(keys, ResultPages.SNIPPETS, search.query());
-    var _ =
-        finish(
-            new TextReader(
-                ARCHIVE.mapping(), read, snapshot, snapshot.held(), memory, () -> false));
+    var _ = finish(new TextReader(ARCHIVE.mapping(), read, snapshot, snapshot.held(), account));
   }
 
   private static Finding finish(SteppedTask task) {

@@ -3,12 +3,11 @@ package quillstone.engine.search;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
+import quillstone.engine.account.SearchHeap;
 import quillstone.engine.search.facet.BucketTables;
 import quillstone.engine.store.Snapshot;
 import quillstone.engine.store.SnapshotSource;
 import quillstone.model.cluster.ShardSet;
-import quillstone.model.runtime.Allowance;
-import quillstone.model.runtime.HeapShare;
 import quillstone.model.schema.Archive;
 import quillstone.model.store.ShardSearcher;
 
@@ -28,8 +27,7 @@ public final class SnapshotSearcher implements ShardSearcher, AutoCloseable {
       int threads,
       double costlyCores,
       MeterRegistry meters) {
-    context =
-        new SearchContext(archive, source, Allowance.of(HeapShare.SEARCHES), new BucketTables());
+    context = new SearchContext(archive, source, SearchHeap.ofProcess(), new BucketTables());
     scheduler = new SearchScheduler(threads, costlyCores, meters);
   }
 

@@ -8,8 +8,10 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.account.SearchAccount;
 import quillstone.engine.match.SegmentSearch;
 import quillstone.engine.segment.Bisection;
+import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.IdOrder;
 import quillstone.engine.segment.Segment;
 import quillstone.model.schema.Mapping;
@@ -25,6 +27,10 @@ import quillstone.model.search.Value;
 final class SortCollector implements HitCollector {
   private static final SortKey TIE_BREAK = new SortKey(SortKey.ID, false);
 
+  /** About the heap of one key of one hit without its text: its value, and its place in a row. */
+  private static final int KEY_BYTES = 64;
+
+  private final SearchAccount account;
   private final Mapping mapping;
   private final List<SortKey> sort;
   private final SortKey firstKey;
@@ -47,7 +53,15 @@ final class SortCollector implements HitCollector {
   /** What a match must beat: null until there are enough. */
   private @Nullable Candidate last;
 
-  SortCollector(Mapping mapping, Search search) {
+  /** What is charged for the text of the values in {@link #hits} and {@link #pending}. */
+  private long valueBytes;
+
+  /** The largest segment so far, for which a sorter may make one bitmap. */
+  private int mostDocs;
+
+  SortCollector(Mapping mapping, Search search, SearchAccount account) {
+    account.charge((long) KEY_BYTES * search.limit() * search.sort().size());
+    this.account = account;
     this.mapping = mapping;
     sort = search.sort();
     firstKey = sort.getFirst();
@@ -65,8 +79,13 @@ final class SortCollector implements HitCollector {
   public boolean startSegment(Segment next, SegmentSearch search) {
     settle();
     segment = next;
+    if (next.size() > mostDocs) {
+      account.charge(DocWindow.bytesOf(next.size() - mostDocs));
+      mostDocs = next.size();
+    }
     Arrays.setAll(
-        columns, i -> new SortColumn(mapping, i < sort.size() ? sort.get(i) : TIE_BREAK, next));
+        columns,
+        i -> new SortColumn(mapping, i < sort.size() ? sort.get(i) : TIE_BREAK, next, account));
     return false;
   }
 
@@ -95,14 +114,28 @@ final class SortCollector implements HitCollector {
     if (sorter == null) {
       pending.sort(order);
     } else {
-      sorter.forEach((doc, score) -> pending.add(candidate(doc, score)));
+      sorter.forEach((doc, score) -> keep(candidate(doc, score)));
       sorter = null;
     }
     if (!pending.isEmpty()) {
       hits = Bisection.merge(hits, pending, order, limit);
       last = hits.size() == limit ? hits.getLast() : null;
       pending.clear();
+      long keptBytes = hits.stream().mapToLong(SortCollector::valueBytesOf).sum();
+      account.refund(valueBytes - keptBytes);
+      valueBytes = keptBytes;
     }
+  }
+
+  private void keep(Candidate hit) {
+    long bytes = valueBytesOf(hit);
+    valueBytes += bytes;
+    account.charge(bytes);
+    pending.add(hit);
+  }
+
+  private static long valueBytesOf(Candidate hit) {
+    return Character.BYTES * Value.textBytes(hit.sortValues());
   }
 
   private void narrow(SegmentSearch search) {
@@ -147,7 +180,7 @@ final class SortCollector implements HitCollector {
     Candidate hit = candidate(doc, score);
     if ((after == null || hitOrder.compareValues(hit.sortValues(), after) > 0)
         && (last == null || order.compare(hit, last) < 0)) {
-      pending.add(hit);
+      keep(hit);
       if (pending.size() == limit) {
         settle();
       }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.account.SearchAccount;
 import quillstone.engine.segment.Bisection;
 import quillstone.engine.segment.Column;
 import quillstone.engine.segment.DocWindow;
@@ -38,12 +39,14 @@ final class SortColumn {
   final Kind kind;
   final boolean descending;
   private final Segment segment;
+  private final SearchAccount account;
 
   // Both are null for a score, an id, and a field that the segment is older than.
   private final @Nullable FieldIndex field;
   private final @Nullable Column column;
 
-  SortColumn(Mapping mapping, SortKey key, Segment segment) {
+  SortColumn(Mapping mapping, SortKey key, Segment segment, SearchAccount account) {
+    this.account = account;
     this.segment = segment;
     descending = key.descending();
     int number = mapping.numberOf(key.field());
@@ -70,6 +73,7 @@ final class SortColumn {
     if (column != null) {
       for (int i = column.start(doc), end = column.start(doc + 1); i < end; i++) {
         Value value = column.value(column.ordinal(i));
+        account.poll(value instanceof Value.Text(String text) ? text.length() : 1);
         best = HitOrder.compareValue(value, best, descending) < 0 ? value : best;
       }
     }
@@ -79,7 +83,10 @@ final class SortColumn {
   long place(int doc, float score) {
     if (column != null) {
       long place = LAST;
-      for (int i = column.start(doc), end = column.start(doc + 1); i < end; i++) {
+      int start = column.start(doc);
+      int end = column.start(doc + 1);
+      account.poll(end - start);
+      for (int i = start; i < end; i++) {
         place = Math.min(place, placeOfIndex(column.ordinal(i)));
       }
       return place;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.account.SearchAccount;
 import quillstone.engine.search.HitCollector.Candidate;
 import quillstone.engine.segment.SegmentView;
 import quillstone.engine.store.Snapshot;
@@ -27,19 +27,12 @@ final class TextReader implements SteppedTask {
   private int sought;
 
   TextReader(
-      Mapping mapping,
-      Task.Read task,
-      Snapshot snapshot,
-      ShardSet shards,
-      SearchMemory memory,
-      BooleanSupplier abandoned) {
+      Mapping mapping, Task.Read task, Snapshot snapshot, ShardSet shards, SearchAccount account) {
     this.snapshot = snapshot;
     this.shards = shards;
     keys = task.keys();
-    memory.add(keys.size() * Finding.ITEM_BYTES);
-    fetcher =
-        new HitFetcher(
-            mapping, task.query(), task.fetch(), true, found, snapshot, memory, abandoned);
+    account.charge(keys.size() * Finding.ITEM_BYTES);
+    fetcher = new HitFetcher(mapping, task.query(), task.fetch(), true, found, snapshot, account);
   }
 
   @Override

@@ -39,7 +39,12 @@ final class WarmUpSnapshot implements Snapshot, SnapshotSource {
   private static final int AVERAGE_LENGTH = 20;
 
   private record Stored(int shard, byte[] id, Version version, byte[] summary, byte[] body)
-      implements StoredDocument {}
+      implements StoredDocument {
+    @Override
+    public int bodyBytes() {
+      return body.length;
+    }
+  }
 
   private final Archive archive;
   private final Map<String, Stored> documents = new HashMap<>();

@@ -27,6 +27,11 @@ public final class DocWindow {
     cover(from, to);
   }
 
+  /** About the heap of a window of so many documents. */
+  public static long bytesOf(int documents) {
+    return documents / Byte.SIZE + Long.BYTES;
+  }
+
   /** Those of a segment's documents that pass a test. */
   public static DocWindow of(int documents, IntPredicate test) {
     var set = new DocWindow(0, documents);

@@ -10,6 +10,9 @@ import org.apache.lucene.util.UnicodeUtil;
  * a time.
  */
 public final class HashedTerm {
+  /** The objects around a term's bytes. */
+  private static final int FRAME_BYTES = 80;
+
   private final BytesRef text;
   private final long head;
 
@@ -33,6 +36,11 @@ public final class HashedTerm {
       }
     }
     head = bytes & ~(-1L << (4 * length) << (4 * length));
+  }
+
+  /** About the heap that a text takes as a term. */
+  public static long bytesOf(String text) {
+    return FRAME_BYTES + (long) UnicodeUtil.MAX_UTF8_BYTES_PER_CHAR * text.length();
   }
 
   /** With room for two longs, whoever reads it needs no loop whose end is hard to predict. */

@@ -16,4 +16,7 @@ public interface StoredDocument {
 
   /** Reads and unpacks the whole source. */
   byte[] body();
+
+  /** The length of {@link #body}, which takes no reading. */
+  int bodyBytes();
 }

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import quillstone.engine.account.SearchAccount;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.SourceParser;
 
@@ -45,7 +46,7 @@ class FieldReaderTest {
     for (int i = 0; i < 20_000; i++) {
       String source = source();
 
-      reader.read(source.getBytes(UTF_8), text);
+      reader.read(source.getBytes(UTF_8), text, SearchAccount.alone());
 
       assertThat(text.substring(0, text.length())).as(source).isEqualTo(parsed(source));
       assertThat(text.bytes()[text.length()]).isZero();

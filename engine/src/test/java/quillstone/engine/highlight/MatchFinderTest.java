@@ -15,6 +15,7 @@ import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import quillstone.engine.account.SearchAccount;
 import quillstone.engine.highlight.SnippetCutter.Span;
 import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.Analyzers.Token;
@@ -55,6 +56,8 @@ class MatchFinderTest {
           "court’s",
           "#\uFE0F\u20E3",
           "3.14",
+          "x".repeat(255),
+          "x".repeat(250),
           "<&>");
   private static final List<String> GAPS = List.of(" ", " ", " ", ". ", "-", "", "\n", "\0", " — ");
 
@@ -75,7 +78,7 @@ class MatchFinderTest {
       List<Token> tokens = Analyzers.tokens(analysis, words, 1 + random.nextInt(5));
       if (!tokens.isEmpty()) {
         Query query = query(tokens, random);
-        var sought = new SoughtTerms(field, query);
+        var sought = new SoughtTerms(field, query, SearchAccount.alone());
         List<String> expected = marks(analyzeAll(sought, text), text);
 
         assertThat(
@@ -85,7 +88,7 @@ class MatchFinderTest {
                         textOf(text),
                         new Span(0, text.length()),
                         Integer.MAX_VALUE,
-                        () -> {}),
+                        SearchAccount.alone()),
                     text))
             .as("%s in %s", query, text)
             .isEqualTo(expected);
@@ -102,7 +105,7 @@ class MatchFinderTest {
     var shown = new ArrayList<String>();
     int at = 0;
     for (String snippet :
-        new FieldHighlighter(highlight, sought, _ -> {}, () -> {}).snippets(textOf(text))) {
+        new FieldHighlighter(highlight, sought, SearchAccount.alone()).snippets(textOf(text))) {
       String plain = snippet.replace("[", "").replace("]", "");
       at = text.indexOf(plain, at);
       assertThat(at).as("%s in %s", snippet, text).isNotNegative();
@@ -114,9 +117,9 @@ class MatchFinderTest {
     assertThat(shown).isEqualTo(all.stream().map(mark -> mark.split(" at ", -1)[0]).toList());
   }
 
-  private static FieldText textOf(String value) {
+  private static FieldText textOf(String values) {
     var text = new FieldText();
-    text.addValue(value);
+    List.of(values.split("\0", -1)).forEach(text::addValue);
     return text;
   }
 
@@ -145,7 +148,7 @@ class MatchFinderTest {
   }
 
   private static Matches analyzeAll(SoughtTerms sought, String text) throws IOException {
-    var matches = new Matches(sought, Integer.MAX_VALUE);
+    var matches = new Matches(sought, Integer.MAX_VALUE, SearchAccount.alone());
     int start = 0;
     int position = 0;
     for (String value : text.split("\0", -1)) {

@@ -279,8 +279,7 @@ class RankingTest {
             .map(hit -> hit.id() + " " + hit.score())
             .toList();
 
-    var plan =
-        new QueryPlan(new Archive("test", shardCount, mapping), query, statistics, () -> false);
+    var plan = new QueryPlan(new Archive("test", shardCount, mapping), query, statistics);
     var ranked = new TopScores(search.limit(), floor);
     var rankedByPasses = new TopScores(search.limit(), floor);
     var rankedAmongMatches = new TopScores(search.limit(), floor);

@@ -9,6 +9,7 @@ import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.engine.TestSegments;
+import quillstone.engine.account.SearchAccount;
 import quillstone.engine.analysis.DocumentAnalyzer;
 import quillstone.engine.buffer.WriteBuffer;
 import quillstone.engine.format.MappedSegment;
@@ -46,7 +47,11 @@ class TieModelTest {
   }
 
   private static Matcher term(String text, Bm25 bm25) {
-    return TermMatcher.of(requireNonNull(bm25.field.postings(new BytesRef(text))), bm25, false);
+    return TermMatcher.of(
+        new Workspace(SearchAccount.alone()),
+        requireNonNull(bm25.field.postings(new BytesRef(text))),
+        bm25,
+        false);
   }
 
   private static int frequency(int doc) {

@@ -3,12 +3,13 @@ package quillstone.http.query;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import quillstone.http.input.Options;
 import quillstone.http.server.Values;
 import quillstone.model.schema.Mapping;
 
 /** What all clauses of one request share. */
-record Context(Mapping mapping, TextQueries text, DateMath dates) {
+record Context(Mapping mapping, FieldExpansion expansion, TextQueries text, DateMath dates) {
   static final int MAX_SLOP = 1_000_000;
 
   /** Options of fuzzy matching and synonyms. Some clients always send them; they change nothing. */
@@ -22,7 +23,11 @@ record Context(Mapping mapping, TextQueries text, DateMath dates) {
           "prefix_length");
 
   Context(Mapping mapping, long nowMillis) {
-    this(mapping, new TextQueries(), new DateMath(DateFormat.DEFAULT, ZoneOffset.UTC, nowMillis));
+    this(
+        mapping,
+        new FieldExpansion(mapping),
+        new TextQueries(),
+        new DateMath(DateFormat.DEFAULT, ZoneOffset.UTC, nowMillis));
   }
 
   /** The fields that a clause names, or all. With all of them it is lenient by default. */
@@ -32,7 +37,7 @@ record Context(Mapping mapping, TextQueries text, DateMath dates) {
     for (String spec : named) {
       all |= spec.equals("*") || spec.startsWith("*^");
     }
-    return Fields.matching(mapping, named, options.flag("lenient", all));
+    return Fields.matching(this, named, options.flag("lenient", all));
   }
 
   /**
@@ -42,6 +47,10 @@ record Context(Mapping mapping, TextQueries text, DateMath dates) {
     var boostedLast = new ArrayList<>(specs);
     boostedLast.sort((a, b) -> Boolean.compare(a.contains("^"), b.contains("^")));
     return fields(boostedLast, options);
+  }
+
+  static String quoteSuffix(Values options) {
+    return Objects.requireNonNullElse(QueryLimits.shortOption(options, "quote_field_suffix"), "");
   }
 
   static boolean isAnd(Values options, String name) {

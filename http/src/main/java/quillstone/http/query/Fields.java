@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import quillstone.http.mapping.UnmappedFields;
 import quillstone.http.server.ApiException;
 import quillstone.model.schema.Analyzers;
-import quillstone.model.schema.Glob;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
@@ -23,23 +22,23 @@ import quillstone.model.search.Query;
  *
  * @param lenient whether a value that does not fit a field matches nothing there, rather than fail
  */
-record Fields(Map<Field, Float> boosts, boolean lenient) {
+record Fields(FieldExpansion expansion, Map<Field, Float> boosts, boolean lenient) {
   /** The document's id, which queries may treat as a keyword. */
   static final Field ID = Field.of("_id", Mapping.Type.KEYWORD);
 
   private static final Pattern BOOST = Pattern.compile("\\d{1,6}(\\.\\d*)?|\\.\\d+");
 
   /** The field with exactly this name. */
-  static Fields named(Mapping mapping, String name, boolean lenient) {
-    Field field = lookUp(mapping, name);
-    return new Fields(field == null ? Map.of() : Map.of(field, 1f), lenient);
+  static Fields named(Context context, String name, boolean lenient) {
+    Field field = lookUp(context.mapping(), name);
+    return new Fields(context.expansion(), field == null ? Map.of() : Map.of(field, 1f), lenient);
   }
 
   /**
    * Reads names such as {@code title^2} and {@code body*}. As in OpenSearch, a name that is
    * repeated has its last boost, and the boosts of different names that fit one field multiply.
    */
-  static Fields matching(Mapping mapping, List<String> specs, boolean lenient) {
+  static Fields matching(Context context, List<String> specs, boolean lenient) {
     var byPattern = new LinkedHashMap<String, Float>();
     for (String spec : specs) {
       int sign = spec.indexOf('^');
@@ -50,8 +49,8 @@ record Fields(Map<Field, Float> boosts, boolean lenient) {
     var boosts = new LinkedHashMap<Field, Float>();
     byPattern.forEach(
         (pattern, boost) ->
-            expand(mapping, pattern).forEach(field -> boosts.merge(field, boost, (a, b) -> a * b)));
-    return new Fields(boosts, lenient);
+            expand(context, pattern).forEach(field -> boosts.merge(field, boost, (a, b) -> a * b)));
+    return new Fields(context.expansion(), boosts, lenient);
   }
 
   /** Each field's sub-field with this suffix where it has one, as for quoted text. */
@@ -59,13 +58,15 @@ record Fields(Map<Field, Float> boosts, boolean lenient) {
     if (suffix.isEmpty()) {
       return this;
     }
+    // Each look-up goes through the mapping.
+    expansion.count(boosts.size(), 0);
     var suffixed = new LinkedHashMap<Field, Float>();
     boosts.forEach(
         (field, boost) -> {
           Field exact = mapping.field(field.name() + suffix);
           suffixed.merge(exact == null ? field : exact, boost, (a, b) -> a * b);
         });
-    return new Fields(suffixed, lenient);
+    return new Fields(expansion, suffixed, lenient);
   }
 
   /**
@@ -73,6 +74,7 @@ record Fields(Map<Field, Float> boosts, boolean lenient) {
    * A document could then hold the word and not be found by it.
    */
   boolean mayOmit(String word) {
+    expansion.count(boosts.size(), word.length());
     var keptAt = new HashMap<String, Boolean>();
     for (Field field : boosts.keySet()) {
       if (field.type() == Mapping.Type.TEXT) {
@@ -86,13 +88,16 @@ record Fields(Map<Field, Float> boosts, boolean lenient) {
   /**
    * The best of each field's query.
    *
+   * @param chars the length of the text that each is made from
    * @param build gives null where the text has no terms
    * @return null if every field's query was null
    */
-  @Nullable Query best(float tieBreaker, Function<Field, ? extends @Nullable Query> build) {
+  @Nullable Query best(
+      float tieBreaker, int chars, Function<Field, ? extends @Nullable Query> build) {
     if (boosts.isEmpty()) {
       return Queries.NONE;
     }
+    expansion.count(boosts.size(), chars);
     var clauses = new ArrayList<Query>(boosts.size());
     for (var entry : boosts.entrySet()) {
       Query query = attempt(entry.getKey(), build);
@@ -103,9 +108,9 @@ record Fields(Map<Field, Float> boosts, boolean lenient) {
     return clauses.isEmpty() ? null : Queries.bestOf(clauses, tieBreaker);
   }
 
-  /** As {@link #best}, where there is always a query. */
+  /** As {@link #best}, for one field, where there is always a query. */
   Query each(Function<Field, Query> build) {
-    Query query = best(0, build);
+    Query query = best(0, 0, build);
     return query == null ? Queries.NONE : query;
   }
 
@@ -123,9 +128,10 @@ record Fields(Map<Field, Float> boosts, boolean lenient) {
     }
   }
 
-  private static List<Field> expand(Mapping mapping, String pattern) {
+  private static List<Field> expand(Context context, String pattern) {
+    Mapping mapping = context.mapping();
     if (pattern.contains("*")) {
-      var fitting = mapping.fields().stream().filter(f -> Glob.matches(pattern, f.name())).toList();
+      List<Field> fitting = context.expansion().fitting(pattern);
       if (fitting.isEmpty()) {
         UnmappedFields.requireIgnored(mapping, pattern);
       }

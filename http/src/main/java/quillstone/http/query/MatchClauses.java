@@ -8,19 +8,20 @@ import quillstone.model.search.Query;
 /** The options of {@code match}, {@code match_phrase} and {@code multi_match}. */
 record MatchClauses(Context context) {
   Query match(String field, Options options) {
-    return words(
-        Fields.named(context.mapping(), field, options.flag("lenient", false)), 0, options);
+    return words(Fields.named(context, field, options.flag("lenient", false)), 0, options);
   }
 
   Query phrase(String field, Options options) {
-    return phrase(Fields.named(context.mapping(), field, false), 0, options);
+    return phrase(Fields.named(context, field, false), 0, options);
   }
 
   Query multiMatch(Options options) {
     Fields fields = context.fields(options.texts("fields"), options);
     String type = options.choice("type", "best_fields", "most_fields", "phrase");
     float tieBreaker = options.real("tie_breaker", type.equals("most_fields") ? 1 : 0, 1);
-    // As in OpenSearch, a phrase has no use for an operator, nor the other types for a slop.
+    // As in OpenSearch, a phrase has no use for an operator or a minimum, nor the other types for a
+    // slop.
+    var _ = Queries.minimumOf(options);
     var _ = Context.isAnd(options, "operator");
     var _ = options.count("slop", 0, Context.MAX_SLOP);
     return type.equals("phrase")
@@ -31,11 +32,12 @@ record MatchClauses(Context context) {
   private Query words(Fields fields, float tieBreaker, Options options) {
     String text = options.required("query");
     boolean all = Context.isAnd(options, "operator");
-    String minimum = options.text("minimum_should_match");
+    String minimum = Queries.minimumOf(options);
     Query ifNoTerms = ifNoTerms(options);
     return orNone(
         fields.best(
             tieBreaker,
+            text.length(),
             field -> {
               Query query = context.text().words(field, text, all, context.dates());
               return query == null ? ifNoTerms : Queries.withMinimum(query, minimum);
@@ -49,6 +51,7 @@ record MatchClauses(Context context) {
     return orNone(
         fields.best(
             tieBreaker,
+            text.length(),
             field ->
                 Objects.requireNonNullElse(
                     context.text().phrase(field, text, slop, context.dates()), ifNoTerms)));

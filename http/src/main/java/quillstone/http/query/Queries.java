@@ -1,8 +1,10 @@
 package quillstone.http.query;
 
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.server.ApiException;
+import quillstone.http.server.Values;
 import quillstone.model.search.LuceneRewrite;
 import quillstone.model.search.Query;
 
@@ -12,7 +14,14 @@ final class Queries {
   static final Query NONE = new Query.MatchNone();
   static final int MAX_BOOST = 1_000_000;
 
+  /** It is tried only at the first of a run of spaces. */
+  private static final Pattern SPACED_SIGN = Pattern.compile("(?:(?<!\\s)\\s++)?<\\s*+");
+
   private Queries() {}
+
+  static @Nullable String minimumOf(Values options) {
+    return QueryLimits.shortOption(options, "minimum_should_match");
+  }
 
   static Query boosted(Query query, float boost) {
     return boost == 1 ? query : new Query.Boost(query, boost);
@@ -58,7 +67,7 @@ final class Queries {
         return plainMinimum(clauses, spec.trim());
       }
       long minimum = clauses;
-      for (String condition : spec.trim().replaceAll("\\s*+<\\s*+", "<").split(" +", -1)) {
+      for (String condition : SPACED_SIGN.matcher(spec.trim()).replaceAll("<").split(" +", -1)) {
         String[] sides = condition.split("<", 2);
         if (clauses <= Integer.parseInt(sides[0])) {
           break;

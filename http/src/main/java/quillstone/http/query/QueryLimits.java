@@ -5,7 +5,9 @@ import java.util.function.Supplier;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.QueryVisitor;
+import org.jspecify.annotations.Nullable;
 import quillstone.http.server.ApiException;
+import quillstone.http.server.Values;
 import quillstone.model.search.LuceneRewrite;
 import quillstone.model.search.Query;
 
@@ -14,6 +16,7 @@ final class QueryLimits {
   private static final int MAX_DEPTH = 64;
   private static final int MAX_TEXT_CHARS = 32_000;
 
+  private static final int MAX_OPTION_CHARS = 256;
   private static final int MAX_NESTING_SIGNS = 256;
 
   /** Each is looked up in the dictionary of every segment of every shard. */
@@ -32,12 +35,26 @@ final class QueryLimits {
       Query query = build.get();
       new QueryLimits().check(query, 0, 1);
       return LuceneRewrite.of(query);
-    } catch (IndexSearcher.TooManyClauses e) {
-      throw new ApiException(
-          400,
-          "too_many_clauses",
-          "a query may have at most " + e.getMaxClauseCount() + " terms and clauses");
+    } catch (IndexSearcher.TooManyClauses _) {
+      throw tooManyClauses();
     }
+  }
+
+  static ApiException tooManyClauses() {
+    return new ApiException(
+        400,
+        "too_many_clauses",
+        "a query may have at most " + IndexSearcher.getMaxClauseCount() + " terms and clauses");
+  }
+
+  /** An option that is read again for each field, or null if it is absent. */
+  static @Nullable String shortOption(Values options, String name) {
+    String text = options.text(name);
+    if (text != null && text.length() > MAX_OPTION_CHARS) {
+      throw ApiException.badRequest(
+          options.describe(name) + " may have at most " + MAX_OPTION_CHARS + " characters");
+    }
+    return text;
   }
 
   /**

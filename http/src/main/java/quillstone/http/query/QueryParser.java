@@ -52,8 +52,7 @@ public final class QueryParser {
       case "range" -> ofField(body, "range", values::range);
       case "terms" -> finished(body, values.terms(body));
       case "ids" -> finished(body, ValueQueries.ids(body.texts("values")));
-      case "exists" ->
-          finished(body, ValueQueries.exists(context.mapping(), body.required("field")));
+      case "exists" -> finished(body, ValueQueries.exists(context, body.required("field")));
       case "multi_match" -> finished(body, matches.multiMatch(body));
       case "query_string" -> finished(body, QueryString.fromClause(context, body));
       case "simple_query_string" -> finished(body, SimpleQueryString.fromClause(context, body));
@@ -89,7 +88,7 @@ public final class QueryParser {
     List<Query> should = clauses(body, "should");
     List<Query> filter = clauses(body, "filter");
     List<Query> mustNot = clauses(body, "must_not");
-    String minimum = body.text("minimum_should_match");
+    String minimum = Queries.minimumOf(body);
     var _ = body.choice("adjust_pure_negative", "true");
     if (must.isEmpty() && should.isEmpty() && filter.isEmpty()) {
       // To Lucene, excluded clauses alone match nothing. To OpenSearch, they match all the rest,

@@ -59,7 +59,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     this.analyzeWildcard = options.flag("analyze_wildcard", false);
     boolean most = options.choice("type", "best_fields", "most_fields").equals("most_fields");
     this.tieBreaker = options.real("tie_breaker", most ? 1 : 0, 1);
-    this.quoteSuffix = options.text("quote_field_suffix", "");
+    this.quoteSuffix = Context.quoteSuffix(options);
     this.dates =
         DateMath.of(DateFormat.DEFAULT, options.text("time_zone"), context.dates().nowMillis());
     setDefaultOperator(all ? Operator.AND : Operator.OR);
@@ -84,7 +84,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     return withMinimum(
         WordMode.parse(
             options, mode -> new QueryString(context, field, specs, options, mode).read(text)),
-        options.text("minimum_should_match"));
+        Queries.minimumOf(options));
   }
 
   static quillstone.model.search.Query fromUrl(Context context, Parameters url) {
@@ -133,7 +133,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     if (mode.skips(text, fields)) {
       return null;
     }
-    Query words = best(fields, each -> context.text().words(each, text, all, dates));
+    Query words = best(fields, text.length(), each -> context.text().words(each, text, all, dates));
     run = text.contains(" ") ? words : null;
     return words;
   }
@@ -146,6 +146,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     int bounded = Math.clamp(slop, 0, Context.MAX_SLOP);
     return best(
         fieldsOf(name).withSuffix(context.mapping(), quoteSuffix),
+        text.length(),
         each -> context.text().phrase(each, text, bounded, dates));
   }
 
@@ -160,12 +161,16 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     var upper = new Bound(to, toIncluded);
     return best(
         fieldsOf(name),
+        (from == null ? 0 : from.length()) + (to == null ? 0 : to.length()),
         each -> ValueQueries.range(each, lower.normalized(each), upper.normalized(each), dates));
   }
 
   @Override
   protected @Nullable Query getPrefixQuery(@Nullable String name, String text) {
-    return best(fieldsOf(name), each -> context.text().prefix(each, text, analyzeWildcard, all));
+    return best(
+        fieldsOf(name),
+        text.length(),
+        each -> context.text().prefix(each, text, analyzeWildcard, all));
   }
 
   @Override
@@ -173,10 +178,11 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     if (!pattern.equals("*")) {
       return best(
           fieldsOf(name),
+          pattern.length(),
           each -> ValueQueries.wildcard(each, TextQueries.normalize(each, pattern)));
     }
     if (name == null) {
-      return best(defaultFields, each -> ValueQueries.exists(context.mapping(), each.name()));
+      return best(defaultFields, 0, each -> ValueQueries.exists(context, each.name()));
     }
     return name.equals("*") ? embed(Queries.ALL) : exists(name);
   }
@@ -220,17 +226,17 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   }
 
   private @Nullable Query exists(String name) {
-    return embed(ValueQueries.exists(context.mapping(), name));
+    return embed(ValueQueries.exists(context, name));
   }
 
   private Fields fieldsOf(@Nullable String name) {
     return name == null || name.equals(getField())
         ? defaultFields
-        : Fields.matching(context.mapping(), List.of(name), defaultFields.lenient());
+        : Fields.matching(context, List.of(name), defaultFields.lenient());
   }
 
   private @Nullable Query best(
-      Fields fields, Function<Field, quillstone.model.search.@Nullable Query> build) {
-    return embed(fields.best(tieBreaker, build));
+      Fields fields, int chars, Function<Field, quillstone.model.search.@Nullable Query> build) {
+    return embed(fields.best(tieBreaker, chars, build));
   }
 }

@@ -25,8 +25,7 @@ final class SimpleQueryString extends SimpleQueryParser {
     this.context = context;
     this.mode = mode;
     this.fields = context.queryStringFields(options.texts("fields"), options);
-    this.quotedFields =
-        fields.withSuffix(context.mapping(), options.text("quote_field_suffix", ""));
+    this.quotedFields = fields.withSuffix(context.mapping(), Context.quoteSuffix(options));
     this.all = Context.isAnd(options, "default_operator");
     this.analyzeWildcard = options.flag("analyze_wildcard", false);
     setDefaultOperator(all ? Occur.MUST : Occur.SHOULD);
@@ -42,7 +41,7 @@ final class SimpleQueryString extends SimpleQueryParser {
             mode ->
                 QueryLimits.checkedParse(
                     new SimpleQueryString(context, options, mode).parse(plain))),
-        options.text("minimum_should_match"));
+        Queries.minimumOf(options));
   }
 
   @Override
@@ -50,7 +49,9 @@ final class SimpleQueryString extends SimpleQueryParser {
     if (mode.skips(text, fields)) {
       return null;
     }
-    return embed(fields.best(1, field -> context.text().words(field, text, all, context.dates())));
+    return embed(
+        fields.best(
+            1, text.length(), field -> context.text().words(field, text, all, context.dates())));
   }
 
   @Override
@@ -58,12 +59,16 @@ final class SimpleQueryString extends SimpleQueryParser {
     int bounded = Math.min(slop, Context.MAX_SLOP);
     return embed(
         quotedFields.best(
-            0, field -> context.text().phrase(field, text, bounded, context.dates())));
+            0,
+            text.length(),
+            field -> context.text().phrase(field, text, bounded, context.dates())));
   }
 
   @Override
   protected @Nullable Query newPrefixQuery(String text) {
-    return embed(fields.best(1, field -> context.text().prefix(field, text, analyzeWildcard, all)));
+    return embed(
+        fields.best(
+            1, text.length(), field -> context.text().prefix(field, text, analyzeWildcard, all)));
   }
 
   @Override

@@ -1,7 +1,9 @@
 package quillstone.http.query;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.lucene.search.IndexSearcher;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.schema.Analyzers;
@@ -18,9 +20,9 @@ final class TextQueries {
   private int termsLeft = IndexSearcher.getMaxClauseCount();
 
   // The same text is as a rule searched in several fields, one after the other.
-  private Mapping.@Nullable Analysis lastAnalysis;
   private String lastText = "";
-  private List<Token> lastTokens = List.of();
+  private final Map<Mapping.Analysis, List<Token>> lastTokens =
+      new EnumMap<>(Mapping.Analysis.class);
 
   /** All of the text's terms, or any of them. */
   @Nullable Query words(Field field, String text, boolean all, DateMath dates) {
@@ -81,12 +83,13 @@ final class TextQueries {
   }
 
   private List<Token> tokens(Field field, String text) {
-    if (field.analysis() != lastAnalysis || !text.equals(lastText)) {
-      lastAnalysis = field.analysis();
+    if (!text.equals(lastText)) {
       lastText = text;
-      lastTokens = Analyzers.tokens(lastAnalysis, text, termsLeft + 1);
+      lastTokens.clear();
     }
-    List<Token> tokens = lastTokens;
+    List<Token> tokens =
+        lastTokens.computeIfAbsent(
+            field.analysis(), analysis -> Analyzers.tokens(analysis, text, termsLeft + 1));
     if (tokens.size() > termsLeft) {
       throw new IndexSearcher.TooManyClauses();
     }

@@ -31,7 +31,7 @@ record ValueClauses(Context context) {
       throw ApiException.malformed("[terms] takes an array of values: look-ups are not supported");
     }
     List<String> values = body.texts(name);
-    return field(name).each(field -> ValueQueries.terms(field, values, context.dates()));
+    return field(name).each(field -> ValueQueries.terms(field, values, context));
   }
 
   Query range(String name, Options options) {
@@ -44,13 +44,13 @@ record ValueClauses(Context context) {
             options.text("time_zone"),
             context.dates().nowMillis());
     if (from.value() == null && to.value() == null) {
-      return ValueQueries.exists(context.mapping(), name);
+      return ValueQueries.exists(context, name);
     }
     return field(name).each(field -> ValueQueries.range(field, from, to, dates));
   }
 
   private Fields field(String name) {
-    return Fields.named(context.mapping(), name, false);
+    return Fields.named(context, name, false);
   }
 
   private static String exactValue(Options options) {
@@ -68,6 +68,12 @@ record ValueClauses(Context context) {
       throw ApiException.malformed(
           "[range] takes only one of [%s], [%se] and [%s]".formatted(strict, strict, plain));
     }
-    return given.isEmpty() ? new Bound(null, true) : given.getFirst();
+    Bound bound = given.isEmpty() ? new Bound(null, true) : given.getFirst();
+    if (!given.isEmpty() && options.flag(includeFlag, bound.included()) != bound.included()) {
+      throw ApiException.malformed(
+          "[%s] of [range] contradicts [%s%s]: it goes with [%s]"
+              .formatted(includeFlag, strict, bound.included() ? "e" : "", plain));
+    }
+    return bound;
   }
 }

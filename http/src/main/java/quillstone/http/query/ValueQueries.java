@@ -5,13 +5,14 @@ import static quillstone.http.query.Queries.NONE;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.apache.lucene.index.IndexWriter;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.input.Names;
 import quillstone.http.mapping.UnmappedFields;
 import quillstone.http.server.ApiException;
-import quillstone.model.schema.Glob;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
@@ -42,6 +43,10 @@ final class ValueQueries {
     if (field.equals(Fields.ID)) {
       return ids(List.of(value));
     }
+    // No longer term is indexed, and every shard would encode this one for each field.
+    if (field.type().isTextual() && value.length() > IndexWriter.MAX_TERM_LENGTH) {
+      return NONE;
+    }
     return switch (field.type()) {
       case TEXT -> new Query.Term(field.name(), value);
       case KEYWORD -> new Query.ConstantScore(new Query.Term(field.name(), value));
@@ -50,14 +55,16 @@ final class ValueQueries {
     };
   }
 
-  static Query terms(Field field, List<String> values, DateMath dates) {
+  static Query terms(Field field, List<String> values, Context context) {
     if (field.equals(Fields.ID)) {
       return ids(values);
     }
     if (field.type().isTextual()) {
       return values.isEmpty() ? NONE : new Query.Terms(field.name(), bounded(values));
     }
-    return Queries.anyOf(values.stream().map(value -> term(field, value, dates)).toList());
+    context.expansion().count(values.size(), 0);
+    return Queries.anyOf(
+        values.stream().map(value -> term(field, value, context.dates())).toList());
   }
 
   static Query ids(List<String> ids) {
@@ -66,16 +73,20 @@ final class ValueQueries {
   }
 
   /** Documents with a value in a field of this name or pattern, or inside this object. */
-  static Query exists(Mapping mapping, String pattern) {
+  static Query exists(Context context, String pattern) {
     if (pattern.equals(Fields.ID.name())) {
       return Queries.ALL;
     }
+    Mapping mapping = context.mapping();
+    var fitting = new HashSet<>(context.expansion().fitting(pattern));
+    String object = pattern + ".";
     var clauses = new ArrayList<Query>();
     for (Field field : mapping.fields()) {
-      if (Glob.matches(pattern, field.name()) || field.path().startsWith(pattern + ".")) {
+      if (fitting.contains(field) || field.path().startsWith(object)) {
         clauses.add(new Query.Exists(field.name()));
       }
     }
+    context.expansion().count(Math.max(1, clauses.size()), 0);
     if (clauses.isEmpty()) {
       UnmappedFields.requireIgnored(mapping, pattern);
     }

@@ -5,8 +5,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import quillstone.http.input.Options;
 import quillstone.http.mapping.UnmappedFields;
+import quillstone.http.query.FieldExpansion;
 import quillstone.http.server.ApiException;
-import quillstone.model.schema.Glob;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Fetch.Highlight;
 
@@ -24,16 +24,18 @@ final class Highlights {
     }
     List<JsonNode> groups = options.nodes("fields");
     Highlight shared = settings(options, DEFAULTS);
+    var expansion = new FieldExpansion(mapping);
     var byField = new LinkedHashMap<String, Highlight>();
     for (JsonNode group : groups) {
       Options patterns = Options.of("fields", group);
       for (String pattern : patterns.otherKeys()) {
         Highlight own = settings(patterns.object(pattern), shared);
-        if (mapping.fields().stream().noneMatch(field -> Glob.matches(pattern, field.name()))) {
+        List<Mapping.Field> fitting = expansion.fitting(pattern);
+        if (fitting.isEmpty()) {
           UnmappedFields.requireIgnored(mapping, pattern);
         }
-        for (Mapping.Field field : mapping.fields()) {
-          if (field.type().isTextual() && Glob.matches(pattern, field.name())) {
+        for (Mapping.Field field : fitting) {
+          if (field.type().isTextual()) {
             byField.put(field.name(), of(field.name(), own));
           } else if (pattern.equals(field.name())) {
             throw ApiException.badRequest(

@@ -14,7 +14,6 @@ import quillstone.model.search.Answer;
 import quillstone.model.search.FacetCounts;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Hit;
-import quillstone.model.search.Value;
 
 /**
  * Writes what a search found, in OpenSearch's form.
@@ -73,15 +72,7 @@ record SearchResult(
     String cursor = ScoreCursor.write(request.search(), found.statistics());
     for (Hit hit : page()) {
       bytes += cursor == null ? 0 : cursor.length();
-      bytes += HIT_FRAME_BYTES + hit.id().length() + hit.source().length;
-      for (Value value : hit.sortValues()) {
-        bytes += value instanceof Value.Text(String text) ? text.length() : 0;
-      }
-      for (List<String> fragments : hit.highlights().values()) {
-        for (String fragment : fragments) {
-          bytes += fragment.length();
-        }
-      }
+      bytes += HIT_FRAME_BYTES + hit.id().length() + hit.textBytes();
     }
     return new Result(200, bytes, json -> write(json, cursor));
   }

@@ -24,5 +24,12 @@ public final class Json {
                   .build())
           .build();
 
+  /**
+   * For JSON that {@link #FACTORY} has accepted before. Looking for a repeated key takes a set of
+   * all of an object's keys, which can be ten times as large as the object.
+   */
+  public static final JsonFactory VALIDATED =
+      FACTORY.rebuild().disable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+
   private Json() {}
 }

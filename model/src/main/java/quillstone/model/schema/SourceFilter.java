@@ -4,65 +4,144 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps part of a validated source, as OpenSearch's {@code _source} filtering does. What is kept is
- * copied byte for byte. Thread-safe.
- *
- * @param includes paths to keep with all that is under them, where * is any text; empty keeps all
- * @param excludes paths to drop, which win over the includes
+ * copied byte for byte. Each key is read once for each pattern, however deep it lies. Thread-safe.
  */
-public record SourceFilter(List<String> includes, List<String> excludes) {
+public final class SourceFilter {
+  /** The copy grows, and is then cut to its length. */
+  private static final int COPIES = 2;
+
+  private final List<String> includes;
+  private final List<String> excludes;
+  private final Glob[] included;
+  private final Glob[] excluded;
+
+  /**
+   * Makes a filter.
+   *
+   * @param includes paths to keep with all that is under them, where * is any text; empty keeps all
+   * @param excludes paths to drop, which win over the includes
+   */
+  public SourceFilter(List<String> includes, List<String> excludes) {
+    this.includes = includes;
+    this.excludes = excludes;
+    included = includes.stream().map(Glob::new).toArray(Glob[]::new);
+    excluded = excludes.stream().map(Glob::new).toArray(Glob[]::new);
+  }
+
+  /** About the heap that these paths take in a filter. */
+  public static long bytesOf(List<String> paths) {
+    long chars = 0;
+    for (String path : paths) {
+      chars += path.length();
+    }
+    return Long.BYTES * chars;
+  }
+
+  public List<String> includes() {
+    return includes;
+  }
+
+  public List<String> excludes() {
+    return excludes;
+  }
+
+  /** About the most heap that it takes to filter a source of this length. */
+  public long workingBytes(int sourceBytes) {
+    return keepsAll() ? 0 : (long) COPIES * sourceBytes;
+  }
+
   public byte[] apply(byte[] source) {
-    if (includes.isEmpty() && excludes.isEmpty()) {
+    return apply(source, _ -> {});
+  }
+
+  /** The same, telling {@code poll} of the characters that it looks at. That may throw. */
+  public byte[] apply(byte[] source, LongConsumer poll) {
+    if (keepsAll()) {
       return source;
     }
-    try (JsonParser json = Json.FACTORY.createParser(source)) {
-      var copy = new Copy(source, json);
+    try (JsonParser json = Json.VALIDATED.createParser(source)) {
+      var copy = new Copy(source, json, poll);
       json.nextToken();
-      var _ = copy.children("", includes.isEmpty());
+      var _ =
+          copy.children(
+              new Path(includes.isEmpty() ? null : starts(included), starts(excluded), true));
       return copy.out.toBytesRef().bytes;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  /** Whether a pattern names the path or, as a key may hold dots, one of its parents. */
-  private static boolean covers(List<String> patterns, String path) {
-    for (int end = path.length(); end >= 0; end = path.lastIndexOf('.', end - 1)) {
-      String parent = path.substring(0, end);
-      for (String pattern : patterns) {
-        if (Glob.matches(pattern, parent)) {
-          return true;
+  private boolean keepsAll() {
+    return includes.isEmpty() && excludes.isEmpty();
+  }
+
+  private static int[] starts(Glob[] patterns) {
+    int[] states = new int[patterns.length];
+    Arrays.setAll(states, i -> patterns[i].start());
+    return states;
+  }
+
+  /**
+   * The patterns' states after one more part of a path. Null if one of them names that path or, as
+   * a key may hold dots, one of its parents.
+   */
+  private static int @Nullable [] after(Glob[] patterns, int[] before, String part) {
+    int[] states = new int[patterns.length];
+    for (int i = 0; i < patterns.length; i++) {
+      int state = before[i];
+      for (int at = 0; at < part.length() && state != Glob.FAILED; at++) {
+        if (part.charAt(at) == '.' && patterns[i].fits(state)) {
+          return null;
         }
+        state = patterns[i].next(state, part.charAt(at));
       }
+      if (patterns[i].fits(state)) {
+        return null;
+      }
+      states[i] = state;
     }
-    return false;
+    return states;
+  }
+
+  /** A path, as the state of each pattern. The includes have none once one of them has fitted. */
+  private record Path(int @Nullable [] includes, int[] excludes, boolean isEmpty) {
+    boolean isIncluded() {
+      return includes == null;
+    }
   }
 
   private final class Copy {
     private final BytesRefBuilder out = new BytesRefBuilder();
     private final byte[] source;
     private final JsonParser json;
+    private final LongConsumer poll;
 
-    Copy(byte[] source, JsonParser json) {
+    Copy(byte[] source, JsonParser json, LongConsumer poll) {
       this.source = source;
       this.json = json;
+      this.poll = poll;
     }
 
     /** Writes the current object or array, and says whether anything in it was kept. */
-    boolean children(String path, boolean included) throws IOException {
+    boolean children(Path path) throws IOException {
       boolean object = json.currentToken() == JsonToken.START_OBJECT;
       out.append((byte) (object ? '{' : '['));
       boolean any = false;
       while (!json.nextToken().isStructEnd()) {
+        poll.accept(1);
         int before = out.length();
         if (any) {
           out.append((byte) ',');
         }
-        if (object ? member(path, included) : value(path, included)) {
+        if (object ? member(path) : value(path)) {
           any = true;
         } else {
           out.setLength(before);
@@ -72,28 +151,42 @@ public record SourceFilter(List<String> includes, List<String> excludes) {
       return any;
     }
 
-    private boolean member(String parent, boolean included) throws IOException {
-      String path = parent.isEmpty() ? json.currentName() : parent + "." + json.currentName();
+    private boolean member(Path parent) throws IOException {
+      String part = parent.isEmpty ? json.currentName() : "." + json.currentName();
+      poll.accept((long) part.length() * (included.length + excluded.length));
       int keyStart = tokenStart();
       json.nextToken();
-      if (covers(excludes, path)) {
+      int[] excluding = after(excluded, parent.excludes, part);
+      if (excluding == null) {
         json.skipChildren();
         return false;
       }
+      int[] including = parent.includes == null ? null : after(included, parent.includes, part);
       out.append(source, keyStart, tokenStart() - keyStart);
-      return value(path, included || covers(includes, path));
+      return value(new Path(including, excluding, part.isEmpty()));
     }
 
-    private boolean value(String path, boolean included) throws IOException {
+    private boolean value(Path path) throws IOException {
       if (json.currentToken().isStructStart()) {
-        return children(path, included) || included;
+        return children(path) || path.isIncluded();
       }
-      if (included) {
+      if (path.isIncluded()) {
         int start = tokenStart();
-        json.finishToken();
-        out.append(source, start, (int) json.currentLocation().getByteOffset() - start);
+        out.append(source, start, endOfScalar(start) - start);
       }
-      return included;
+      return path.isIncluded();
+    }
+
+    /** The parser would decode a string to find its end, in twice its length of heap. */
+    private int endOfScalar(int start) throws IOException {
+      if (json.currentToken() != JsonToken.VALUE_STRING) {
+        return start + json.getTextLength();
+      }
+      int at = start + 1;
+      while (source[at] != '"') {
+        at += source[at] == '\\' ? 2 : 1;
+      }
+      return at + 1;
     }
 
     private int tokenStart() {

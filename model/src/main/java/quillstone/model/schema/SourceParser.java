@@ -2,6 +2,7 @@ package quillstone.model.schema;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
@@ -73,7 +74,12 @@ public final class SourceParser {
 
   /** Gives the sink every value of every mapped field. */
   public void parse(byte[] source, Sink sink) {
-    try (JsonParser json = Json.FACTORY.createParser(source)) {
+    parse(Json.FACTORY, source, sink);
+  }
+
+  /** The same with either of the factories of {@link Json}. */
+  public void parse(JsonFactory factory, byte[] source, Sink sink) {
+    try (JsonParser json = factory.createParser(source)) {
       if (json.nextToken() != JsonToken.START_OBJECT) {
         throw new InvalidValueException("a document must be a JSON object");
       }

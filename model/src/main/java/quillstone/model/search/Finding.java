@@ -149,7 +149,8 @@ public sealed interface Finding {
 
     public static final Rejected TOO_MUCH_TEXT =
         new Rejected(
-            "the hits carry more than %d MiB of text: lower size, or ask for less of _source"
+            ("the hits carry more than %d MiB of text: lower size, ask for less of _source,"
+                    + " or sort by shorter keywords")
                 .formatted(MAX_TEXT_BYTES >> 20));
 
     public static final Rejected TOO_MANY_VALUES =

@@ -48,8 +48,9 @@ public record Hit(
     return new Hit(shard, id, version, score, sortValues, other.source, other.highlights);
   }
 
-  long textBytes() {
-    long bytes = source.length;
+  /** About the length of its source, snippets and sort values. */
+  public long textBytes() {
+    long bytes = source.length + Value.textBytes(sortValues);
     if (highlights.isEmpty()) {
       return bytes;
     }

@@ -1,5 +1,6 @@
 package quillstone.model.search;
 
+import java.util.List;
 import quillstone.model.wire.Tag;
 
 /** A value that hits are sorted or counted by. */
@@ -16,4 +17,13 @@ public sealed interface Value {
 
   @Tag(4)
   record Missing() implements Value {}
+
+  /** About how much text these values have. */
+  static long textBytes(List<Value> values) {
+    long bytes = 0;
+    for (int i = 0; i < values.size(); i++) {
+      bytes += values.get(i) instanceof Text(String text) ? text.length() : 0;
+    }
+    return bytes;
+  }
 }

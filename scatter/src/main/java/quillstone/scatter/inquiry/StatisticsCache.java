@@ -37,8 +37,9 @@ final class StatisticsCache {
   /** A number that is used past this share of its life is measured again, with nobody waiting. */
   private static final double REFRESH_SHARE = 0.7;
 
-  /** About 50 MB when full. */
-  private static final int MAX_TERMS = 250_000;
+  /** A term takes about 200 bytes, so a full cache has 50 MB, or an 80th of a heap under 4 GB. */
+  private static final int MAX_TERMS =
+      (int) Math.min(250_000, Runtime.getRuntime().maxMemory() / 80 / 200);
 
   private static final int MAX_TERM_CHARS = 100;
 

@@ -30,7 +30,8 @@ final class TextPolicy {
   private static final double UNKNOWN_BYTES = 4 << 10;
   private static final int MAX_KINDS = 64;
 
-  private final LinkedHashMap<Fetch, Double> bytesPerHit = new LinkedHashMap<>(16, 0.75f, true);
+  /** By the hash of a fetch, which may itself be megabytes. A collision only misleads a guess. */
+  private final LinkedHashMap<Integer, Double> bytesPerHit = new LinkedHashMap<>(16, 0.75f, true);
 
   /** The mean length of each field that has had snippets. A sort comes with no statistics. */
   private final Map<String, Double> wordsByField = new HashMap<>();
@@ -57,7 +58,7 @@ final class TextPolicy {
 
   private double bytesOfHit(Search search, Statistics statistics) {
     Fetch fetch = search.fetch();
-    double bytes = fetch.source() ? bytesPerHit.getOrDefault(fetch, UNKNOWN_BYTES) : 0;
+    double bytes = fetch.source() ? bytesPerHit.getOrDefault(fetch.hashCode(), UNKNOWN_BYTES) : 0;
     bytes += fetch.source() && fetch.includes().isEmpty() ? UNPACKING_BYTES : 0;
     for (Fetch.Highlight highlight : fetch.highlights()) {
       Statistics.Field totals = statistics.fields().get(highlight.field());
@@ -74,7 +75,7 @@ final class TextPolicy {
   void learn(Fetch fetch, Finding.Ranked ranked) {
     if (fetch.source() && !ranked.hits().isEmpty()) {
       double seen = (double) ranked.textBytes() / ranked.hits().size();
-      bytesPerHit.merge(fetch, seen, (old, _) -> old + (seen - old) / 8);
+      bytesPerHit.merge(fetch.hashCode(), seen, (old, _) -> old + (seen - old) / 8);
       if (bytesPerHit.size() > MAX_KINDS) {
         bytesPerHit.pollFirstEntry();
       }

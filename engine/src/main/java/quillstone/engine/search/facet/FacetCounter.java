@@ -5,44 +5,39 @@ import static quillstone.engine.search.facet.SegmentCounter.BLOCK_DOCS;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quillstone.engine.account.SearchAccount;
+import quillstone.engine.account.TooMuchWorkException;
 import quillstone.engine.segment.DocWindow;
 import quillstone.engine.segment.Segment;
 import quillstone.engine.segment.SegmentView;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Facet;
 import quillstone.model.search.FacetCounts;
+import quillstone.model.search.Finding;
 
 /** Counts all facets of one search, a segment at a time. One thread uses it at a time. */
 public final class FacetCounter {
-  /** Hears how much heap the counting takes, and throws to stop it. */
-  public interface Memory {
-    /** The heap that is held now, in all. */
-    void holding(long bytes);
-
-    /** The facets' counts will take at least this much. */
-    void resultOf(long bytes);
-  }
-
   private static final int BLOCK_WORDS = BLOCK_DOCS / Long.SIZE;
   private static final ThreadLocal<int[]> BATCHES =
       ThreadLocal.withInitial(() -> new int[BLOCK_DOCS + Long.SIZE]);
 
   private final List<SegmentView> views;
-  private final Memory memory;
+  private final SearchAccount account;
   private final FacetTally[] tallies;
   private final @Nullable SegmentCounter[] counters;
   private @Nullable Segment segment;
   private boolean knowBlocks;
   private long segmentBytes;
+  private long heldBytes;
 
   public FacetCounter(
       Mapping mapping,
       List<Facet> facets,
       List<SegmentView> views,
       BucketTables tables,
-      Memory memory) {
+      SearchAccount account) {
     this.views = views;
-    this.memory = memory;
+    this.account = account;
     tallies = new FacetTally[facets.size()];
     Arrays.setAll(tallies, i -> new FacetTally(mapping, facets.get(i), tables));
     counters = new SegmentCounter[facets.size()];
@@ -66,6 +61,7 @@ public final class FacetCounter {
       boolean byOthers = whole && knowBlocks && isMostlySet(matches.bits(), from, to);
       int size = decode(matches, from, to, byOthers ? -1L : 0, batch);
       for (SegmentCounter counter : counters) {
+        account.poll(size);
         if (counter != null && byOthers) {
           counter.countAllBut(block, batch, size);
         } else if (counter != null) {
@@ -85,7 +81,8 @@ public final class FacetCounter {
     for (SegmentCounter counter : counters) {
       held += counter == null ? 0 : counter.heapBytes();
     }
-    memory.holding(held);
+    account.charge(held - heldBytes);
+    heldBytes = held;
   }
 
   public List<FacetCounts> finish() {
@@ -93,7 +90,7 @@ public final class FacetCounter {
     var totals = new FacetCounts[tallies.length];
     for (int i = 0; i < totals.length; i++) {
       totals[i] = tallies[i].finish();
-      account();
+      chargeResults();
     }
     return List.of(totals);
   }
@@ -133,6 +130,7 @@ public final class FacetCounter {
     segmentBytes = 0;
     knowBlocks = true;
     for (int i = 0; i < counters.length; i++) {
+      account.poll();
       SegmentCounter counter = tallies[i].counterOf(next, views, this::reserve, this::hold);
       counters[i] = counter;
       knowBlocks &= counter == null || counter.knowsBlocks();
@@ -146,22 +144,29 @@ public final class FacetCounter {
       if (counter != null) {
         tallies[i].add(counter.finish());
         // Facet by facet, or every search thread could build all of its counts unaccounted.
-        account();
+        chargeResults();
       }
     }
   }
 
-  private void account() {
+  private void chargeResults() {
     long bytes = 0;
     for (FacetTally tally : tallies) {
       bytes += tally.resultBytes();
     }
-    memory.resultOf(bytes);
+    checkResult(bytes);
     hold(0);
   }
 
   private void reserve(long bytes) {
     segmentBytes += bytes;
-    memory.resultOf(segmentBytes);
+    checkResult(segmentBytes);
+  }
+
+  /** The facets' counts will take at least this much. */
+  private static void checkResult(long bytes) {
+    if (bytes > Finding.MAX_FACET_BYTES) {
+      throw new TooMuchWorkException(Finding.Rejected.TOO_MANY_VALUES.reason());
+    }
   }
 }

@@ -54,6 +54,11 @@ public record StoredVersion(VersionKey key, Version version, int doc, Content co
     return content.body();
   }
 
+  @Override
+  public int bodyBytes() {
+    return content.bodyBytes();
+  }
+
   public Head head() {
     return new Head(key.toKey(), version, isDocument());
   }
