@@ -72,8 +72,10 @@ class SearchApiTest {
 
   @Test
   void refusesQueriesThatTheirFieldsMultiply() throws IOException {
-    String spaced = "{'match':{'title':{'query':'a b','minimum_should_match':'1<2%s3<4'}}}";
-    assertThat(refusal(spaced.formatted(" ".repeat(400_000)))).contains("at most 256 characters");
+    String spaced = "1<2" + " ".repeat(400_000) + "3<4";
+    assertThat(
+            refusal("{'match':{'title':{'query':'a b','minimum_should_match':'" + spaced + "'}}}"))
+        .contains("at most 256 characters");
     String exists = "{'exists':{'field':'*e'}},";
     assertThat(refusal("{'dis_max':{'queries':[" + exists.repeat(4097) + "{'match_all':{}}]}}"))
         .contains("4096 patterns of fields");

@@ -27,14 +27,14 @@ import quillstone.system.harness.RunningCluster;
  */
 class SearchLimitsTableTest {
   /** What a search gets if it has all the time that it needs. */
-  private enum Alone {
+  enum Alone {
     ANSWERED,
     REJECTED,
     /** It would take minutes or more, so it is only sent with a short timeout. */
     ENDLESS
   }
 
-  private record Case(String name, Alone alone, String body) {
+  record Case(String name, Alone alone, String body) {
     @Override
     public String toString() {
       return name;

@@ -147,7 +147,7 @@ record FieldHighlighter(Highlight highlight, SoughtTerms sought, SearchAccount a
   }
 
   private long escapedLength(FieldText text, Span span) {
-    long chars = span.end() - span.start();
+    long chars = (long) span.end() - span.start();
     for (int i = span.start(); i < span.end() && highlight.escapeHtml(); i++) {
       String escape = escapeOf(text.charAt(i));
       chars += escape == null ? 0 : escape.length() - 1;

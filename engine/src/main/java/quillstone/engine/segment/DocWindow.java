@@ -29,7 +29,7 @@ public final class DocWindow {
 
   /** About the heap of a window of so many documents. */
   public static long bytesOf(int documents) {
-    return documents / Byte.SIZE + Long.BYTES;
+    return (long) documents / Byte.SIZE + Long.BYTES;
   }
 
   /** Those of a segment's documents that pass a test. */
