@@ -8,6 +8,8 @@ Case: `versioned-put-during-a-restore-revives-a-taken-down-id`. Found by the ope
 
 **Fix.** `restore` writes the backup's takedowns, as well as the list's, before any document. `RestoreGate` refuses a versioned put until the controllers have counted a bundle, which shows that the takedowns are in. No format changed.
 
+**What failed.** The first gate refused a restore's own puts too. Real nodes send those around it, but the simulation does not, and its restores never ended. That reached the main line for a few minutes.
+
 **Cost.** Versioned puts get 503 until the restore's first bundle. The command holds the backup's receipts in memory, and reads the shards that have any once more.
 
 **Test.** `RestoreGateTest.aPutWithAVersionIsRefusedUntilTheTakedownsAreInPlace`. `RecordsTest.aRestoreKeepsWhatClientsWriteBeforeAndWhileItRuns` expected 201 for such a put before the restore, which is this bug. It now expects 503, settles an empty first bundle, and goes on as before.

@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -121,6 +122,27 @@ class OperatorSlipsTest {
     }
   }
 
+  @Test
+  void aListOfTakedownsMayBeLargerThanTheCommandsHeap() throws IOException {
+    String receipt = "{\"_id\":\"d%d\",\"reason\":\"" + "x".repeat(500_000) + "\"}";
+    var answers = new ArrayList<String>();
+    answers.add("200{\"archive\":{}}");
+    answers.add("200{\"cluster_uuid\":\"a\",\"restored_from\":[]}");
+    for (int page = 1; page <= 100; page++) {
+      answers.add(
+          "200{\"receipts\":[%s],\"next\":%s}"
+              .formatted(receipt.formatted(page), page < 100 ? "\"0:\"" : "null"));
+    }
+    Path list = folder.resolve("list.ndjson");
+
+    for (int export = 0; export < 2; export++) {
+      assertThat(answered(answers, "receipts", "--out", list).expectSuccess())
+          .contains("100 receipts");
+    }
+    assertThat(Files.size(list)).isGreaterThan(50_000_000);
+    assertThat(folder.toFile().list()).containsOnly("list.ndjson", ".list.ndjson.lock");
+  }
+
   private RunningCluster restoring(String name) {
     return new RunningCluster(folder.resolve(name), 3, 3, "--heap", "512m", "--restoring");
   }
@@ -130,9 +152,14 @@ class OperatorSlipsTest {
     return RunningCluster.reopen(dir);
   }
 
-  /** Each answer is a status and a body. */
   private static Program.Result drainAnswered(String... answers) throws IOException {
-    var left = new ArrayDeque<>(List.of(answers));
+    return answered(List.of(answers), "drain", "n4");
+  }
+
+  /** Runs a command on a small heap, against a server that gives each status and body in turn. */
+  private static Program.Result answered(List<String> answers, Object... command)
+      throws IOException {
+    var left = new ArrayDeque<>(answers);
     var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext(
         "/",
@@ -144,8 +171,13 @@ class OperatorSlipsTest {
         });
     server.start();
     try {
-      return quillstone(
-          "drain", "n4", "--url", "http://127.0.0.1:" + server.getAddress().getPort());
+      var line =
+          new ArrayList<Object>(
+              List.of(
+                  "env", "QUILLSTONE_JAVA_OPTS=-Xmx40m", Program.HOME.resolve("bin/quillstone")));
+      line.addAll(List.of(command));
+      line.add("--url=http://127.0.0.1:" + server.getAddress().getPort());
+      return Program.run(line.toArray());
     } finally {
       server.stop(0);
     }

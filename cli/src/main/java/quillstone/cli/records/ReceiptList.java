@@ -36,8 +36,8 @@ final class ReceiptList {
    * @param ofSuccessor the operator's word that the list's cluster took the place of the backup's
    */
   static ReceiptList readFor(Manifest backup, Path file, boolean ofSuccessor) throws IOException {
-    TakedownList list = TakedownList.read(file);
-    TakedownList.Seal seal = list.seal();
+    var takedowns = new ArrayList<Write>();
+    TakedownList.Seal seal = TakedownList.read(file, entry -> takedowns.add(takedown(entry)));
     if (seal == null) {
       throw new IOException(file + " lacks the last line of an exported list, so it is not whole");
     }
@@ -52,15 +52,15 @@ final class ReceiptList {
           "%s was exported at %s, before the backup began at %s, so it has no later takedown"
               .formatted(file, seal.asOf(), began));
     }
-    var takedowns = new ArrayList<Write>();
-    for (TakedownList.Entry entry : list.entries()) {
-      try {
-        takedowns.add(Receipt.parse(entry.line().getBytes(UTF_8)).takedown(entry.id()));
-      } catch (InvalidValueException e) {
-        throw new IOException(Terminal.safe(entry.place() + ": " + e.getMessage()), e);
-      }
-    }
     return new ReceiptList(file, began, takedowns);
+  }
+
+  private static Write takedown(TakedownList.Entry entry) throws IOException {
+    try {
+      return Receipt.parse(entry.line().getBytes(UTF_8)).takedown(entry.id());
+    } catch (InvalidValueException e) {
+      throw new IOException(Terminal.safe(entry.place() + ": " + e.getMessage()), e);
+    }
   }
 
   List<Write> takedowns() {

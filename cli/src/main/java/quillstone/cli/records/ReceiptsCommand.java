@@ -1,17 +1,23 @@
 package quillstone.cli.records;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.ByteArrayOutputStream;
+import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -51,22 +57,43 @@ public final class ReceiptsCommand implements Callable<Integer> {
           "--out must name a plain file in a folder that exists, or a link to a file that exists, not "
               + out);
     }
-    var list = new ByteArrayOutputStream();
-    Set<String> ids = export(list);
-    if (out == null) {
-      list.writeTo(System.out);
-      if (System.out.checkError()) {
-        throw new IOException("could not write the whole list");
+    // The list may be larger than the heap, and nothing is written until it is whole.
+    Path folder =
+        out == null ? Path.of(System.getProperty("java.io.tmpdir")) : file(out).resolveSibling("");
+    try (var draft =
+        FileChannel.open(
+            Files.createTempFile(folder, ".receipts", null), READ, WRITE, DELETE_ON_CLOSE)) {
+      var lines = new BufferedOutputStream(Channels.newOutputStream(draft));
+      Set<String> ids = export(lines);
+      lines.flush();
+      InputStream list = Channels.newInputStream(draft.position(0));
+      if (out == null) {
+        print(list);
+      } else {
+        save(list, ids, out);
       }
-    } else {
-      Path file = Files.exists(out) ? out.toRealPath() : out;
-      try (var _ = new LockFile(file.resolveSibling("." + file.getFileName() + ".lock"))) {
-        requireNothingLost(out, ids);
-        DurableFiles.replace(out, list.toByteArray());
-      }
-      System.out.printf(Locale.ROOT, "%,d receipts are in %s.%n", ids.size(), out);
     }
     return 0;
+  }
+
+  private static Path file(Path name) throws IOException {
+    return Files.exists(name) ? name.toRealPath() : name.toAbsolutePath();
+  }
+
+  private static void print(InputStream list) throws IOException {
+    list.transferTo(System.out);
+    if (System.out.checkError()) {
+      throw new IOException("could not write the whole list");
+    }
+  }
+
+  private static void save(InputStream list, Set<String> ids, Path out) throws IOException {
+    Path file = file(out);
+    try (var _ = new LockFile(file.resolveSibling("." + file.getFileName() + ".lock"))) {
+      requireNothingLost(out, ids);
+      DurableFiles.replace(out, list);
+    }
+    System.out.printf(Locale.ROOT, "%,d receipts are in %s.%n", ids.size(), out);
   }
 
   private Set<String> export(OutputStream list) throws IOException, InterruptedException {
@@ -93,17 +120,22 @@ public final class ReceiptsCommand implements Callable<Integer> {
     if (!Files.isRegularFile(earlier)) {
       return;
     }
-    List<TakedownList.Entry> entries;
+    var lost = new ArrayList<String>();
     try {
-      entries = TakedownList.read(earlier).entries();
+      var _ =
+          TakedownList.read(
+              earlier,
+              entry -> {
+                if (!ids.contains(entry.id())) {
+                  lost.add(entry.id());
+                }
+              });
     } catch (IOException e) {
       throw new IOException(
           "the file was left as it is, since it may hold takedowns that this cluster lacks: "
               + e.getMessage(),
           e);
     }
-    List<String> lost =
-        entries.stream().map(TakedownList.Entry::id).filter(id -> !ids.contains(id)).toList();
     if (!lost.isEmpty()) {
       throw new IOException(
           Terminal.safe(

@@ -9,8 +9,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.DateTimeException;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.cli.text.Terminal;
 import quillstone.cli.text.TextLines;
@@ -19,12 +17,8 @@ import quillstone.http.input.Names;
 import quillstone.model.schema.Json;
 import quillstone.records.backup.Origin;
 
-/**
- * An exported list of takedowns. It has a receipt on each line, and ends with a {@link Seal}.
- *
- * @param seal null unless the file is a whole exported list
- */
-record TakedownList(List<Entry> entries, @Nullable Seal seal) {
+/** An exported list of takedowns. It has a receipt on each line, and ends with a {@link Seal}. */
+final class TakedownList {
   private static final int FORMAT = 1;
   private static final ObjectMapper JSON =
       new ObjectMapper(Json.FACTORY.copy()).enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
@@ -54,9 +48,16 @@ record TakedownList(List<Entry> entries, @Nullable Seal seal) {
     }
   }
 
-  /** Fails at the first bad line, before anything is done: a takedown cannot be undone. */
-  static TakedownList read(Path file) throws IOException {
-    var entries = new ArrayList<Entry>();
+  /** Takes the lines one by one. */
+  interface Reader {
+    void take(Entry entry) throws IOException;
+  }
+
+  private TakedownList() {}
+
+  /** Fails at the first bad line. Gives null unless the file is a whole exported list. */
+  static @Nullable Seal read(Path file, Reader reader) throws IOException {
+    long receipts = 0;
     Seal seal = null;
     try (var lines = new TextLines(file)) {
       try {
@@ -69,9 +70,10 @@ record TakedownList(List<Entry> entries, @Nullable Seal seal) {
           }
           JsonNode fields = JSON.readTree(line);
           if (fields.has("as_of")) {
-            seal = seal(fields, entries.size());
+            seal = seal(fields, receipts);
           } else {
-            entries.add(entry(fields, line, lines.place()));
+            reader.take(entry(fields, line, lines.place()));
+            receipts++;
           }
         }
       } catch (BadLineException | JacksonException | DateTimeException e) {
@@ -79,7 +81,7 @@ record TakedownList(List<Entry> entries, @Nullable Seal seal) {
         throw new IOException(Terminal.safe(lines.place() + ": " + why), e);
       }
     }
-    return new TakedownList(entries, seal);
+    return seal;
   }
 
   private static Entry entry(JsonNode fields, String line, String place) throws BadLineException {
@@ -91,7 +93,7 @@ record TakedownList(List<Entry> entries, @Nullable Seal seal) {
     return new Entry(id, fields.path("reason").textValue(), line, place);
   }
 
-  private static Seal seal(JsonNode fields, int receipts)
+  private static Seal seal(JsonNode fields, long receipts)
       throws BadLineException, JacksonException {
     if (fields.path("format").asInt() != FORMAT) {
       throw new BadLineException(

@@ -1,0 +1,13 @@
+# A list of over 2 GiB could not be exported
+
+Case: `receipts-cannot-export-a-list-of-over-2-gib`. Found by the operator tester, a model.
+
+**How it showed.** `receipts` ran out of memory once the list passed 2 GiB, whatever its heap.
+
+**Cause.** It gathered the list in one array, and read the earlier list whole.
+
+**Fix.** The list goes to a nameless temporary file, and the earlier one is read line by line.
+
+**Cost.** The list is written twice. The command still holds every id in its heap, and `restore` every receipt.
+
+**Test.** `OperatorSlipsTest.aListOfTakedownsMayBeLargerThanTheCommandsHeap`.
