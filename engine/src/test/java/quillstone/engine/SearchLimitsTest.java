@@ -10,8 +10,10 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -219,6 +221,64 @@ class SearchLimitsTest {
 
     assertThat(((Finding.Ranked) await(queued.finding)).hits()).hasSize(20);
     assertThat(blocker.declined()).as("abandoned").isEqualTo(index.all);
+  }
+
+  /** Each of the phrases is a single step, of a minute or more. */
+  @Test
+  void longStepsLeaveThreadsForOtherSearchesAndStopOnceAbandoned(@TempDir Path other)
+      throws IOException {
+    var abandoned = new AtomicBoolean();
+    try (var busy =
+        new TestIndex(other, changes.archive, TestIndex.settings(2, ROOMY), DiskGate.OPEN)) {
+      busy.apply(changes.puts(20, "0 ".repeat(200_000)));
+      var phrase =
+          new Query.Phrase(
+              "body", Collections.nCopies(60, "0"), IntStream.range(0, 60).boxed().toList(), 1000);
+      var search = Search.top(phrase, 20, Fetch.NOTHING);
+      Finding measured = busy.run(busy.measureOf(phrase), busy.all);
+      var task = new Task.Rank(search, ((Finding.Measured) measured).statistics(), 0);
+      List<TestJob> endless =
+          Stream.<TestJob>generate(
+                  () ->
+                      new TestJob(task, busy.all) {
+                        @Override
+                        public boolean abandoned() {
+                          return abandoned.get();
+                        }
+                      })
+              .limit(4)
+              .toList();
+      try {
+        endless.forEach(job -> busy.node.searcher().search(List.of(job)));
+
+        assertThat(busy.ids(new Query.Ids(List.of("d1")))).containsExactly("d1");
+        assertThat(endless).noneMatch(job -> job.finding.isDone());
+      } finally {
+        abandoned.set(true);
+      }
+      for (TestJob job : endless) {
+        await(job.finding);
+        assertThat(job.declined()).isEqualTo(busy.all);
+      }
+    }
+  }
+
+  @Test
+  void aSearchThatOverrunsItsFirstTurnStartsAgainAndIsAnswered() {
+    index.apply(changes.puts(3, "0 ".repeat(100_000)));
+    var phrase =
+        new Query.Phrase(
+            "body", Collections.nCopies(20, "0"), IntStream.range(0, 20).boxed().toList(), 5);
+    var search = new Search(phrase, 20, List.of(), null, 100, List.of(), Fetch.NOTHING);
+    Finding measured = index.run(index.measureOf(phrase), index.all);
+
+    var found =
+        (Finding.Ranked)
+            index.run(
+                new Task.Rank(search, ((Finding.Measured) measured).statistics(), 0), index.all);
+
+    assertThat(found.total()).isEqualTo(3);
+    assertThat(found.hits()).map(Hit::id).containsExactly("d0", "d1", "d2");
   }
 
   private void putKinds(String id, String values) {

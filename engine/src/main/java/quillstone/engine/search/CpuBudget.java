@@ -14,6 +14,9 @@ final class CpuBudget {
   /** Reading the processor time is a system call. Most searches end within this, and make none. */
   private static final long UNMEASURED_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
 
+  /** No ordinary step takes a turn nearly so far past its end. */
+  private static final long OVERRUN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   private static final int RETRY_FACTOR = 4;
 
   private long nanos;
@@ -41,6 +44,11 @@ final class CpuBudget {
   /** For work that cannot pause, was cut short and must start again. */
   void lengthenNextTurn() {
     leastNextNanos = RETRY_FACTOR * nanos;
+  }
+
+  /** Whether a step has gone on long after the turn's end. */
+  boolean isOverrun() {
+    return System.nanoTime() - startNanos > nanos + OVERRUN_NANOS && isSpent();
   }
 
   boolean isSpent() {

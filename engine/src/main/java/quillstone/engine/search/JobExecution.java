@@ -2,6 +2,7 @@ package quillstone.engine.search;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,15 +24,20 @@ import quillstone.model.store.ShardSearcher.Job;
 final class JobExecution implements ScheduledWork {
   private static final Logger LOG = LoggerFactory.getLogger(JobExecution.class);
 
+  /** With less time left, a search that overruns its turn soon ends anyway. */
+  private static final long WORTH_RESTARTING_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private final SearchContext context;
   private final Job job;
   private final ShardSet shards;
   private final Snapshot snapshot;
-  private final SearchAccount account;
   private final SearchKind kind;
   private final CpuBudget budget = new CpuBudget();
   private @Nullable SteppedTask task;
+  private SearchAccount account;
   private boolean isPart;
+  private boolean inBacklog;
+  private boolean overran;
   private long spentNanos;
 
   /** Closes the snapshot when it is over. */
@@ -40,7 +46,7 @@ final class JobExecution implements ScheduledWork {
     this.job = job;
     this.shards = shards;
     this.snapshot = snapshot;
-    account = new SearchAccount(context.heap(), this::isUnwanted);
+    account = new SearchAccount(context.heap(), this::mustStop);
     kind = SearchKind.of(job.task(), shards.size(), job.remainingNanos());
   }
 
@@ -88,6 +94,10 @@ final class JobExecution implements ScheduledWork {
     } catch (TooComplexToDeterminizeException _) {
       finding = new Finding.Rejected("a wildcard pattern is too complex");
     } catch (SearchStoppedException _) {
+      if (overran) {
+        startAfresh();
+        return Progress.UNFINISHED;
+      }
       // Abandoned in the middle of a step, or left no memory.
     } catch (RuntimeException | Error e) {
       LOG.warn("A search of shards {} failed", shards, e);
@@ -97,6 +107,11 @@ final class JobExecution implements ScheduledWork {
     }
     finish(finding);
     return finding == null ? Progress.DROPPED : Progress.ANSWERED;
+  }
+
+  @Override
+  public void enterBacklog() {
+    inBacklog = true;
   }
 
   @Override
@@ -136,6 +151,25 @@ final class JobExecution implements ScheduledWork {
 
   private boolean isUnwanted() {
     return job.abandoned() || snapshot.isRecalled();
+  }
+
+  /**
+   * A step cannot pause, and a few long ones would take every thread. So a search that overruns its
+   * first turn is thrown away, and starts again in the backlog.
+   */
+  private boolean mustStop() {
+    if (isUnwanted()) {
+      return true;
+    }
+    overran = !inBacklog && budget.isOverrun() && job.remainingNanos() > WORTH_RESTARTING_NANOS;
+    return overran;
+  }
+
+  private void startAfresh() {
+    overran = false;
+    task = null;
+    account.close();
+    account = new SearchAccount(context.heap(), this::mustStop);
   }
 
   private SteppedTask task() {

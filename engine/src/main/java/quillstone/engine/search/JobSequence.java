@@ -49,6 +49,11 @@ final class JobSequence implements ScheduledWork {
   }
 
   @Override
+  public void enterBacklog() {
+    pieces.forEach(ScheduledWork::enterBacklog);
+  }
+
+  @Override
   public boolean isDivisible() {
     return first.isDivisible();
   }

@@ -241,6 +241,7 @@ final class SearchScheduler implements AutoCloseable {
       nextCostlyNanos = nowNanos;
     }
     if (backlog.offer(work, ranNanos, nowNanos)) {
+      work.enterBacklog();
       demoted.increment();
       return true;
     }
