@@ -81,6 +81,41 @@ class SearchApiTest {
         .contains("4096 patterns of fields");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"asc", "desc"})
+  void pagesThroughLongsAtTheirLimitsAndMissingOnes(String order) throws IOException {
+    long[] values = {Long.MIN_VALUE, Long.MIN_VALUE + 1, Long.MAX_VALUE - 1, Long.MAX_VALUE};
+    for (int i = 0; i < 2 * values.length; i++) {
+      client.call("PUT /archive/_doc/n" + i, "{'pages':" + values[i / 2] + "}");
+    }
+    String sort = "'sort':[{'pages':'" + order + "'},'_id']";
+    var paged = new ArrayList<String>();
+    Reply page = search("{'size':1," + sort + "}");
+    while (paged.size() < 20 && paged.addAll(ids(page))) {
+      page = search("{'size':1," + sort + ",'search_after':" + page.at("/hits/hits/0/sort") + "}");
+    }
+
+    assertThat(paged).hasSize(11).endsWith("c").isEqualTo(ids(search("{" + sort + "}")));
+  }
+
+  @Test
+  void skipsAnUnavailableIndexOnlyWhenAsked() throws IOException {
+    String ignoring = "/_search?timeout=1m&ignore_unavailable=true";
+    assertThat(ids(client.call("POST /archive,retired" + ignoring, "{}"))).hasSize(3);
+    assertThat(client.call("POST /archive,retired/_search", "{}").status()).isEqualTo(404);
+    assertThat(client.call("POST /retired" + ignoring, "{}").reason())
+        .contains("ignore_unavailable");
+    String header = "{'index':['archive','retired'],'ignore_unavailable':true}\n{}\n";
+    assertThat(client.call("POST /_msearch?timeout=1m", header).at("/responses/0/hits/hits"))
+        .hasSize(3);
+  }
+
+  @Test
+  void refusesPathsOfSourceThatAreTooLong() throws IOException {
+    assertThat(client.call("POST /_search", "{'_source':'" + "*a".repeat(40_000) + "'}").reason())
+        .contains("65536 characters");
+  }
+
   @Test
   void aPartialAnswerSaysSoOrIsRefused() throws IOException {
     assertThat(search("{}").at("/coverage").toString())

@@ -179,7 +179,7 @@ class SearchLimitsTableTest {
             Alone.ANSWERED,
             dots
                 + "["
-                + each(256, i -> "'*" + ".".repeat(3500) + i + ".".repeat(3500) + "*'")
+                + each(256, i -> "'*" + ".".repeat(125) + i + ".".repeat(125) + "*'")
                 + "]}"));
   }
 

@@ -2,6 +2,7 @@ package quillstone.http.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
 import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.server.ApiException;
@@ -11,6 +12,7 @@ import quillstone.model.schema.Glob;
 /** Checks the names that requests give to the collection and to documents. */
 public final class Names {
   public static final int ID_BYTES = 512;
+  public static final String IGNORE_UNAVAILABLE = "ignore_unavailable";
 
   private Names() {}
 
@@ -31,11 +33,31 @@ public final class Names {
   public static void requireSelected(Archive archive, @Nullable String indices) {
     if (indices != null && !indices.equals(archive.name())) {
       for (String pattern : indices.split(",", -1)) {
-        if (!pattern.equals("_all") && !Glob.matches(pattern, archive.name())) {
+        if (!fits(archive, pattern)) {
           requireIndex(archive, pattern);
         }
       }
     }
+  }
+
+  /** The same, but with {@code ignore_unavailable} it is enough that one of them fits. */
+  public static void requireSelected(
+      Archive archive, @Nullable String indices, boolean ignoreUnavailable) {
+    if (indices == null || !ignoreUnavailable) {
+      requireSelected(archive, indices);
+      return;
+    }
+    List<String> patterns = List.of(indices.split(",", -1));
+    if (patterns.stream().anyMatch(pattern -> pattern.startsWith("-"))
+        || patterns.stream().noneMatch(pattern -> fits(archive, pattern))) {
+      throw ApiException.badRequest(
+          "[ignore_unavailable] needs a list of indices that selects [%s], and excludes none"
+              .formatted(archive.name()));
+    }
+  }
+
+  private static boolean fits(Archive archive, String pattern) {
+    return pattern.equals("_all") || Glob.matches(pattern, archive.name());
   }
 
   /** Half a surrogate pair has no UTF-8 form, so such an id would be stored as another. */

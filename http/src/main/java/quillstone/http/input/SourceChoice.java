@@ -16,7 +16,15 @@ public record SourceChoice(boolean wanted, List<String> includes, List<String> e
   /** Every key of every hit is tried against every path. */
   private static final int MAX_PATHS = 256;
 
+  /** The paths are compiled for each job of a search, and for each document of an _mget. */
+  private static final int MAX_CHARS = 65_536;
+
   public SourceChoice {
+    if (Stream.concat(includes.stream(), excludes.stream()).mapToInt(String::length).sum()
+        > MAX_CHARS) {
+      throw ApiException.badRequest(
+          "the paths of [_source] may have at most " + MAX_CHARS + " characters in all");
+    }
     if (includes.size() + excludes.size() > MAX_PATHS) {
       throw ApiException.badRequest("[_source] may name at most " + MAX_PATHS + " paths");
     }

@@ -144,7 +144,13 @@ public final class SearchApi {
       Options body,
       AtomicLong heldBytes) {
     try {
-      header.texts("index").forEach(index -> Names.requireSelected(archive, index));
+      List<String> indices = header.texts("index");
+      Names.requireSelected(
+          archive,
+          indices.isEmpty() ? null : String.join(",", indices),
+          header.flag(
+              Names.IGNORE_UNAVAILABLE,
+              request.parameters().flag(Names.IGNORE_UNAVAILABLE, false)));
       var _ = header.node("request_cache");
       SearchRequest.Policy policy = SearchParser.policy(shared, header);
       header.finish();
@@ -185,7 +191,7 @@ public final class SearchApi {
 
   private SearchRequest.Policy policy(Request request, SearchRequest.Policy base) {
     Parameters url = request.parameters();
-    Names.requireSelected(archive, url.text("index"));
+    Names.requireSelected(archive, url.text("index"), url.flag(Names.IGNORE_UNAVAILABLE, false));
     return SearchParser.policy(base, url);
   }
 

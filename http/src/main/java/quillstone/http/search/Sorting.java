@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -22,7 +23,8 @@ import quillstone.model.search.Value;
 
 /**
  * A search's {@code sort} and {@code search_after}, and the form that sort values take in JSON. As
- * in OpenSearch, a missing number is shown as the one that would sort last.
+ * in OpenSearch, a missing number is shown as the one that would sort last. A long that really is
+ * that one is shown as a string with a fraction, so that a later page can tell the two apart.
  *
  * @param keys as the client gave them, with any that are not indexed
  * @param after a value for each key that is indexed
@@ -93,6 +95,8 @@ record Sorting(List<Key> keys, @Nullable List<Value> after, @Nullable String cur
       switch (key.indexed ? found.next() : new Value.Missing()) {
         case Value.Score(float score) -> json.writeNumber(score);
         case Value.Text(String text) -> json.writeString(text);
+        case Value.Numeric(long number) when number == lastNumber(key) ->
+            json.writeString(spelledLast(key));
         case Value.Numeric(long number) -> writeNumber(json, type, number);
         case Value.Missing _ when type == Mapping.Type.KEYWORD -> json.writeNull();
         case Value.Missing _ -> writeNumber(json, type, lastNumber(key));
@@ -202,13 +206,19 @@ record Sorting(List<Key> keys, @Nullable List<Value> after, @Nullable String cur
     } else {
       number = saturated(text);
     }
-    return number == lastNumber(key) ? new Value.Missing() : new Value.Numeric(number);
+    return number == lastNumber(key) && !text.equals(spelledLast(key))
+        ? new Value.Missing()
+        : new Value.Numeric(number);
   }
 
   /** JavaScript rounds the long that stands for a missing value to one just out of range. */
   private static long saturated(String text) {
-    double rough = Numbers.decimal(text).doubleValue();
-    return Math.abs(rough) >= 0x1p63 ? (long) rough : Numbers.whole(text);
+    BigInteger whole = Numbers.decimal(text).toBigInteger();
+    return whole.bitLength() < Long.SIZE ? whole.longValue() : (long) whole.doubleValue();
+  }
+
+  private static String spelledLast(Key key) {
+    return lastNumber(key) + ".0";
   }
 
   private static long lastNumber(Key key) {
