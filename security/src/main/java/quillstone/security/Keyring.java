@@ -42,6 +42,11 @@ public final class Keyring {
     if (exists()) {
       return;
     }
+    if (Files.exists(authorityKey())) {
+      throw new IOException(
+          authorityCertificate()
+              + " is missing: put it back, or copy it from a node's credentials");
+    }
     privateFolder(folder.resolve("keys"));
     privateFolder(folder.resolve("nodes"));
     publish(ApiKeys.NONE);

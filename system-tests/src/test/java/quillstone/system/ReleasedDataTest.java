@@ -181,7 +181,7 @@ class ReleasedDataTest {
   }
 
   /** Gives the cluster free ports, and tells it where its folder now is. */
-  private static Path relocate(Path folder) throws IOException {
+  static Path relocate(Path folder) throws IOException {
     int firstPort = FreePorts.block();
     try (var files = Files.newDirectoryStream(folder, "{cluster.json,*.properties}")) {
       for (Path file : files) {

@@ -1,0 +1,45 @@
+package quillstone.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.system.harness.Program.quillstone;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quillstone.system.harness.Program;
+import quillstone.system.harness.RunningCluster;
+import quillstone.testkit.KnownBug;
+
+/** The sample was made by {@code released/make-cut-short-restore.sh}. */
+class CutShortRestoreTest {
+  private static final String SAMPLE =
+      "src/test/resources/released/b975c48-cut-short-restore.tar.xz";
+
+  @Test
+  @KnownBug("restore-begun-on-b975c48-is-resumed-with-another-backup")
+  void anotherBackupIsRefusedOrRestoredWhole(@TempDir Path sample) throws IOException {
+    Program.run("tar", "-xf", SAMPLE, "-C", sample).expectSuccess();
+    Path folder = ReleasedDataTest.relocate(sample.resolve("live"));
+    try (var cluster = RunningCluster.reopen(folder)) {
+      var resumed =
+          quillstone(
+              "restore",
+              "--dir",
+              folder,
+              sample.resolve("tuesday"),
+              "--no-takedowns-since-backup",
+              "--resume");
+
+      assertThat(
+              resumed.exitCode() == 0
+                  && cluster
+                      .http("n1")
+                      .get("/archive/_doc/d1?timeout=20s")
+                      .text()
+                      .contains("monday"))
+          .as("Tuesday's backup is said to be restored, and Monday's document is served")
+          .isFalse();
+    }
+  }
+}
