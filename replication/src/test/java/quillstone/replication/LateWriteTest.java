@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.replication.Trio.A;
 import static quillstone.replication.Trio.delete;
 import static quillstone.replication.Trio.put;
+import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
 
 import java.util.List;
@@ -79,6 +80,18 @@ class LateWriteTest {
     trio.world.await(late);
 
     assertThat(client.stalledNanos).isGreaterThan(32 * SECONDS);
+  }
+
+  @Test
+  void aLoadWhosePatienceRanOutInAPauseIsNotRevivedByRepliesFromBeforeIt() {
+    for (int round = 0; round < 20; round++) {
+      var load =
+          slow.write(Trio.puts(round + "-", 9_000), WriteTerms.within(2 * SECONDS).patiently());
+      trio.world.runFor(MILLIS + round * MILLIS / 3);
+      trio.machine(new NodeId("slow")).pauseFor(6 * SECONDS);
+
+      assertThat(trio.world.await(load).getLast()).isInstanceOf(Outcome.Refused.class);
+    }
   }
 
   private CompletableFuture<List<Outcome>> send(List<Write> writes) {

@@ -25,11 +25,11 @@ final class Deadline {
     this.patient = patient;
   }
 
-  /** Notes progress. */
+  /** Notes progress. After a pause, replies from before it must not revive a call that ran out. */
   void extend() {
     longestStallNanos = longestStallNanos();
     progressNanos = loop.nanos();
-    if (patient && loop.nanos() - calledNanos < LONGEST_NANOS) {
+    if (patient && !hasSpent(1) && loop.nanos() - calledNanos < LONGEST_NANOS) {
       startNanos = loop.nanos();
     }
   }

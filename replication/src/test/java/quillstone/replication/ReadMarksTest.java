@@ -1,0 +1,42 @@
+package quillstone.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.replication.Trio.A;
+import static quillstone.replication.Trio.ALL;
+import static quillstone.replication.Trio.B;
+import static quillstone.replication.Trio.C;
+import static quillstone.testkit.world.Delay.SECONDS;
+
+import org.junit.jupiter.api.Test;
+import quillstone.testkit.KnownBug;
+
+/** A replica that is left alone answers queries unless it has missed a write. */
+class ReadMarksTest {
+  private final Trio trio = new Trio(Trio.SMALL);
+
+  @Test
+  void aReplicaThatWasAwayWhileNothingHappenedAnswersAlone() {
+    leaveAloneAfter(() -> {});
+
+    assertThat(trio.fresh(C)).isEqualTo(ALL);
+  }
+
+  @Test
+  @KnownBug("a-get-marks-an-absent-replica-that-missed-no-write")
+  void aReplicaThatWasAwayWhileAnOldDocumentWasReadAnswersAlone() {
+    leaveAloneAfter(() -> trio.get("old"));
+
+    assertThat(trio.fresh(C)).isEqualTo(ALL);
+  }
+
+  private void leaveAloneAfter(Runnable whileAway) {
+    trio.mustWrite(Trio.put("old", "text"));
+    trio.mustWrite(Trio.puts("later", 200));
+    trio.world.runFor(5 * SECONDS);
+    var cut = trio.world.fabric().isolate(C);
+    whileAway.run();
+    trio.machine(A).kill();
+    trio.machine(B).kill();
+    cut.lift();
+  }
+}
