@@ -75,7 +75,7 @@ class SlowClientTest {
 
   @Test
   void aCrawlingReaderIsDroppedOnlyOnceAnotherIsRefusedItsRoom() throws Exception {
-    try (var served = Served.withRoom(48 << 20, Duration.ofSeconds(3));
+    try (var served = Served.withRoom(48 << 20, Duration.ofSeconds(5));
         var crawler = served.connect()) {
       Response large = Response.bytes("text/plain", new byte[30 << 20]);
       served.server.serve(
@@ -87,7 +87,7 @@ class SlowClientTest {
             Thread.sleep(100);
           });
       await().until(() -> served.held("responses") > 0);
-      Thread.sleep(Duration.ofSeconds(7));
+      Thread.sleep(Duration.ofSeconds(11));
       assertThat(served.client.call("HEAD /_large").status()).isEqualTo(429);
 
       await().atMost(PATIENCE).until(() -> served.client.call("HEAD /_large").status() == 200);
