@@ -53,10 +53,10 @@ final class Calls implements AutoCloseable {
     byte[] handle(Method method, byte[] request) throws IOException;
   }
 
-  private sealed interface Packet {}
+  sealed interface Packet {}
 
   @Tag(1)
-  private record Call(long id, long cluster, Method method, byte[] request) implements Packet {}
+  record Call(long id, long cluster, Method method, byte[] request) implements Packet {}
 
   private sealed interface Response extends Packet {
     long id();
@@ -75,6 +75,13 @@ final class Calls implements AutoCloseable {
       new Protocol<>(3, Protocol.Traffic.CONTROL, Codec.of(Packet.class));
   private static final long REPEAT_MILLIS = 75;
   private static final int SILENT_REPEATS = 4;
+
+  /**
+   * A call gets one more silent repeat for each so many bytes, so it can pass a link of 100 KiB a
+   * second. A larger one is not sent again, since its copies would fill such a link.
+   */
+  private static final int BYTES_PER_REPEAT = 7 << 10;
+
   private static final int MAX_WAITING = 16;
   private static final int REMEMBERED = 64;
 
@@ -119,12 +126,18 @@ final class Calls implements AutoCloseable {
   byte[] call(NodeId to, Method method, byte[] request, Runnable onWord) throws IOException {
     var call = new Call(lastId.incrementAndGet(), cluster.getAsLong(), method, request);
     var responses = new ArrayBlockingQueue<Response>(MAX_WAITING);
+    boolean large = request.length > BYTES_PER_REPEAT;
+    // The callee knows a repeat by its id. If it never got the call, this one gets an empty reply.
+    Call repeat = large ? new Call(call.id, call.cluster, Method.PASS_GATE, new byte[0]) : call;
     awaited.put(call.id, responses);
     try {
       port.send(to, call);
-      for (int silent = 0; silent < SILENT_REPEATS; ) {
+      for (int silent = 0; silent < SILENT_REPEATS + request.length / BYTES_PER_REPEAT; ) {
         switch (responses.poll(REPEAT_MILLIS, MILLISECONDS)) {
           case Done done -> {
+            if (large && done.reply.length == 0) {
+              throw new IOException("the call to " + to + " was lost");
+            }
             return done.reply;
           }
           case Failed failed -> throw new IOException(to + ": " + failed.why);
@@ -134,7 +147,7 @@ final class Calls implements AutoCloseable {
           }
           case null -> {
             silent++;
-            port.send(to, call);
+            port.send(to, repeat);
           }
         }
       }

@@ -1,6 +1,12 @@
 package quillstone.consensus;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -9,7 +15,10 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorageMetadata;
+import org.jspecify.annotations.Nullable;
+import quillstone.control.admission.Readmission;
 import quillstone.control.log.Position;
 
 /**
@@ -17,29 +26,53 @@ import quillstone.control.log.Position;
  * answers none before what it changed is durable. Runs on the thread of {@link Calls}.
  */
 final class Doorkeeper implements Calls.Handler {
+  private record Consent(long era, long lastIndex) {}
+
   private static final byte[] NOTHING = new byte[0];
+  private static final long CLOSE_CHECK_MILLIS = 100;
 
   private final RaftServer.Division division;
   private final RaftServer server;
   private final RatisMachine machine;
   private final LogFolder folder;
   private final Vetting vetting;
+  private final Progress progress;
   private VoteFile.Vote kept = new VoteFile.Vote(-1, "");
-  private volatile long consentedEra;
+
+  /** The latest era that the log is known to belong in. */
+  private long era;
+
+  private volatile @Nullable Consent consent;
   private volatile boolean superseded;
+  private volatile boolean closed;
 
   Doorkeeper(
-      RaftServer.Division division, RatisMachine machine, LogFolder folder, Vetting vetting) {
+      RaftServer.Division division,
+      RatisMachine machine,
+      LogFolder folder,
+      Vetting vetting,
+      Progress progress,
+      long era) {
     this.division = division;
     this.server = division.getRaftServer();
     this.machine = machine;
     this.folder = folder;
     this.vetting = vetting;
+    this.progress = progress;
+    this.era = era;
   }
 
-  /** Notes that this log was at hand when the operator accepted a loss. Any thread may call it. */
-  void consentToNextEra() {
-    consentedEra = Position.eraOf(Position.nextEra(division.getInfo().getCurrentTerm()));
+  /**
+   * Notes that this log was at hand, as far as it then went, when the operator accepted a loss. Any
+   * thread may call it.
+   */
+  void consentToNextEra(Readmission.Log log) {
+    consent = new Consent(Position.eraOf(Position.nextEra(log.term())), log.end().index());
+  }
+
+  /** No answer is given from now on, not even to a call under way. Any thread may call it. */
+  void close() {
+    closed = true;
   }
 
   /** Whether the others have gone on without entries that this controller may have applied. */
@@ -49,6 +82,30 @@ final class Doorkeeper implements Calls.Handler {
 
   @Override
   public byte[] handle(Calls.Method method, byte[] request) throws IOException {
+    // Another's request for a vote is no sign that this server would ever stand itself.
+    boolean counts = method != Calls.Method.VOTE;
+    if (counts) {
+      progress.callBegan();
+    }
+    try {
+      checkOpen();
+      byte[] reply = serve(method, request);
+      checkOpen();
+      return reply;
+    } finally {
+      if (counts) {
+        progress.callEnded();
+      }
+    }
+  }
+
+  private void checkOpen() throws IOException {
+    if (closed) {
+      throw new IOException("its log is being closed");
+    }
+  }
+
+  private byte[] serve(Calls.Method method, byte[] request) throws IOException {
     return switch (method) {
       case VOTE -> vote(RequestVoteRequestProto.parseFrom(request)).toByteArray();
       case APPEND -> append(AppendEntriesRequestProto.parseFrom(request)).toByteArray();
@@ -81,6 +138,9 @@ final class Doorkeeper implements Calls.Handler {
     if (!request.getPreVote()) {
       keepVote();
     }
+    if (reply.getServerReply().getSuccess()) {
+      progress.tookPartInElection();
+    }
     return reply;
   }
 
@@ -93,9 +153,43 @@ final class Doorkeeper implements Calls.Handler {
     if (request.getLeaderTerm() > kept.term()) {
       folder.passGate();
     }
-    AppendEntriesReplyProto reply = server.appendEntries(request);
+    AppendEntriesReplyProto reply = await(server.appendEntriesAsync(withSafeCommit(request)));
     keepVote();
+    if (reply.getResult() != AppendEntriesReplyProto.AppendResult.NOT_LEADER) {
+      progress.leaderHasCommitted(request.getLeaderCommit());
+    }
     return reply;
+  }
+
+  /**
+   * Ratis takes a request that names no previous entry to follow entry 0. It would count one entry
+   * too many as committed, though that one may be a deposed leader's, and then never replace it.
+   */
+  private static AppendEntriesRequestProto withSafeCommit(AppendEntriesRequestProto request) {
+    return request.hasPreviousLog()
+        ? request
+        : request.toBuilder()
+            .setLeaderCommit(Math.min(request.getLeaderCommit(), request.getEntriesCount() - 1L))
+            .build();
+  }
+
+  /**
+   * If a flush fails, Ratis never completes the earlier entries of that batch. This thread serves
+   * the next server too, so it must not wait for them.
+   */
+  private <T> T await(Future<T> reply) throws IOException {
+    while (true) {
+      try {
+        return reply.get(CLOSE_CHECK_MILLIS, MILLISECONDS);
+      } catch (TimeoutException _) {
+        checkOpen();
+      } catch (ExecutionException e) {
+        throw new IOException(e.getCause());
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("interrupted in an append");
+      }
+    }
   }
 
   private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)
@@ -108,7 +202,13 @@ final class Doorkeeper implements Calls.Handler {
     InstallSnapshotReplyProto reply = server.installSnapshot(request);
     machine.noteLatestSnapshot();
     keepVote();
-    folder.syncAll();
+    try {
+      folder.syncAll();
+    } catch (IOException e) {
+      // A second fsync would prove nothing. Opening the log writes the snapshot anew.
+      machine.notifyLogFailed(e, null);
+      throw e;
+    }
     return reply;
   }
 
@@ -128,14 +228,17 @@ final class Doorkeeper implements Calls.Handler {
 
   /** Ratis never takes back what it has applied, so such a log must be given up whole. */
   private void checkEra(long leaderTerm) throws IOException {
-    long applied = machine.getLastAppliedTermIndex().getTerm();
-    long era = Position.eraOf(leaderTerm);
-    if (era > consentedEra) {
-      if (applied > 0 && Position.eraOf(applied) < era) {
+    TermIndex applied = machine.getLastAppliedTermIndex();
+    long leaderEra = Position.eraOf(leaderTerm);
+    if (leaderEra > era) {
+      Consent given = consent;
+      boolean wasAtHand =
+          given != null && given.era >= leaderEra && applied.getIndex() <= given.lastIndex;
+      if (!wasAtHand && applied.getTerm() > 0 && Position.eraOf(applied.getTerm()) < leaderEra) {
         superseded = true;
         throw new IOException("its log is from before the accepted loss");
       }
-      consentedEra = era;
+      era = leaderEra;
     }
   }
 }

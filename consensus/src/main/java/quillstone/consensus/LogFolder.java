@@ -22,7 +22,8 @@ import quillstone.model.wire.MalformedException;
 
 /**
  * A controller's folder: Ratis's files under {@code log}, and a {@code claim} that is written once
- * the log has caught up with its cluster. Without the claim the disk counts as empty. Thread-safe.
+ * the log has caught up with its cluster. Without the claim the disk counts as empty. Files that
+ * the log must do without go into a new numbered folder under {@code set-aside}. Thread-safe.
  *
  * <p>Ratis syncs no folder and no snapshot that it receives, so a power loss could take a vote or a
  * whole segment. This class makes up for that.
@@ -39,6 +40,8 @@ final class LogFolder {
 
   /** Closing any channel to this file would release Ratis's lock on it. */
   private static final String RATIS_LOCK = "in_use.lock";
+
+  private static final String ASIDE = "set-aside";
 
   private final Path root;
   private final List<NodeId> controllers;
@@ -84,17 +87,41 @@ final class LogFolder {
     Files.delete(probe);
   }
 
-  /** Makes the disk an empty one. The log is kept for study, in place of any set aside before. */
+  /** Makes the disk an empty one. */
   void setAside(String why) throws IOException {
-    Path aside = root.resolve("set-aside");
-    LOG.error("The controllers' log is moved to {} and will be fetched afresh: {}", aside, why);
     passGate();
+    Path aside = newFolderAside();
+    LOG.error("The controllers' log is moved to {} and will be fetched afresh: {}", aside, why);
     cluster = 0;
     Files.deleteIfExists(claimFile());
     DurableFiles.syncFolder(root);
-    IOUtils.rm(aside);
-    Files.move(ratisRoot(), aside);
+    Files.move(ratisRoot(), aside.resolve(ratisRoot().getFileName()));
+    DurableFiles.syncFolder(aside);
     DurableFiles.syncFolder(root);
+  }
+
+  /** Moves some files out of the log, and keeps a copy of those that are about to be cut. */
+  void setAsideDamage(List<Path> moved, List<Path> cut) throws IOException {
+    Path aside = newFolderAside();
+    LOG.warn(
+        "The controllers' log is damaged or has a gap, so {} keeps these files as they were: {}",
+        aside,
+        Stream.concat(cut.stream(), moved.stream()).map(Path::getFileName).toList());
+    for (Path file : cut) {
+      DurableFiles.replace(aside.resolve(file.getFileName()), Files.readAllBytes(file));
+    }
+    for (Path file : moved) {
+      Files.move(file, aside.resolve(file.getFileName()));
+    }
+    DurableFiles.syncFolder(aside);
+  }
+
+  /** Call it only once the log has caught up with its cluster. The latest is kept for study. */
+  void dropOlderAside() throws IOException {
+    List<Integer> numbers = numbersAside();
+    for (int i = 0; i < numbers.size() - 1; i++) {
+      IOUtils.rm(folderAside(numbers.get(i)));
+    }
   }
 
   void keep(VoteFile.Vote vote) throws IOException {
@@ -102,9 +129,11 @@ final class LogFolder {
     new VoteFile(segmentFolder()).write(vote);
   }
 
-  void restoreVote() throws IOException {
+  void restoreVote(long termOfLog) throws IOException {
     passGate();
-    new VoteFile(segmentFolder()).restore();
+    DurableFiles.createFolders(segmentFolder());
+    DurableFiles.createFolders(snapshotFolder());
+    new VoteFile(segmentFolder()).restore(termOfLog);
   }
 
   /** Makes the names of the segments durable. Ratis syncs their content. */
@@ -133,6 +162,47 @@ final class LogFolder {
     DurableFiles.syncFolder(root);
   }
 
+  /**
+   * Empty if the folder is missing. Any other failure is thrown, unlike by {@link Files#exists}.
+   */
+  static List<Path> list(Path folder) throws IOException {
+    try (Stream<Path> paths = Files.list(folder)) {
+      return paths.toList();
+    } catch (NoSuchFileException _) {
+      return List.of();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  Path segmentFolder() {
+    return ratisRoot().resolve(GROUP.toString()).resolve("current");
+  }
+
+  Path snapshotFolder() {
+    return segmentFolder().resolveSibling("sm");
+  }
+
+  private Path newFolderAside() throws IOException {
+    List<Integer> numbers = numbersAside();
+    Path aside = folderAside(numbers.isEmpty() ? 1 : numbers.getLast() + 1);
+    DurableFiles.createFolders(aside);
+    return aside;
+  }
+
+  private List<Integer> numbersAside() throws IOException {
+    return list(root.resolve(ASIDE)).stream()
+        .map(path -> path.getFileName().toString())
+        .filter(name -> name.matches("[1-9][0-9]{0,8}"))
+        .map(Integer::valueOf)
+        .sorted()
+        .toList();
+  }
+
+  private Path folderAside(int number) {
+    return root.resolve(ASIDE).resolve(Integer.toString(number));
+  }
+
   private List<Path> listAll() throws IOException {
     while (true) {
       try (Stream<Path> paths = Files.walk(ratisRoot())) {
@@ -146,9 +216,6 @@ final class LogFolder {
   }
 
   private void readClaim() throws IOException {
-    if (!Files.exists(claimFile())) {
-      return;
-    }
     try {
       Claim claim = FORMAT.decode(Files.readAllBytes(claimFile()));
       if (!claim.controllers().equals(controllers)) {
@@ -157,6 +224,8 @@ final class LogFolder {
                 .formatted(root, claim.controllers(), controllers));
       }
       cluster = claim.cluster();
+    } catch (NoSuchFileException _) {
+      // Not claimed yet.
     } catch (MalformedException damage) {
       LOG.warn("This controller's disk counts as empty: {}", damage.getMessage());
     }
@@ -165,10 +234,6 @@ final class LogFolder {
   private void write(Path file, byte[] content) throws IOException {
     passGate();
     DurableFiles.replace(file, content);
-  }
-
-  private Path segmentFolder() {
-    return ratisRoot().resolve(GROUP.toString()).resolve("current");
   }
 
   private Path claimFile() {

@@ -35,11 +35,13 @@ import quillstone.model.cluster.NodeId;
 final class NetworkRpc implements RaftServerRpc, ServerFactory {
   private final Calls calls;
   private final Vetting vetting;
+  private final Progress progress;
 
   /** The latest for each follower. Those of an earlier term are no longer running. */
   private final Map<RaftPeerId, LogAppender> appenders = new ConcurrentHashMap<>();
 
-  NetworkRpc(Calls calls, Vetting vetting) {
+  NetworkRpc(Calls calls, Vetting vetting, Progress progress) {
+    this.progress = progress;
     this.calls = calls;
     this.vetting = vetting;
   }
@@ -65,6 +67,7 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    progress.tookPartInElection();
     RequestVoteReplyProto refusal = vetting.refusalOf(request);
     if (refusal != null) {
       return refusal;
@@ -122,7 +125,10 @@ final class NetworkRpc implements RaftServerRpc, ServerFactory {
   @Override
   public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo f) {
     LogAppender appender = ServerFactory.super.newLogAppender(server, state, f);
-    appenders.put(f.getId(), appender);
+    LogAppender replaced = appenders.put(f.getId(), appender);
+    if (replaced != null && replaced.getLeaderState().equals(state)) {
+      progress.senderFailed();
+    }
     return appender;
   }
 

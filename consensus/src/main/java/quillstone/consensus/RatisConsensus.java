@@ -33,8 +33,12 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   private static final long WATCH_MILLIS = 50;
   private static final int WATCHES_BETWEEN_OPENINGS = 20;
 
+  /** So many openings in a row, a second apart, must fail to read before the log is given up. */
+  private static final int UNREADABLE_OPENINGS = 10;
+
   private final LogFolder folder;
   private final Loop loop;
+  private final NodeId self;
   private final List<NodeId> controllers;
   private final Readmission readmission;
   private final Calls calls;
@@ -52,12 +56,19 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   private @Nullable Session surveyed;
 
   private volatile long cluster;
+
+  /** Why the last opening failed, or null if it did not. */
+  private volatile @Nullable String obstacle;
+
   private int watchesUntilOpening;
+  private int unreadableOpenings;
+  private boolean tidied;
 
   private RatisConsensus(
       LogFolder folder, Network network, Loop loop, Loop wire, List<NodeId> controllers) {
     this.folder = folder;
     this.loop = loop;
+    this.self = network.self();
     this.controllers = List.copyOf(controllers);
     this.readmission = new Readmission(loop, network, controllers);
     this.calls = new Calls(network, wire, folder::cluster);
@@ -83,7 +94,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   @Override
   public void start(Machine machine) {
     byte[] empty = machine.snapshot();
-    readmission.restart();
+    readmission.restart(null);
     var _ =
         steward.scheduleWithFixedDelay(() -> watch(machine, empty), 0, WATCH_MILLIS, MILLISECONDS);
   }
@@ -115,7 +126,9 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
 
   @Override
   public @Nullable NodeId leader() {
-    return surveyed == null || !readmission.admitted() ? null : surveyed.leader();
+    return surveyed == null || !readmission.admitted() || surveyed.lags()
+        ? null
+        : surveyed.leader();
   }
 
   @Override
@@ -130,13 +143,21 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
 
   @Override
   public List<String> waits() {
-    return readmission.waits();
+    String why = obstacle;
+    if (why != null) {
+      return List.of(
+          "controller %s cannot open its log, and keeps trying: %s".formatted(self, why));
+    }
+    return surveyed != null && readmission.admitted() && surveyed.lags()
+        ? List.of("controller " + self + " is behind its leader, and makes no progress")
+        : readmission.waits();
   }
 
   @Override
   public void acceptLoss() {
-    if (surveyed != null) {
-      surveyed.doorkeeper().consentToNextEra();
+    Readmission.Log log = surveyed == null ? null : surveyed.sample();
+    if (surveyed != null && log != null) {
+      surveyed.doorkeeper().consentToNextEra(log);
       readmission.acceptLoss();
     }
   }
@@ -174,14 +195,8 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
       } else if (open.doorkeeper().isSuperseded()) {
         closeSession();
         folder.setAside("an operator had the other controllers go on without it");
-      } else if (open.hasFailed()) {
-        LOG.error("The controllers' log has failed, and will be opened again");
-        closeSession();
       } else {
-        open.watchDisk(WATCH_MILLIS);
-        if (cluster != 0 && folder.cluster() == 0 && readmission.admitted()) {
-          folder.claimFor(cluster);
-        }
+        look(open);
       }
     } catch (IOException e) {
       LOG.error("The controllers' log cannot use its disk: {}", e.toString());
@@ -190,30 +205,60 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     }
   }
 
+  private void look(Session open) throws IOException {
+    String trouble = open.trouble(WATCH_MILLIS);
+    if (trouble != null) {
+      LOG.error("The controllers' log has failed, and will be opened again: {}", trouble);
+      closeSession();
+      return;
+    }
+    open.watchDisk(WATCH_MILLIS);
+    if (cluster != 0 && readmission.admitted()) {
+      if (folder.cluster() == 0) {
+        folder.claimFor(cluster);
+      }
+      if (!tidied) {
+        tidied = true;
+        folder.dropOlderAside();
+      }
+    }
+  }
+
   private void openSession(Machine machine, byte[] empty) throws IOException {
     machine.restore(empty);
     var vetting = new Vetting(readmission::floor);
-    Session opening = Session.open(folder, controllers, calls, vetting, machine, this::stopNode);
-    if (opening != null) {
-      session = opening;
-      loop.execute(
-          () -> {
-            surveyed = opening;
-            readmission.opened(opening::sample);
-          });
+    Session opening;
+    try {
+      opening = Session.open(folder, controllers, calls, vetting, machine, this::stopNode);
+    } catch (IOException failure) {
+      obstacle = failure.getMessage();
+      unreadableOpenings =
+          failure instanceof Session.UnreadableException ? unreadableOpenings + 1 : 0;
+      // The error may be a bad sector, or a sick volume that all the controllers share.
+      if (unreadableOpenings >= UNREADABLE_OPENINGS && readmission.othersHold(folder.cluster())) {
+        unreadableOpenings = 0;
+        folder.setAside("it cannot be read, and the others have theirs: " + obstacle);
+      }
+      throw failure;
     }
+    obstacle = null;
+    unreadableOpenings = 0;
+    tidied = false;
+    session = opening;
+    loop.execute(
+        () -> {
+          surveyed = opening;
+          readmission.opened(opening::sample);
+        });
   }
 
   private void closeSession() {
     Session open = session;
     session = null;
     if (open != null) {
-      loop.execute(
-          () -> {
-            surveyed = null;
-            readmission.restart();
-          });
-      open.close();
+      loop.execute(() -> surveyed = null);
+      Floor promised = open.close();
+      loop.execute(() -> readmission.restart(open.doorkeeper().isSuperseded() ? null : promised));
     }
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.apache.ratis.io.MD5Hash;
@@ -110,19 +111,24 @@ final class RatisMachine extends BaseStateMachine {
     TermIndex last = getLastAppliedTermIndex();
     File file = storage.getSnapshotFile(last.getTerm(), last.getIndex());
     folder.passGate();
-    byte[] state = machine.snapshot();
-    MD5Hash digest = MD5Hash.newInstance(MD5FileUtil.newMD5().digest(state));
-    // Ratis's own writers put a half-written file in place when it is closed. And if it cannot read
-    // one digest, it finds no snapshot at all.
-    DurableFiles.replace(
-        MD5FileUtil.getDigestFileForFile(file).toPath(),
-        (digest + " *" + file.getName() + "\n").getBytes(UTF_8));
-    DurableFiles.replace(file.toPath(), state);
-    var info = new FileInfo(file.toPath(), digest);
+    FileInfo info = writeSnapshot(file.toPath(), machine.snapshot());
     folder.syncAll();
     storage.updateLatestSnapshot(new SingleFileSnapshotInfo(info, last));
     snapshotPosition = new Position(last.getTerm(), last.getIndex());
     return last.getIndex();
+  }
+
+  /**
+   * Ratis's own writers put a half-written file in place when it is closed. And if it cannot read
+   * one digest, it finds no snapshot at all.
+   */
+  static FileInfo writeSnapshot(Path file, byte[] state) throws IOException {
+    MD5Hash digest = MD5Hash.newInstance(MD5FileUtil.newMD5().digest(state));
+    DurableFiles.replace(
+        MD5FileUtil.getDigestFileForFile(file.toFile()).toPath(),
+        (digest + " *" + file.getFileName() + "\n").getBytes(UTF_8));
+    DurableFiles.replace(file, state);
+    return new FileInfo(file, digest);
   }
 
   /** Ratis's log writer calls this before each of its fsyncs. */

@@ -61,9 +61,8 @@ final class RatisSettings {
   private static void setLog(RaftProperties properties, int place) {
     // By default each commit is itself logged, which doubles the fsyncs.
     Log.setLogMetadataEnabled(properties, false);
-    // Segments are filled with zeros beforehand, so a torn tail looks like damage. Cutting the log
-    // there makes an old disk of it, which Readmission deals with.
-    Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
+    // StoredLog has dealt with damage. The other policy cuts or deletes a file at any failed read.
+    Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.EXCEPTION);
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("128KB"));
     Log.setPreallocatedSize(properties, SizeInBytes.valueOf("128KB"));
     Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf("2MB"));

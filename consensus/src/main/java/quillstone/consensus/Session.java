@@ -1,11 +1,12 @@
 package quillstone.consensus;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.AccessDeniedException;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -26,11 +27,11 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quillstone.control.admission.Floor;
 import quillstone.control.admission.Readmission;
 import quillstone.control.log.Consensus;
 import quillstone.control.log.Position;
 import quillstone.control.log.Standing;
-import quillstone.control.log.StoredFormat.UnknownVersionException;
 import quillstone.model.cluster.NodeId;
 
 /**
@@ -47,28 +48,41 @@ final class Session {
   private final RatisMachine machine;
   private final NetworkRpc rpc;
   private final Doorkeeper doorkeeper;
+  private final Progress progress;
   private final int majority;
   private final ClientId client = ClientId.randomId();
   private long lastCall;
   private long lastFlushed;
   private long stalledMillis;
 
+  /**
+   * The files could not be read, or Ratis would not start on them, though the disk took a write.
+   */
+  static final class UnreadableException extends IOException {
+    UnreadableException(Throwable cause) {
+      super(Throwables.getRootCause(cause).toString(), cause);
+    }
+  }
+
   private Session(
       LogFolder folder,
       RaftServer.Division division,
       RatisMachine machine,
       NetworkRpc rpc,
-      Vetting vetting) {
-    this.doorkeeper = new Doorkeeper(division, machine, folder, vetting);
+      Vetting vetting,
+      Progress progress) {
     this.folder = folder;
     this.division = division;
     this.machine = machine;
     this.rpc = rpc;
+    this.progress = progress;
     this.majority = division.getGroup().getPeers().size() / 2 + 1;
+    long era = requireNonNullElse(end(), Position.START).era();
+    this.doorkeeper = new Doorkeeper(division, machine, folder, vetting, progress, era);
   }
 
-  /** Opens the log. One that is damaged is set aside, and the result is then null. */
-  static @Nullable Session open(
+  /** Opens the log. A failure gives up nothing, so the caller may try again. */
+  static Session open(
       LogFolder folder,
       List<NodeId> controllers,
       Calls calls,
@@ -76,10 +90,37 @@ final class Session {
       Consensus.Machine fed,
       Consumer<Throwable> onBrokenEntry)
       throws IOException {
-    var rpc = new NetworkRpc(calls, vetting);
+    var progress = new Progress();
+    var rpc = new NetworkRpc(calls, vetting, progress);
     var machine = new RatisMachine(fed, folder, rpc::announceCommit, onBrokenEntry);
     folder.checkWritable();
-    folder.restoreVote();
+    StoredLog stored;
+    try {
+      stored = StoredLog.read(folder, fed);
+      folder.restoreVote(stored.lastTerm());
+    } catch (IOException failure) {
+      throw explain(failure);
+    }
+    stored.mend();
+    RaftServer server = start(folder, controllers, machine, rpc);
+    try {
+      if (machine.snapshotPosition().index() != stored.snapshotIndex()) {
+        // Ratis takes a failure to read the folder for the lack of a snapshot.
+        throw new IOException("the snapshot could not be read");
+      }
+      folder.syncAll();
+      var session = new Session(folder, server.getDivision(GROUP), machine, rpc, vetting, progress);
+      calls.serveWith(session.doorkeeper);
+      return session;
+    } catch (IOException failure) {
+      server.close();
+      throw failure;
+    }
+  }
+
+  private static RaftServer start(
+      LogFolder folder, List<NodeId> controllers, RatisMachine machine, NetworkRpc rpc)
+      throws IOException {
     List<RaftPeer> peers =
         controllers.stream().map(node -> RaftPeer.newBuilder().setId(node.name()).build()).toList();
     RaftServer server =
@@ -88,42 +129,46 @@ final class Session {
             .setGroup(RaftGroup.valueOf(GROUP, peers))
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setStateMachine(machine)
+            .setThreadGroup(threadsThatFail(machine))
             .setProperties(
                 RatisSettings.properties(folder.ratisRoot(), controllers.indexOf(rpc.self())))
             .setParameters(NetworkRpcType.parametersFor(rpc))
             .build();
     try {
       server.start();
-      var session = new Session(folder, server.getDivision(GROUP), machine, rpc, vetting);
-      session.checkNothingIsMissing();
-      folder.syncAll();
-      calls.serveWith(session.doorkeeper);
-      return session;
+      return server;
     } catch (IOException | RuntimeException failure) {
       server.close();
-      for (Throwable cause : Throwables.getCausalChain(failure)) {
-        if (cause instanceof UnknownVersionException refusal) {
-          throw refusal;
-        }
-        if (cause instanceof Error
-            || cause instanceof OverlappingFileLockException
-            || cause instanceof AccessDeniedException
-            || isLackOfResources(cause)) {
-          throw new IOException(cause);
-        }
-      }
-      // Only on a disk that works does the failure show that the files are at fault.
-      folder.checkWritable();
-      folder.setAside(Throwables.getRootCause(failure).toString());
-      return null;
+      throw explain(failure);
     }
   }
 
-  /** Such a failure may be over before the disk is checked, and says nothing of the files. */
-  private static boolean isLackOfResources(Throwable cause) {
-    String message = String.valueOf(cause.getMessage());
-    return Stream.of("No space left", "quota exceeded", "Too many open files")
-        .anyMatch(message::contains);
+  /** A leader's thread may throw once a failed write has closed the log. The node need not stop. */
+  private static ThreadGroup threadsThatFail(RatisMachine machine) {
+    return new ThreadGroup("ratis") {
+      @Override
+      public void uncaughtException(Thread thread, Throwable failure) {
+        if (failure instanceof Error) {
+          super.uncaughtException(thread, failure);
+        } else {
+          LOG.warn("{} has ended: {}", thread.getName(), failure.toString());
+          machine.notifyLogFailed(failure, null);
+        }
+      }
+    };
+  }
+
+  private static IOException explain(Exception failure) {
+    boolean saysNothingOfTheFiles =
+        Throwables.getCausalChain(failure).stream()
+            .anyMatch(
+                cause ->
+                    cause instanceof Error
+                        || cause instanceof OverlappingFileLockException
+                        || cause instanceof AccessDeniedException);
+    return saysNothingOfTheFiles
+        ? new IOException(Throwables.getRootCause(failure))
+        : new UnreadableException(failure);
   }
 
   /** Null once the log has closed. */
@@ -181,6 +226,18 @@ final class Session {
     return machine.logHasFailed() || !division.getInfo().isAlive();
   }
 
+  boolean lags() {
+    return progress.lags();
+  }
+
+  /** Why the log must be opened again, or null if it need not. Call it at every watch. */
+  @Nullable String trouble(long elapsedMillis) {
+    DivisionInfo info = division.getInfo();
+    return hasFailed()
+        ? "it could not write or read"
+        : progress.watch(elapsedMillis, info.isLeader(), info.getLastAppliedIndex());
+  }
+
   Doorkeeper doorkeeper() {
     return doorkeeper;
   }
@@ -221,12 +278,35 @@ final class Session {
     }
   }
 
-  void close() {
+  /** Gives the most that this server can have promised. */
+  Floor close() {
+    doorkeeper.close();
+    Position flushed = flushed();
     try {
       division.getRaftServer().close();
     } catch (IOException e) {
       LOG.warn("The controllers' log did not close cleanly: {}", e.toString());
     }
+    return new Floor(division.getInfo().getCurrentTerm(), flushed);
+  }
+
+  /** No entry is acknowledged before it is flushed. */
+  private Position flushed() {
+    RaftLog log = division.getRaftLog();
+    long index = log.getFlushIndex();
+    Position snapshot = machine.snapshotPosition();
+    if (index <= snapshot.index()) {
+      return snapshot;
+    }
+    try {
+      TermIndex entry = log.getTermIndex(index);
+      if (entry != null) {
+        return new Position(entry.getTerm(), index);
+      }
+    } catch (IllegalStateException _) {
+      // A leader's failed write closes the log.
+    }
+    return new Position(division.getInfo().getCurrentTerm(), index);
   }
 
   private void handOver(RaftPeerId successor) {
@@ -239,14 +319,6 @@ final class Session {
                       client, division.getId(), GROUP, ++lastCall, successor, SLOW_FSYNC_MILLIS));
     } catch (IOException e) {
       LOG.warn("The lead was not handed over: {}", e.toString());
-    }
-  }
-
-  /** Ratis would start on a log whose snapshot is gone, and wait for ever to apply it. */
-  private void checkNothingIsMissing() throws IOException {
-    RaftLog log = division.getRaftLog();
-    if (log.getStartIndex() > machine.snapshotPosition().index() + 1) {
-      throw new IOException("no snapshot covers the entries before " + log.getStartIndex());
     }
   }
 }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
@@ -42,10 +43,18 @@ final class VoteFile {
     DurableFiles.replace(own, FORMAT.encode(vote));
   }
 
-  /** Writes Ratis's file afresh, unless it is of a later term. Call it before Ratis starts. */
-  void restore() throws IOException {
+  /**
+   * Writes Ratis's file afresh, unless it is of a later term. Call it before Ratis starts.
+   *
+   * @param termOfLog stands in if neither file has got that far
+   */
+  void restore(long termOfLog) throws IOException {
     Vote vote = read();
-    if (vote != null && termOfRatis() <= vote.term()) {
+    long termOfRatis = termOfRatis();
+    if (vote == null || vote.term() < termOfLog) {
+      vote = termOfRatis < termOfLog ? new Vote(termOfLog, "") : null;
+    }
+    if (vote != null && termOfRatis <= vote.term()) {
       var properties = new Properties();
       properties.setProperty("term", Long.toString(vote.term()));
       properties.setProperty("votedFor", vote.candidate());
@@ -57,7 +66,9 @@ final class VoteFile {
 
   private @Nullable Vote read() throws IOException {
     try {
-      return Files.exists(own) ? FORMAT.decode(Files.readAllBytes(own)) : null;
+      return FORMAT.decode(Files.readAllBytes(own));
+    } catch (NoSuchFileException _) {
+      return null;
     } catch (MalformedException damage) {
       LOG.warn("Going by Ratis's term and vote alone: {}", damage.getMessage());
       return null;
@@ -68,13 +79,11 @@ final class VoteFile {
   private long termOfRatis() throws IOException {
     var properties = new Properties();
     try {
-      if (Files.exists(ofRatis)) {
-        properties.load(new StringReader(new String(Files.readAllBytes(ofRatis), UTF_8)));
-      }
+      properties.load(new StringReader(new String(Files.readAllBytes(ofRatis), UTF_8)));
       return properties.containsKey("votedFor")
           ? Long.parseLong(properties.getProperty("term"))
           : -1;
-    } catch (IllegalArgumentException damage) {
+    } catch (NoSuchFileException | IllegalArgumentException damage) {
       return -1;
     }
   }

@@ -271,7 +271,7 @@ class DisksTest {
     return cluster.front().state().position().index();
   }
 
-  private static void damage(Path file) throws IOException {
+  static void damage(Path file) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
     bytes[bytes.length / 2] ^= 1;
     Files.write(file, bytes);

@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
@@ -62,6 +63,8 @@ final class LiveCluster implements AutoCloseable {
   private final Path root;
   private final Map<NodeId, Node> running = new ConcurrentHashMap<>();
   private volatile BiPredicate<NodeId, NodeId> drops = (_, _) -> false;
+
+  private volatile Predicate<NodeId> dropsAppendsFrom = _ -> false;
 
   /** One process. */
   final class Node implements Network {
@@ -111,6 +114,11 @@ final class LiveCluster implements AutoCloseable {
       return (to, message) -> {
         Node peer = running.get(to);
         Receiver<byte[]> receiver = peer == null ? null : peer.receivers.get(protocol.id());
+        if (message instanceof Calls.Call call
+            && call.method() == Calls.Method.APPEND
+            && dropsAppendsFrom.test(id)) {
+          return;
+        }
         if (receiver != null && running.containsKey(id) && (to.equals(id) || !drops.test(id, to))) {
           receiver.receive(id, protocol.codec().encode(message));
         }
@@ -182,6 +190,10 @@ final class LiveCluster implements AutoCloseable {
 
   void drop(BiPredicate<NodeId, NodeId> fromTo) {
     drops = fromTo;
+  }
+
+  void dropAppendsWhile(Predicate<NodeId> sender) {
+    dropsAppendsFrom = sender;
   }
 
   void isolate(NodeId node) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,8 @@ import quillstone.model.runtime.Network;
  * an entry that the two committed. For the same reason an answer binds even once its giver has
  * gone.
  *
- * <p>Owned by the controller's loop. Any thread may call {@link #floor} and {@link #admitted}.
+ * <p>Owned by the controller's loop. Any thread may call {@link #floor}, {@link #admitted} and
+ * {@link #othersHold}.
  */
 public final class Readmission {
   /**
@@ -64,6 +66,9 @@ public final class Readmission {
    */
   private final List<NodeId> writtenOff = new ArrayList<>();
 
+  /** While the log is closed: the others that have lately named the cluster of theirs. */
+  private final Map<NodeId, Long> holders = new ConcurrentHashMap<>();
+
   /** By cluster. */
   private final Map<Long, Position> remembered = new HashMap<>();
 
@@ -73,6 +78,7 @@ public final class Readmission {
   private long othersCluster;
   private long othersTerm;
   private boolean lossAccepted;
+  private @Nullable Floor promised;
   private Loop.@Nullable Timer timer;
   private volatile @Nullable Floor floor;
   private volatile boolean admitted;
@@ -85,14 +91,28 @@ public final class Readmission {
     network.listen(Survey.PROTOCOL, loop, this::receive);
   }
 
-  /** Begins a new life, in which nothing that the log holds is taken on trust. */
-  public void restart() {
+  /**
+   * Begins a new life, in which nothing that the log holds is taken on trust.
+   *
+   * @param ofClosedLog the most that was promised from a log that this very process has just
+   *     closed, or null. If the log still reaches that when it opens, nobody need be asked
+   */
+  public void restart(@Nullable Floor ofClosedLog) {
+    Floor before = floor;
+    promised =
+        admitted && before != null && ofClosedLog != null
+            ? new Floor(
+                Math.max(before.term(), ofClosedLog.term()), before.end().max(ofClosedLog.end()))
+            : null;
     log = () -> null;
     floor = null;
     admitted = false;
     lossAccepted = false;
     heard.clear();
-    writtenOff.clear();
+    holders.clear();
+    if (promised == null) {
+      writtenOff.clear();
+    }
     nonce = loop.random().nextLong();
     if (timer != null) {
       timer.cancel();
@@ -103,7 +123,24 @@ public final class Readmission {
   /** The supplier gives null once the log has closed. */
   public void opened(Supplier<@Nullable Log> opened) {
     log = opened;
+    Log own = opened.get();
+    if (promised != null && own != null && own.end().reaches(promised.end())) {
+      floor = promised;
+      admitted = true;
+    }
+    promised = null;
     reconsider();
+  }
+
+  /**
+   * Whether this controller could do without a log that it cannot open: enough others have theirs
+   * open just now that every committed entry is on one of them.
+   *
+   * @param cluster that of its own disk, or 0
+   */
+  public boolean othersHold(long cluster) {
+    return holders.values().stream().filter(of -> Memory.areOfOneCluster(cluster, of)).count()
+        >= witnessesNeeded();
   }
 
   /** Null while this controller must take part in nothing. */
@@ -189,6 +226,9 @@ public final class Readmission {
 
   private void ask() {
     round++;
+    if (round % ROUNDS_OF_SILENCE == 0) {
+      holders.clear();
+    }
     reconsider();
     if (!admitted) {
       others.forEach(other -> port.send(other, new Survey.Question(nonce)));
@@ -198,7 +238,13 @@ public final class Readmission {
 
   private void receive(NodeId from, Survey message) {
     Log own = log.get();
-    if (own == null || !others.contains(from)) {
+    if (!others.contains(from)) {
+      return;
+    }
+    if (own == null) {
+      if (message instanceof Survey.Answer answer && answer.nonce() == nonce) {
+        holders.compute(from, (_, _) -> answer.cluster() == 0 ? null : answer.cluster());
+      }
       return;
     }
     writtenOff.remove(from);
@@ -231,13 +277,16 @@ public final class Readmission {
   }
 
   private boolean hasHeardEnough() {
-    // So many others include a second member of every majority that this controller was in.
-    int witnessesNeeded = others.size() / 2 + 1;
-    if (heard.values().stream().filter(Heard::admitted).count() >= witnessesNeeded) {
+    if (heard.values().stream().filter(Heard::admitted).count() >= witnessesNeeded()) {
       return true;
     }
     // The others may have old disks too, but one member of each such majority does not.
     return others.stream().allMatch(this::isAccountedFor) && round > ROUNDS_FOR_NODES;
+  }
+
+  /** So many others include a second member of every majority that this controller was in. */
+  private int witnessesNeeded() {
+    return others.size() / 2 + 1;
   }
 
   private boolean isAccountedFor(NodeId other) {

@@ -205,6 +205,35 @@ class ReadmissionTest {
     assertThat(all.getFirst().waits()).singleElement().asString().contains("restore");
   }
 
+  @Test
+  void aLogThatOneProcessOpensAgainNeedsNobodysWordUnlessItHasGoneBack() {
+    Readmission own = start(1, CURRENT);
+    start(2, CURRENT);
+    start(3, CURRENT);
+    settle();
+    world.machine(node(3)).crash();
+
+    reopen(own, CURRENT);
+    assertThat(own.admitted()).isTrue();
+    assertThat(own.floor().allowsVote(6, CURRENT.end())).as("a second vote").isFalse();
+
+    reopen(own, OLD);
+    assertThat(own.floor()).isNull();
+  }
+
+  private void reopen(Readmission admission, Log found) {
+    world
+        .machine(node(1))
+        .boot()
+        .loop()
+        .execute(
+            () -> {
+              admission.restart(new Floor(6, CURRENT.end()));
+              admission.opened(() -> found);
+            });
+    settle();
+  }
+
   private Readmission start(int number, Log log) {
     logs.put(number, log);
     Boot boot = world.machine(node(number)).start();
@@ -212,7 +241,7 @@ class ReadmissionTest {
     boot.loop()
         .execute(
             () -> {
-              admission.restart();
+              admission.restart(null);
               admission.opened(() -> logs.get(number));
             });
     return admission;
