@@ -1,5 +1,7 @@
 package quillstone.control;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -7,22 +9,27 @@ import io.micrometer.core.instrument.Timer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import quillstone.control.client.Inspections;
 import quillstone.control.client.Link;
 import quillstone.control.client.LocalCopy;
 import quillstone.control.client.MemoryFile;
 import quillstone.control.client.Reads;
 import quillstone.control.client.Submissions;
+import quillstone.control.log.Position;
 import quillstone.control.shards.ShardCommand;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.Command;
 import quillstone.control.state.Delta;
 import quillstone.control.status.ClusterStatus;
+import quillstone.control.wire.Order;
 import quillstone.control.wire.Reply;
 import quillstone.control.wire.Request;
 import quillstone.model.cluster.ClusterIds;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
@@ -166,30 +173,75 @@ public final class ControlClient implements Controllers {
 
   /** Asks who is alive and what the cluster is waiting for. Any one controller can answer. */
   public CompletableFuture<ClusterStatus> status(long timeoutNanos) {
-    return onLoop(
-        result ->
-            inspections.begin(
-                number -> new Request.Inspect(number, /* mayReuse= */ false),
-                result,
-                timeoutNanos));
+    return onLoop(result -> inspections.begin(result, timeoutNanos));
   }
 
-  /** The {@link #status} for those who poll. In a large cluster it may be a second old. */
+  /**
+   * The {@link #status} for health. It is free of problems only if every controller has answered.
+   * In a large cluster it may be a second old.
+   */
   public CompletableFuture<ClusterStatus> recentStatus(long timeoutNanos) {
     return onLoop(result -> inspections.beginOrShare(result, timeoutNanos));
   }
 
   /** Tells the controllers that wait for lost entries to go on without them. */
   public CompletableFuture<ClusterStatus> acceptLoss(long timeoutNanos) {
-    return onLoop(result -> inspections.begin(Request.AcceptLoss::new, result, timeoutNanos));
+    return onLoop(result -> inspections.acceptLoss(result, timeoutNanos));
+  }
+
+  /**
+   * For a node without the data role whose folder has an index or a log. The disk may be from
+   * before a purge, so receipts must wait for this node again. It goes on until the controllers
+   * have heard.
+   */
+  public void reportLeftovers() {
+    Runnable later = () -> loop.schedule(settings.silenceNanos(), this::reportLeftovers);
+    if (state().featureVersion() < FeatureVersion.GUARDED_COMMANDS) {
+      loop.execute(later);
+      return;
+    }
+    var suspect = new Command.OnShards(new ShardCommand.Suspect(self.id()));
+    loop.when(orderOnce(suspect, Operator.PATIENCE_NANOS), _ -> {}, _ -> later.run());
   }
 
   boolean isController(NodeId node) {
     return link.controllers().contains(node);
   }
 
+  /** For a command that is safe if it is applied late or twice. */
   CompletableFuture<Receipt> order(Command command, long timeoutNanos) {
-    return timed(submitTimes, onLoop(result -> submissions.begin(command, result, timeoutNanos)));
+    return order(command, null, timeoutNanos);
+  }
+
+  /**
+   * For any other. It takes effect once at most, and never after one that was given once this call
+   * had ended. If another gets in first, this one is given again while there is time.
+   */
+  CompletableFuture<Receipt> orderOnce(Command command, long timeoutNanos) {
+    return orderOnceBy(command, loop.nanos() + timeoutNanos);
+  }
+
+  private CompletableFuture<Receipt> orderOnceBy(Command command, long deadlineNanos) {
+    return read(Math.max(0, deadlineNanos - loop.nanos()))
+        .thenCompose(
+            state -> {
+              boolean guarded = state.featureVersion() >= FeatureVersion.GUARDED_COMMANDS;
+              long leftNanos = deadlineNanos - loop.nanos();
+              return leftNanos > 0
+                  ? order(command, guarded ? state.position() : null, leftNanos)
+                  : failedFuture(new TimeoutException("the controllers did not answer in time"));
+            })
+        .thenCompose(
+            receipt ->
+                receipt.outcome().equals(Order.OVERTAKEN)
+                    ? orderOnceBy(command, deadlineNanos)
+                    : completedFuture(receipt));
+  }
+
+  private CompletableFuture<Receipt> order(
+      Command command, @Nullable Position basis, long timeoutNanos) {
+    return timed(
+        submitTimes, onLoop(result -> submissions.begin(command, basis, result, timeoutNanos)));
   }
 
   private <T> CompletableFuture<T> onLoop(Consumer<CompletableFuture<T>> begin) {

@@ -124,13 +124,18 @@ public final class Controller {
           submitted(from, submit);
         }
       }
-      case Request.Inspect(long number, boolean mayReuse) ->
-          replies.send(from, new Reply.Inspection(number, packedStatus(mayReuse)));
-      case Request.AcceptLoss(long number) -> {
-        consensus.acceptLoss();
-        replies.send(from, new Reply.Inspection(number, packedStatus(/* mayReuse= */ false)));
+      case Request.Inspect(long number, boolean mayReuse) -> answer(from, number, mayReuse);
+      case Request.AcceptLoss(long number, long stampNanos) -> {
+        if (stampNanos == 0 || loop.nanos() - stampNanos < Operator.PATIENCE_NANOS) {
+          consensus.acceptLoss();
+          answer(from, number, /* mayReuse= */ false);
+        }
       }
     }
+  }
+
+  private void answer(NodeId from, long number, boolean mayReuse) {
+    replies.send(from, new Reply.Inspection(number, packedStatus(mayReuse), loop.nanos()));
   }
 
   private void heard(NodeId from, Request.Heartbeat heartbeat) {
@@ -162,7 +167,7 @@ public final class Controller {
     }
     attendance.heard(heartbeat, publisher.position());
     if (leading && ledger != null) {
-      caretaker.welcome(heartbeat.member(), ledger);
+      caretaker.welcome(heartbeat.member(), heartbeat.memory(), ledger);
       publisher.update(from, true);
     } else if (consensus.leader() != null && hasReachedEraOf(consensus.standing())) {
       publisher.updateIfNeglected(from);

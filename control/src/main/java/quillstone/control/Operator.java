@@ -1,6 +1,7 @@
 package quillstone.control;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.List;
 import java.util.Map;
@@ -15,7 +16,10 @@ import quillstone.control.shards.ShardCommand;
 import quillstone.control.shards.ShardOutcome;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.Command;
+import quillstone.model.cluster.FeatureVersion;
+import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
 
 /**
@@ -36,14 +40,14 @@ public record Operator(ControlClient client) {
   /** Starts or stops moving all replicas off the node, and gives its duties. */
   public CompletableFuture<NodeDuties> drain(NodeId node, boolean draining) {
     return client
-        .order(new Command.Drain(node, draining), PATIENCE_NANOS)
+        .orderOnce(new Command.Drain(node, draining), PATIENCE_NANOS)
         .thenCompose(receipt -> duties(accepted(receipt).state(), node));
   }
 
   /** Changes the cluster's settings. Other nodes learn of it at their next heartbeat. */
   public CompletableFuture<Void> configure(Map<String, String> values, List<String> reset) {
     return client
-        .order(new Command.Configure(values, reset), PATIENCE_NANOS)
+        .orderOnce(new Command.Configure(values, reset), PATIENCE_NANOS)
         .thenAccept(Operator::accepted);
   }
 
@@ -74,10 +78,15 @@ public record Operator(ControlClient client) {
         .thenCompose(_ -> client.status(PATIENCE_NANOS))
         .thenCompose(
             status -> {
-              Set<NodeId> alive = status.alive();
-              if (!alive.contains(node)) {
+              if (!status.alive().contains(node)) {
                 throw new IllegalArgumentException(node + " is not a node that is up");
               }
+              Set<NodeId> alive =
+                  client.state().members().stream()
+                      .filter(member -> member.has(Role.DATA))
+                      .map(Member::id)
+                      .filter(status.alive()::contains)
+                      .collect(toSet());
               ShardSet stuck =
                   client.state().shardMap().allShards().minus(status.servedBy(Group.MAJORITY));
               return trust(node, stuck, alive, client.state());
@@ -116,6 +125,9 @@ public record Operator(ControlClient client) {
       if (shards.isEmpty() || group.seatOf(node) == null) {
         continue;
       }
+      if (!alive.contains(node)) {
+        throw new IllegalArgumentException(node + " runs without the data role");
+      }
       own = own.union(shards);
       for (Seat seat : group.seats()) {
         if (seat.serving() && !alive.contains(seat.node())) {
@@ -128,9 +140,26 @@ public record Operator(ControlClient client) {
     if (own.isEmpty()) {
       return completedFuture(own);
     }
+    boolean guarded = state.featureVersion() >= FeatureVersion.GUARDED_COMMANDS;
+    var trust = new ShardCommand.Trust(own, node, guarded ? state.groups().revision() : 0);
     return client
-        .submit(new ShardCommand.Trust(own, node), PATIENCE_NANOS)
-        .thenApply(receipt -> ((ShardOutcome.Changed) accepted(receipt).outcome()).shards());
+        .orderOnce(new Command.OnShards(trust), PATIENCE_NANOS)
+        .thenApply(receipt -> trusted(trust, accepted(receipt)));
+  }
+
+  private static ShardSet trusted(ShardCommand.Trust trust, Receipt receipt) {
+    ShardSet changed = ((ShardOutcome.Changed) receipt.outcome()).shards();
+    ShardSet passedOver = trust.shards().minus(changed);
+    for (Group group : receipt.state().groups().list()) {
+      if (group.shards().intersects(passedOver)
+          && group.servingCount() < Group.MAJORITY
+          && !group.overridden()) {
+        throw new IllegalArgumentException(
+            "the replicas of shards %s changed meanwhile, so those were not overridden: look at the status, and run it again if they still wait"
+                .formatted(group.shards().intersect(passedOver)));
+      }
+    }
+    return changed;
   }
 
   private CompletableFuture<NodeDuties> duties(ClusterState state, NodeId node) {

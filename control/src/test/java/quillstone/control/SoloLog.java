@@ -11,6 +11,8 @@ import quillstone.model.runtime.Loop;
 final class SoloLog implements Consensus {
   private final Loop loop;
   private Machine machine;
+  private byte[] empty;
+  private int lossesAccepted;
   private long term = 1;
   private long committed = -1;
 
@@ -27,9 +29,28 @@ final class SoloLog implements Consensus {
     term = Position.nextEra(term);
   }
 
+  void reloadFromSnapshot() {
+    loop.execute(
+        () -> {
+          byte[] snapshot = machine.snapshot();
+          machine.restore(empty);
+          machine.restore(snapshot);
+        });
+  }
+
+  int lossesAccepted() {
+    return lossesAccepted;
+  }
+
+  @Override
+  public void acceptLoss() {
+    lossesAccepted++;
+  }
+
   @Override
   public void start(Machine fed) {
     machine = fed;
+    empty = fed.snapshot();
     propose(new byte[0]);
   }
 

@@ -66,6 +66,9 @@ final class Membership {
     loop.execute(() -> probe(loop, disk));
     client.reportProblemsFrom(() -> tcp.nameClashes().stream().map(HealthProblem::yellow).toList());
     var _ = tcp.expelled().thenAccept(client::stop);
+    if (!config.self().has(Role.DATA) && RetiredData.mayExistIn(machine.folder())) {
+      var _ = client.joined().thenRun(client::reportLeftovers);
+    }
     return client;
   }
 

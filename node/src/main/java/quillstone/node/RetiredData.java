@@ -3,6 +3,7 @@ package quillstone.node;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,10 +28,26 @@ record RetiredData(NodeId self, DataFolder folder, Controllers controllers)
         .thenApply(_ -> shards);
   }
 
+  /** Whether any of it is there. A folder that cannot be listed may hold anything. */
+  static boolean mayExistIn(DataFolder folder) {
+    for (var part : List.of(folder.log(), folder.index())) {
+      try (Stream<Path> files = Files.list(part)) {
+        if (files.findAny().isPresent()) {
+          return true;
+        }
+      } catch (NoSuchFileException _) {
+        // It never had the role.
+      } catch (IOException | UncheckedIOException _) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void remove() {
     try {
       for (var part : List.of(folder.log(), folder.index())) {
-        if (Files.exists(part)) {
+        if (!Files.notExists(part)) {
           // It may be a link to another volume, or the volume itself, so the folder stays.
           try (Stream<Path> files = Files.list(part)) {
             IOUtils.rm(files.toArray(Path[]::new));

@@ -12,6 +12,7 @@ import quillstone.simulation.cluster.Scale;
 import quillstone.simulation.cluster.Shape;
 import quillstone.simulation.cluster.SimCluster;
 import quillstone.simulation.fault.Nemesis;
+import quillstone.simulation.fault.OldCommands;
 import quillstone.simulation.fault.Weather;
 import quillstone.simulation.records.ErasureWatch;
 import quillstone.simulation.records.RestoreDriver;
@@ -59,6 +60,7 @@ public final class Simulation {
     cluster.setAudited(!dice.oneIn(3));
     var convalescence = new Convalescence(cluster);
     var nemesis = new Nemesis(cluster, dice, weather);
+    var oldCommands = new OldCommands(cluster);
     var workload = new Workload(cluster, dice, scale, nemesis::spares);
     if (scale == Scale.WIDE || scale == Scale.ERASURE) {
       convalescence.awaitRest();
@@ -88,6 +90,7 @@ public final class Simulation {
       // A replica measures its disk once a report period, and refuses puts until then.
       long measuringNanos = nemesis.filledADisk() ? shape.replication().reportNanos() : 0;
       demandService(cluster, workload, SERVICE_PATIENCE_NANOS + measuringNanos);
+      oldCommands.replay();
     } else if (!convalescence.awaitRestIfPossible()) {
       Client.all(cluster).forEach(client -> world.await(workload.useEverything(client)));
     }

@@ -2,12 +2,12 @@ package quillstone.control.client;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.status.ClusterStatus;
@@ -20,8 +20,31 @@ import quillstone.model.runtime.Loop;
 
 /** Asks every controller for its status, and joins what those that answer soon have said. */
 public final class Inspections {
+  /** Whose answers are awaited once the first has come, for as many rounds as are allowed. */
+  private enum Awaited {
+    NOBODY(1),
+    /** A silent controller may be one that does not vote, so its silence is no good news. */
+    ALL_IF_ALL_SEEMS_WELL(3),
+    ALL(4);
+
+    /** Each is twice as long as the last, so by default they end after 100, 700 and 1,500 ms. */
+    final int rounds;
+
+    Awaited(int rounds) {
+      this.rounds = rounds;
+    }
+  }
+
   private record Pending(
-      SortedMap<NodeId, PackedStatus> answers, CompletableFuture<ClusterStatus> result) {}
+      long number,
+      Map<NodeId, Request> questions,
+      Awaited awaited,
+      SortedMap<NodeId, Reply.Inspection> answers,
+      CompletableFuture<ClusterStatus> result) {
+    List<NodeId> silent() {
+      return questions.keySet().stream().filter(node -> !answers.containsKey(node)).toList();
+    }
+  }
 
   /** How long a large cluster's status serves those who need no fresh one. */
   private static final long REUSE_NANOS = 500_000_000;
@@ -40,12 +63,8 @@ public final class Inspections {
     this.retryNanos = retryNanos;
   }
 
-  public void begin(
-      LongFunction<Request> question, CompletableFuture<ClusterStatus> result, long timeoutNanos) {
-    long number = link.nextNumber();
-    pending.put(number, new Pending(new TreeMap<>(), result));
-    link.expire(result, timeoutNanos, () -> pending.remove(number));
-    askUntilAnswered(number, question.apply(number), retryNanos);
+  public void begin(CompletableFuture<ClusterStatus> result, long timeoutNanos) {
+    var _ = inspect(/* mayReuse= */ false, Awaited.NOBODY, result, timeoutNanos);
   }
 
   /** In a large cluster, this shares the answer to an inspection begun a moment ago. */
@@ -55,37 +74,100 @@ public final class Inspections {
     } else {
       shared = result;
       sharedNanos = loop.nanos();
-      begin(number -> new Request.Inspect(number, /* mayReuse= */ true), result, timeoutNanos);
+      var _ = inspect(/* mayReuse= */ true, Awaited.ALL_IF_ALL_SEEMS_WELL, result, timeoutNanos);
     }
+  }
+
+  /** Goes only to the controllers that answer now, and is void if one reads it much later. */
+  public void acceptLoss(CompletableFuture<ClusterStatus> result, long timeoutNanos) {
+    var looked = new CompletableFuture<ClusterStatus>();
+    Pending look = inspect(/* mayReuse= */ false, Awaited.ALL, looked, timeoutNanos);
+    loop.when(
+        looked,
+        _ -> {
+          long number = link.nextNumber();
+          var orders = new LinkedHashMap<NodeId, Request>();
+          look.answers.forEach(
+              (node, answer) ->
+                  orders.put(node, new Request.AcceptLoss(number, answer.stampNanos())));
+          start(new Pending(number, orders, Awaited.NOBODY, new TreeMap<>(), result), timeoutNanos);
+        },
+        result::completeExceptionally);
   }
 
   public void answered(NodeId from, Reply.Inspection reply) {
     Pending inspection = pending.get(reply.number());
     if (inspection != null) {
-      inspection.answers.put(from, reply.status());
-      if (inspection.answers.size() == link.controllers().size()) {
-        finish(reply.number(), inspection);
+      inspection.answers.put(from, reply);
+      if (inspection.silent().isEmpty()) {
+        finish(inspection, join(inspection));
       }
     }
   }
 
-  private void askUntilAnswered(long number, Request question, long waitNanos) {
-    Pending inspection = pending.get(number);
-    if (inspection == null) {
+  private Pending inspect(
+      boolean mayReuse,
+      Awaited awaited,
+      CompletableFuture<ClusterStatus> result,
+      long timeoutNanos) {
+    long number = link.nextNumber();
+    var questions = new LinkedHashMap<NodeId, Request>();
+    link.controllers().forEach(node -> questions.put(node, new Request.Inspect(number, mayReuse)));
+    var inspection = new Pending(number, questions, awaited, new TreeMap<>(), result);
+    start(inspection, timeoutNanos);
+    return inspection;
+  }
+
+  private void start(Pending inspection, long timeoutNanos) {
+    pending.put(inspection.number, inspection);
+    link.expire(inspection.result, timeoutNanos, () -> pending.remove(inspection.number));
+    ask(inspection, 0);
+  }
+
+  private void ask(Pending inspection, int roundsOver) {
+    if (!pending.containsKey(inspection.number)) {
       return;
     }
-    if (inspection.answers.isEmpty()) {
-      link.toAll(question);
-      loop.schedule(waitNanos, () -> askUntilAnswered(number, question, 2 * waitNanos));
-    } else {
-      finish(number, inspection);
+    if (!inspection.answers.isEmpty()) {
+      ClusterStatus status = join(inspection);
+      boolean forHealth = inspection.awaited == Awaited.ALL_IF_ALL_SEEMS_WELL;
+      if (forHealth && !status.problems().isEmpty()) {
+        finish(inspection, status);
+        return;
+      }
+      if (roundsOver >= inspection.awaited.rounds) {
+        finish(inspection, forHealth ? withSilenceOf(inspection.silent(), status) : status);
+        return;
+      }
     }
+    inspection.questions.forEach(
+        (node, question) -> {
+          if (!inspection.answers.containsKey(node)) {
+            link.to(node, question);
+          }
+        });
+    loop.schedule(retryNanos << roundsOver, () -> ask(inspection, roundsOver + 1));
+  }
+
+  private void finish(Pending inspection, ClusterStatus status) {
+    pending.remove(inspection.number);
+    large = PackedStatus.isWorthReuse(status.nodes().size());
+    inspection.result.complete(status);
+  }
+
+  private static ClusterStatus withSilenceOf(List<NodeId> silent, ClusterStatus status) {
+    List<HealthProblem> problems =
+        silent.stream()
+            .map(node -> "controller " + node + " does not answer, so it may not be voting")
+            .map(HealthProblem::yellow)
+            .toList();
+    return new ClusterStatus(status.leader(), status.nodes(), status.waits(), problems);
   }
 
   /** The leader's picture is the best. Failing that, a follower's, or the one with most nodes. */
-  private void finish(long number, Pending inspection) {
-    pending.remove(number);
-    SortedMap<NodeId, PackedStatus> answers = inspection.answers;
+  private static ClusterStatus join(Pending inspection) {
+    var answers = new TreeMap<NodeId, PackedStatus>();
+    inspection.answers.forEach((node, answer) -> answers.put(node, answer.status()));
     PackedStatus best =
         answers.entrySet().stream()
             .max(
@@ -109,8 +191,6 @@ public final class Inspections {
                 best.summary().problems().stream(), ofUnsure.stream().map(HealthProblem::yellow))
             .distinct()
             .toList();
-    large = PackedStatus.isWorthReuse(best.nodeCount());
-    inspection.result.complete(
-        new ClusterStatus(best.summary().leader(), best.nodes(), waits, problems));
+    return new ClusterStatus(best.summary().leader(), best.nodes(), waits, problems);
   }
 }

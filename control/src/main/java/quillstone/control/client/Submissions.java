@@ -3,8 +3,10 @@ package quillstone.control.client;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import quillstone.control.ControlSettings;
 import quillstone.control.Controllers.Receipt;
+import quillstone.control.log.Position;
 import quillstone.control.shards.ShardOutcome;
 import quillstone.control.state.Command;
 import quillstone.control.wire.Order;
@@ -28,9 +30,14 @@ public final class Submissions {
     this.backoff = new Backoff(loop, settings.retryNanos(), settings.longestRetryNanos());
   }
 
-  public void begin(Command command, CompletableFuture<Receipt> result, long timeoutNanos) {
+  public void begin(
+      Command command,
+      @Nullable Position basis,
+      CompletableFuture<Receipt> result,
+      long timeoutNanos) {
     long number = link.nextNumber();
-    var submission = new Pending(new Order(new Order.Ticket(link.self(), number), command), result);
+    var submission =
+        new Pending(new Order(new Order.Ticket(link.self(), number), command, basis), result);
     pending.put(number, submission);
     link.expire(result, timeoutNanos, () -> pending.remove(number));
     sendUntilAnswered(submission);

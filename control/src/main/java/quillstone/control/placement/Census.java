@@ -12,6 +12,7 @@ import quillstone.control.state.Ledger;
 import quillstone.control.state.Ledger.Enrolment;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.Role;
 
 /** Which nodes should hold replicas, and how many each. */
 final class Census {
@@ -59,7 +60,13 @@ final class Census {
   }
 
   boolean serves(Seat seat) {
-    return seat.serving() && isAlive(seat.node());
+    return seat.serving() && runsReplicas(seat.node());
+  }
+
+  /** A node that has lost the data role keeps its seats as they were, and does nothing for them. */
+  boolean runsReplicas(NodeId node) {
+    Enrolment enrolment = roster.get(node);
+    return isAlive(node) && enrolment != null && enrolment.member().has(Role.DATA);
   }
 
   int share(NodeId node) {

@@ -89,9 +89,9 @@ public final class Planner {
     }
   }
 
-  /** Whether it is lost, or away and being drained. */
+  /** Whether it is lost, has lost the data role, or is away and being drained. */
   private boolean needsRebuilding(NodeId node) {
-    return !census.shouldHold(node) && !census.isAlive(node);
+    return !census.shouldHold(node) && !census.runsReplicas(node);
   }
 
   /** Unlike other moves, a repair makes do with one good copy. */
@@ -244,7 +244,7 @@ public final class Planner {
 
   private boolean isFree(Group group) {
     return !taken.contains(group.shards().next(0))
-        && group.members().stream().allMatch(n -> !census.isAlive(n) || picture.canSend(n));
+        && group.members().stream().allMatch(n -> !census.runsReplicas(n) || picture.canSend(n));
   }
 
   private boolean makesNoCopyset(List<NodeId> members, NodeId from, NodeId to) {

@@ -9,6 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.control.ControlSettings;
 import quillstone.control.Founding;
+import quillstone.control.log.Memory;
 import quillstone.control.placement.Layout;
 import quillstone.control.placement.Planner;
 import quillstone.control.shards.Group;
@@ -59,11 +60,24 @@ public final class Caretaker {
   }
 
   /** Acts, as the leader, on a node's heartbeat. */
-  public void welcome(Member member, Ledger ledger) {
+  public void welcome(Member member, Memory memory, Ledger ledger) {
     Ledger.Enrolment enrolled = ledger.roster().get(member.id());
     if (enrolled == null || !enrolled.member().equals(member)) {
       propose.accept(new Command.Register(member));
     }
+    if (enrolled == null && wasDrained(member.id(), memory, ledger.shards())) {
+      // In the same entry, so that the planner never sees it as a new node.
+      propose.accept(new Command.Drain(member.id(), true));
+    }
+  }
+
+  /**
+   * Only a drained node leaves the list. Its name is free for a new node with an empty folder,
+   * unless the cluster still asks to see its disk.
+   */
+  private static boolean wasDrained(NodeId unlisted, Memory memory, ShardLedger shards) {
+    return !shards.formerHolders().shardsOf(unlisted).isEmpty()
+        || (memory.cluster() != 0 && shards.logs().containsKey(unlisted));
   }
 
   /** Notes a node that belongs to a cluster, while this controller knows of none. */

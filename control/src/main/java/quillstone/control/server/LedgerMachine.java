@@ -1,5 +1,7 @@
 package quillstone.control.server;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -13,6 +15,7 @@ import quillstone.control.shards.ShardOutcome;
 import quillstone.control.state.Command;
 import quillstone.control.state.Ledger;
 import quillstone.control.wire.Order;
+import quillstone.model.wire.Added;
 import quillstone.model.wire.Codec;
 
 /** Applies the log's entries to the ledger. Owned by whichever thread the log applies on. */
@@ -32,7 +35,8 @@ public final class LedgerMachine implements Consensus.Machine {
   /** One entry. Its orders are encoded one by one, so that the leader can bound its size. */
   record Batch(List<byte[]> orders) {}
 
-  private record Snapshot(Position position, @Nullable Ledger ledger) {}
+  private record Snapshot(
+      Position position, @Nullable Ledger ledger, @Added(1) @Nullable Decisions decisions) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(LedgerMachine.class);
   static final Codec<Order> ORDER = Codec.of(Order.class);
@@ -44,6 +48,7 @@ public final class LedgerMachine implements Consensus.Machine {
   private final Consumer<Step> onStep;
   private Position position = Position.START;
   private @Nullable Ledger ledger;
+  private Decisions decisions = Decisions.NONE;
 
   public LedgerMachine(Consumer<Step> onStep) {
     this.onStep = onStep;
@@ -57,14 +62,15 @@ public final class LedgerMachine implements Consensus.Machine {
     position = next;
     var results = new ArrayList<Result>();
     for (Order order : ordersIn(entry)) {
-      results.add(new Result(order.ticket(), apply(order.command())));
+      results.add(new Result(order.ticket(), decide(order)));
     }
     onStep.accept(new Step(position, ledger, true, results));
   }
 
   @Override
   public byte[] snapshot() {
-    return SNAPSHOT.encode(new Snapshot(position, ledger));
+    return SNAPSHOT.encode(
+        new Snapshot(position, ledger, decisions.equals(Decisions.NONE) ? null : decisions));
   }
 
   @Override
@@ -72,6 +78,7 @@ public final class LedgerMachine implements Consensus.Machine {
     Snapshot snapshot = SNAPSHOT.decode(bytes);
     position = snapshot.position();
     ledger = snapshot.ledger();
+    decisions = requireNonNullElse(snapshot.decisions(), Decisions.NONE);
     onStep.accept(new Step(position, ledger, false, List.of()));
   }
 
@@ -79,6 +86,18 @@ public final class LedgerMachine implements Consensus.Machine {
     return entry.length == 0
         ? List.of()
         : ENTRY.decode(entry).orders().stream().map(ORDER::decode).toList();
+  }
+
+  private ShardOutcome decide(Order order) {
+    if (order.basis() == null) {
+      return apply(order.command());
+    }
+    ShardOutcome outcome = decisions.answerTo(order.ticket(), order.basis());
+    if (outcome == null) {
+      outcome = apply(order.command());
+      decisions = decisions.after(position, new Result(order.ticket(), outcome));
+    }
+    return outcome;
   }
 
   private ShardOutcome apply(Command command) {

@@ -6,6 +6,7 @@ import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.LogPosition;
 import quillstone.model.freshness.Mark;
+import quillstone.model.wire.Added;
 import quillstone.model.wire.Tag;
 
 /**
@@ -68,9 +69,12 @@ public sealed interface ShardCommand {
   /**
    * The operator's override for shards without a serving majority: go on from this member's copy,
    * though acknowledged writes, takedowns among them, may be missing from it.
+   *
+   * @param revision that the operator saw, or 0 for any. A majority is lost only with a new view,
+   *     so a group in a later one may be in another fault, and is left alone
    */
   @Tag(-6084)
-  record Trust(ShardSet shards, NodeId node) implements ShardCommand {}
+  record Trust(ShardSet shards, NodeId node, @Added(1) long revision) implements ShardCommand {}
 
   /** Begins the record of {@link FormerHolders}, unless that is kept already. */
   @Tag(1)
@@ -83,4 +87,8 @@ public sealed interface ShardCommand {
    */
   @Tag(2)
   record Purged(NodeId node, ShardSet shards, long serial) implements ShardCommand {}
+
+  /** A node without the data role has found files, so it may again have what it once purged. */
+  @Tag(4)
+  record Suspect(NodeId node) implements ShardCommand {}
 }

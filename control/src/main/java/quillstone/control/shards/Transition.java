@@ -22,6 +22,7 @@ import quillstone.control.shards.ShardCommand.Purged;
 import quillstone.control.shards.ShardCommand.Recovered;
 import quillstone.control.shards.ShardCommand.Report;
 import quillstone.control.shards.ShardCommand.Reports;
+import quillstone.control.shards.ShardCommand.Suspect;
 import quillstone.control.shards.ShardCommand.TakeSeat;
 import quillstone.control.shards.ShardCommand.TrackHolders;
 import quillstone.control.shards.ShardCommand.Trust;
@@ -67,6 +68,7 @@ final class Transition {
           case Trust trust -> trust(trust);
           case TrackHolders _ -> trackHolders();
           case Purged purged -> purged(purged);
+          case Suspect(NodeId node) -> suspect(node, ShardSet.EMPTY);
         };
     return new Applied(ledger, outcome);
   }
@@ -91,10 +93,16 @@ final class Transition {
         g -> g.inView(nextView).withSeat(node, s -> s.booted(nextView, false)));
     ledger = ledger.with(node, new NodeLog(nextView, log.reported(), log.purged()));
     // The disk may be from before a purge, and its log need not show that.
-    ShardSet suspect = log.purgedAnd(boot.intact());
-    note(ledger.formerHolders().after(Map.of(node, suspect), ledger.groups().holders(suspect)));
+    suspect(node, boot.intact());
     setGroups(nextView, ledger.groups().list());
     return new Booted(nextView, diskIsOld);
+  }
+
+  /** Makes the node a former holder of what it has purged or found, unless it holds that now. */
+  private ShardOutcome suspect(NodeId node, ShardSet found) {
+    ShardSet shards = ledger.logOf(node).purgedAnd(found);
+    return note(
+        ledger.formerHolders().after(Map.of(node, shards), ledger.groups().holders(shards)));
   }
 
   private ShardOutcome recovered(Recovered done) {
@@ -220,7 +228,10 @@ final class Transition {
         };
     return edit(
         trust.shards(),
-        group -> group.servingCount() < Group.MAJORITY && group.seatOf(trust.node()) != null,
+        group ->
+            (trust.revision() == 0 || group.view() <= trust.revision())
+                && group.servingCount() < Group.MAJORITY
+                && group.seatOf(trust.node()) != null,
         g -> g.inView(nextView).withSeats(restart).with(g.move(), null).withOverride(true));
   }
 

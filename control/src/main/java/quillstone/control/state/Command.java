@@ -45,7 +45,7 @@ public sealed interface Command {
   @Tag(6468)
   record Drain(NodeId node, boolean draining) implements Command {}
 
-  /** Removes a node that holds nothing. It is registered afresh if it returns. */
+  /** Removes a node that holds nothing. If it returns, the leader drains it again. */
   @Tag(5005)
   record Forget(NodeId node) implements Command {}
 

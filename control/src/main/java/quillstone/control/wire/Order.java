@@ -1,10 +1,27 @@
 package quillstone.control.wire;
 
+import org.jspecify.annotations.Nullable;
+import quillstone.control.log.Position;
+import quillstone.control.shards.ShardOutcome;
 import quillstone.control.state.Command;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.wire.Added;
 
-/** A command, with the name under which its sender awaits the outcome. */
-public record Order(Ticket ticket, Command command) {
+/**
+ * A command, with the name under which its sender awaits the outcome.
+ *
+ * @param basis guards a command that would do harm if it were applied again, or after a later one.
+ *     It is where the log stood at a read that the sender made for this order. Null for no guard
+ */
+public record Order(Ticket ticket, Command command, @Added(1) @Nullable Position basis) {
+  /** The outcome of a guarded order if another has been carried out since its basis. */
+  public static final ShardOutcome OVERTAKEN =
+      new ShardOutcome.Rejected("another command has taken effect since this one was given");
+
   /** Numbers start at random in each process, so that no answer to an earlier one fits. */
   public record Ticket(NodeId origin, long number) {}
+
+  public Order(Ticket ticket, Command command) {
+    this(ticket, command, null);
+  }
 }

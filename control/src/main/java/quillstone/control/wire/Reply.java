@@ -6,6 +6,7 @@ import quillstone.control.shards.ShardOutcome;
 import quillstone.control.state.Delta;
 import quillstone.control.status.PackedStatus;
 import quillstone.model.runtime.Protocol;
+import quillstone.model.wire.Added;
 import quillstone.model.wire.Codec;
 import quillstone.model.wire.Tag;
 
@@ -27,9 +28,13 @@ public sealed interface Reply {
   @Tag(3)
   record Outcome(long number, ShardOutcome outcome, Delta delta) implements Reply {}
 
-  /** Answers an inspection. */
+  /**
+   * Answers an inspection.
+   *
+   * @param stampNanos the controller's own clock, for {@link Request.AcceptLoss}
+   */
   @Tag(4)
-  record Inspection(long number, PackedStatus status) implements Reply {}
+  record Inspection(long number, PackedStatus status, @Added(1) long stampNanos) implements Reply {}
 
   /** The leader's word that the node's disk is from another cluster. */
   @Tag(5)

@@ -8,6 +8,7 @@ import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.freshness.LogPosition;
 import quillstone.model.runtime.Protocol;
+import quillstone.model.wire.Added;
 import quillstone.model.wire.Codec;
 import quillstone.model.wire.Tag;
 
@@ -53,7 +54,12 @@ public sealed interface Request {
   @Tag(4)
   record Inspect(long number, boolean mayReuse) implements Request {}
 
-  /** The operator's override for controllers that wait. It is answered like an inspection. */
+  /**
+   * The operator's override for controllers that wait. It is answered like an inspection.
+   *
+   * @param stampNanos from that controller's answer to an inspection a moment ago, or 0 from a node
+   *     of an earlier release. One that was away at the time must not act on it when it returns
+   */
   @Tag(5)
-  record AcceptLoss(long number) implements Request {}
+  record AcceptLoss(long number, @Added(1) long stampNanos) implements Request {}
 }

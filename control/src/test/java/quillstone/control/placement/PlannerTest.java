@@ -101,6 +101,33 @@ class PlannerTest {
   }
 
   @Test
+  void aNodeThatLostTheDataRoleBeforeItCaughtUpIsRepairedAtOnce() {
+    var cluster = new PlannedCluster(100, dataNodes(4, 4));
+    cluster.add(member(1, 1, Role.DATA));
+    cluster.add(member(1, 1, Role.COORDINATOR));
+    // It is alive, and takes no step.
+    cluster.setSilent(node(1), 0);
+
+    cluster.settle();
+
+    assertThat(cluster.load(node(1))).isZero();
+  }
+
+  @Test
+  void aDrainThatCountedOnADeadNodeKeepsItsReplicasAndSaysSo() {
+    var cluster = new PlannedCluster(100, dataNodes(4, 4));
+    cluster.lose(node(2));
+    cluster.apply(new Command.Drain(node(1), true));
+
+    cluster.settle();
+
+    assertThat(cluster.load(node(1))).isPositive();
+    assertThat(cluster.plan().stranded()).isNotEmpty();
+    assertThat(cluster.ledger().groups().list())
+        .allMatch(group -> group.members().containsAll(List.of(node(3), node(4))));
+  }
+
+  @Test
   void aDrainWaitsWhileAPeerIsAway() {
     var cluster = new PlannedCluster(1000, dataNodes(6, 3));
     cluster.setSilent(node(2), SETTINGS.silenceNanos());

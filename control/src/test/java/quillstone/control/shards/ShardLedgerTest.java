@@ -136,7 +136,7 @@ class ShardLedgerTest {
   void anOverrideLeavesAServingMajorityAlone() {
     boot(C, LogPosition.START, ShardSet.EMPTY);
 
-    assertThat(apply(new Trust(ALL, C))).isEqualTo(NOTHING);
+    assertThat(apply(new Trust(ALL, C, 0))).isEqualTo(NOTHING);
   }
 
   private ShardOutcome apply(ShardCommand command) {

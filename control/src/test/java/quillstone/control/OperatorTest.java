@@ -1,0 +1,277 @@
+package quillstone.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.control.Fleet.member;
+import static quillstone.control.Fleet.node;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import quillstone.control.shards.Group;
+import quillstone.control.shards.ShardCommand;
+import quillstone.control.state.ClusterState;
+import quillstone.control.status.ClusterStatus.NodeStatus;
+import quillstone.control.wire.Reply;
+import quillstone.control.wire.Request;
+import quillstone.model.cluster.FeatureVersion;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.Role;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.freshness.LogPosition;
+import quillstone.testkit.world.Fabric.Envelope;
+
+/** An operator's command takes effect once, in its turn, and lasts. */
+class OperatorTest extends SoloCluster {
+  private final List<Envelope> sent = new ArrayList<>();
+  private Operator operator;
+
+  @BeforeEach
+  void create() {
+    found(4, 12);
+    serveAll(4);
+    operator = new Operator(client(0));
+    world
+        .fabric()
+        .watch(
+            envelope -> {
+              if (envelope.message() instanceof Request.Submit) {
+                sent.add(envelope);
+              }
+            });
+  }
+
+  @Test
+  void anOldSettingDoesNotReplaceALaterOneEvenAfterASnapshot() {
+    world.await(set("old"));
+    List<Envelope> old = List.copyOf(sent);
+    for (int i = 0; i < 100; i++) {
+      world.await(set("new " + i));
+    }
+    log.reloadFromSnapshot();
+
+    deliver(old);
+
+    assertThat(read().settings()).containsEntry("name", "new 99");
+  }
+
+  @Test
+  void aCommandThatTimedOutDoesNotFollowALaterOne() {
+    var lost = world.fabric().drop(envelope -> envelope.message() instanceof Request.Submit);
+    CompletableFuture<Void> timedOut = set("old");
+    world.runFor(6 * SECOND);
+    assertThat(timedOut).isCompletedExceptionally();
+    lost.lift();
+    List<Envelope> old = List.copyOf(sent);
+    world.await(set("new"));
+
+    deliver(old);
+
+    assertThat(read().settings()).containsEntry("name", "new");
+  }
+
+  @Test
+  void neitherAnOldDrainNorAnOldCancelUndoesTheOther() {
+    world.await(operator.drain(node(4), true));
+    List<Envelope> drain = List.copyOf(sent);
+    sent.clear();
+    world.await(operator.drain(node(4), false));
+    List<Envelope> cancel = List.copyOf(sent);
+
+    deliver(drain);
+    assertThat(draining()).isEmpty();
+    world.await(operator.drain(node(4), true));
+    deliver(cancel);
+    assertThat(draining()).containsExactly(node(4));
+  }
+
+  @Test
+  void aDrainThatWasRefusedStaysRefused() {
+    world.await(operator.drain(node(4), true));
+    sent.clear();
+    var refused = operator.drain(node(3), true);
+    world.runFor(SECOND);
+    assertThat(refused).isCompletedExceptionally();
+    world.await(start(member(5, 2, Role.DATA)).joined());
+
+    deliver(List.copyOf(sent));
+
+    assertThat(draining()).containsExactly(node(4));
+  }
+
+  @Test
+  void commandsThatAreGivenTogetherAllTakeEffect() {
+    var all = new ArrayList<CompletableFuture<Void>>();
+    for (int i = 0; i < 50; i++) {
+      all.add(operator.configure(Map.of("name " + i, "set"), List.of()));
+    }
+    all.forEach(world::await);
+
+    assertThat(read().settings()).hasSize(50);
+  }
+
+  @Test
+  void aCommandIsUnguardedOnlyWhileANodeWouldSkipTheGuard() {
+    var former = new OperatorTest();
+    former.startController(3, 12);
+    former.start(speaking(member(1, 1, Role.DATA), FeatureVersion.GUARDED_COMMANDS - 1));
+    List.of(member(2, 2, Role.DATA), member(3, 3, Role.DATA), FRONT).forEach(former::start);
+    former.world.await(former.client(0).joined());
+    former.world.fabric().watch(sent::add);
+
+    former.world.await(new Operator(former.client(0)).configure(Map.of("a", "b"), List.of()));
+
+    assertThat(sent)
+        .extracting(Envelope::message)
+        .filteredOn(Request.Submit.class::isInstance)
+        .isNotEmpty()
+        .allMatch(submit -> ((Request.Submit) submit).order().basis() == null);
+  }
+
+  @Test
+  void anOverrideWhoseAnswerWasLostStillNamesItsShards() {
+    Group group = loseTwoOfAGroup();
+    var lost =
+        world
+            .fabric()
+            .drop(envelope -> envelope.message() instanceof Reply.Outcome && sent.size() == 1);
+
+    ShardSet trusted = world.await(operator.trust(group.members().getFirst()));
+
+    assertThat(lost.count()).isPositive();
+    assertThat(trusted.containsAll(group.shards())).isTrue();
+  }
+
+  @Test
+  void anOverrideThatArrivesInALaterFaultIsVoid() {
+    Group group = loseTwoOfAGroup();
+    var lost = world.fabric().drop(envelope -> envelope.message() instanceof Request.Submit);
+    var timedOut = operator.trust(group.members().getFirst());
+    world.runFor(6 * SECOND);
+    assertThat(timedOut).isCompletedExceptionally();
+    lost.lift();
+    List<Envelope> old = List.copyOf(sent);
+    serveAll(4);
+    loseTwoOfAGroup();
+
+    deliver(old);
+
+    assertThat(old).isNotEmpty();
+    assertThat(read().groups().list()).noneMatch(Group::overridden);
+  }
+
+  @Test
+  void aLossIsAcceptedOnlyByAControllerThatHearsOfItAtTheTime() {
+    var paused = world.fabric().hold(envelope -> envelope.message() instanceof Request.AcceptLoss);
+    var _ = client(0).acceptLoss(5 * SECOND);
+    world.runFor(30 * SECOND);
+    paused.lift();
+    world.runFor(SECOND);
+    assertThat(paused.count()).isPositive();
+    assertThat(log.lossesAccepted()).isZero();
+
+    world.await(client(0).acceptLoss(5 * SECOND));
+
+    assertThat(log.lossesAccepted()).isOne();
+  }
+
+  @Test
+  void aDrainedNodeThatHasLeftTheListComesBackDrained() {
+    retire();
+
+    world.await(start(member(4, 1, Role.DATA)).joined());
+    world.runFor(10 * SECOND);
+
+    assertThat(draining()).containsExactly(node(4));
+    assertThat(read().groups().list()).noneMatch(group -> group.concerns(node(4)));
+  }
+
+  @Test
+  void theNameOfADrainedNodeWhoseDiskIsWipedIsFreeAgain() {
+    retire();
+    world.await(operator.declareWiped(node(4)));
+    world.machine(node(4)).drive().wipe();
+
+    world.await(start(member(4, 1, Role.DATA)).joined());
+
+    assertThat(draining()).isEmpty();
+  }
+
+  @Test
+  void aNodeThatFindsFilesWithoutTheDataRoleIsAFormerHolderAgain() {
+    retire();
+    ShardSet purged = world.await(operator.declareWiped(node(4)));
+    ControlClient returned = start(member(4, 1, Role.RELAY));
+    world.await(returned.joined());
+    assertThat(read().formerHolders().shardsOf(node(4)).isEmpty()).isTrue();
+
+    returned.reportLeftovers();
+    world.runFor(SECOND);
+
+    assertThat(purged.isEmpty()).isFalse();
+    assertThat(returned.state().formerHolders().shardsOf(node(4))).isEqualTo(purged);
+  }
+
+  /** Drains the fourth node while it is away, and plays the others' part until it is forgotten. */
+  private void retire() {
+    world.machine(node(4)).crash();
+    world.await(operator.drain(node(4), true));
+    for (int second = 0; second < 30; second++) {
+      world.runFor(SECOND);
+      for (Group group : read().groups().list()) {
+        if (group.move() != null) {
+          NodeId to = group.move().to();
+          long boot = bootOf(to);
+          submit(new ShardCommand.TakeSeat(to, boot, group.view(), group.shards()));
+        } else if (group.leaving() != null) {
+          NodeId to = group.leaving().successor();
+          submit(new ShardCommand.Recovered(to, group.view(), group.shards(), LogPosition.START));
+        }
+      }
+    }
+    assertThat(read().members()).noneMatch(member -> member.id().equals(node(4)));
+  }
+
+  private long bootOf(NodeId node) {
+    return read().groups().list().stream()
+        .filter(group -> group.seatOf(node) != null)
+        .mapToLong(group -> group.seatOf(node).boot())
+        .max()
+        .orElseThrow();
+  }
+
+  private Group loseTwoOfAGroup() {
+    for (int seat = 1; seat <= 2; seat++) {
+      Group group = read().groups().list().getFirst();
+      submit(new ShardCommand.Lost(group.members().get(seat), group.view(), group.shards()));
+    }
+    sent.clear();
+    return read().groups().list().getFirst();
+  }
+
+  private void submit(ShardCommand command) {
+    world.await(client(0).submit(command, SECOND));
+  }
+
+  private CompletableFuture<Void> set(String value) {
+    return operator.configure(Map.of("name", value), List.of());
+  }
+
+  private void deliver(List<Envelope> old) {
+    old.forEach(world.fabric()::carry);
+    world.runFor(SECOND);
+  }
+
+  private ClusterState read() {
+    return world.await(client(0).read(SECOND));
+  }
+
+  private List<NodeId> draining() {
+    return status(0).nodes().stream()
+        .filter(NodeStatus::draining)
+        .map(node -> node.member().id())
+        .toList();
+  }
+}
