@@ -113,7 +113,7 @@ class DiskFaultSweepTest {
     }
   }
 
-  /** Flushes, commits, a merge, a start with a replay, and an erasure. */
+  /** Flushes, commits, merges, a start with a replay, and an erasure. */
   private static void live(LoneNode node, Path folder, FaultyDisk disk) throws IOException {
     var changes = new Changes(2);
     node.create();
@@ -123,7 +123,11 @@ class DiskFaultSweepTest {
     node.write(changes.puts(3, "second"));
     node.checkpoint();
     LoneNode.untilDone(() -> await(node.store.tidy()));
-    node.write(List.of(changes.takedown("sealed"), changes.put("late", "third")));
+    node.write(changes.puts(2, "third"));
+    node.checkpoint();
+    // No commit names this merge, so the start has a file to remove.
+    LoneNode.untilDone(() -> await(node.store.tidy()));
+    node.write(List.of(changes.takedown("sealed"), changes.put("late", "fourth")));
     node.restart();
     node.erase();
 
