@@ -64,16 +64,20 @@ final class CoordinatorRole {
             controllers, documents, () -> controllers.status(STATUS_NANOS), InstantSource.system());
     controllers.reportProblemsFrom(
         Registrar.start(writes, network, means, eraseWithin, metrics)::problems);
-    var readiness = new ReadinessProbe(controllers, documents, searches);
+    var contact = new SearchContact(searches, System::nanoTime);
+    var readiness = new ReadinessProbe(documents, contact, System::nanoTime);
     // On one core the searches take turns with the compiler and the warm-up.
     Duration longest = Duration.ofSeconds(machine.cores() == 1 ? 25 : 5);
-    Thread.ofPlatform().name("rehearsal").daemon().start(() -> readiness.rehearse(longest));
+    Thread.ofPlatform()
+        .name("rehearsal")
+        .daemon()
+        .start(() -> readiness.rehearse(archive.mapping(), longest));
     return Stream.of(
             List.of(StatusApi.root(network.self(), readiness::obstacle)),
             CollectionApi.routes(
                 archive,
                 new RestoreGate(documents, controllers),
-                new PacingSearches(searches, documents),
+                new PacingSearches(contact, documents),
                 () -> SearchDefaults.of(new Parameters(controllers.state().settings()))),
             new SettingsApi(new Operator(controllers)).routes(),
             new ReceiptApi(archive, documents, listings, controllers).routes(),

@@ -2,23 +2,24 @@ package quillstone.node;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import quillstone.control.Controllers;
 import quillstone.model.document.Documents;
-import quillstone.model.document.Outcome;
+import quillstone.model.schema.Mapping;
 import quillstone.model.search.Answer;
-import quillstone.model.search.Searches;
+import quillstone.model.search.Coverage;
 
 /**
  * Tells a load balancer whether a coordinator can serve: it has kept the deadline in searches of
- * its own, and it is in touch with the cluster. Thread-safe.
+ * its own, and shards still answer it. Thread-safe.
  */
 final class ReadinessProbe {
   private static final long SEARCH_NANOS = MILLISECONDS.toNanos(225);
@@ -34,46 +35,87 @@ final class ReadinessProbe {
 
   private static final long QUICK_NANOS = MILLISECONDS.toNanos(100);
 
-  /** Each of the two questions gets this long, and an answer is good for as long. */
-  private static final long CONTACT_NANOS = MILLISECONDS.toNanos(400);
+  private static final long READ_NANOS = MILLISECONDS.toNanos(400);
+
+  /** Long enough for a cold node on a crowded machine. */
+  private static final long ROLL_CALL_NANOS = SECONDS.toNanos(2);
+
+  /**
+   * Shards that are still missing this long after the last one came are taken to be down. A data
+   * node of one core warms up for 12 s.
+   */
+  private static final long STRAGGLER_NANOS = SECONDS.toNanos(20);
 
   /** Enough that one of them is likely to be on nodes that are up. */
   private static final List<String> IDS =
       IntStream.range(0, 16).mapToObj(i -> "ready" + i).toList();
 
-  private final Controllers controllers;
-  private final Documents documents;
-  private final Searches searches;
-  private volatile boolean rehearsed;
-  private CompletableFuture<Boolean> inTouch = completedFuture(false);
-  private long askedNanos = System.nanoTime() - CONTACT_NANOS;
+  private static final String NO_SHARD =
+      "no shard answers this node: it is cut off from the cluster, or the data nodes are down";
 
-  ReadinessProbe(Controllers controllers, Documents documents, Searches searches) {
-    this.controllers = controllers;
+  private final Documents documents;
+  private final SearchContact searches;
+  private final LongSupplier clock;
+  private volatile String unready = "this node is warming up, and no shard has answered it yet";
+  private volatile boolean rehearsed;
+
+  ReadinessProbe(Documents documents, SearchContact searches, LongSupplier clock) {
     this.documents = documents;
     this.searches = searches;
+    this.clock = clock;
   }
 
   /**
-   * Searches the cluster until that is quick, and blocks meanwhile. This opens the connections and
-   * loads the code of the whole path, here and on the data nodes, at no client's expense.
+   * Waits for the shards, then searches them until that is quick, and blocks meanwhile. This opens
+   * the connections and loads the code of the whole path, here and on the data nodes, at no
+   * client's expense.
    *
-   * @param longest after this, what is still missing is taken to be missing for every coordinator
+   * @param longest how long it tries to be quick
    */
-  void rehearse(Duration longest) {
-    var made = new RehearsalSearches(controllers.state().archive().mapping());
-    long began = System.nanoTime();
+  void rehearse(Mapping mapping, Duration longest) {
+    awaitShards();
+    unready = "this node is warming up";
+    var made = new RehearsalSearches(mapping);
+    long began = clock.getAsLong();
     int quick = 0;
-    while (quick < QUICK_ROUNDS && System.nanoTime() - began < longest.toNanos()) {
-      long sent = System.nanoTime();
+    while (quick < QUICK_ROUNDS && clock.getAsLong() - began < longest.toNanos()) {
+      long sent = clock.getAsLong();
       // A write begins as a read does.
-      var read = documents.get(IDS, CONTACT_NANOS);
+      var read = documents.get(IDS, READ_NANOS);
       boolean complete = searchOneRound(made, sent + SEARCH_NANOS);
-      quick = complete && System.nanoTime() - sent < QUICK_NANOS ? quick + 1 : 0;
+      quick = complete && clock.getAsLong() - sent < QUICK_NANOS ? quick + 1 : 0;
       var _ = read.join();
-      LockSupport.parkNanos(complete ? 0 : QUICK_NANOS);
+      pauseUntil(complete ? sent : sent + QUICK_NANOS);
     }
     rehearsed = true;
+  }
+
+  /** Returns once every shard has answered, or some have and no more are coming. */
+  private void awaitShards() {
+    int most = 0;
+    long grewNanos = 0;
+    while (most == 0 || clock.getAsLong() - grewNanos < STRAGGLER_NANOS) {
+      long sent = clock.getAsLong();
+      if (searches.callRoll(ROLL_CALL_NANOS).join() instanceof Answer.Found found) {
+        Coverage coverage = found.coverage();
+        if (!coverage.partial()) {
+          return;
+        }
+        if (coverage.covered().size() > most) {
+          most = coverage.covered().size();
+          grewNanos = clock.getAsLong();
+          unready =
+              "this node is warming up, and only %d of %d shards have answered it yet"
+                  .formatted(most, coverage.shardCount());
+        }
+      }
+      pauseUntil(sent + QUICK_NANOS);
+    }
+  }
+
+  /** Keeps searches that fail at once from spinning. */
+  private void pauseUntil(long nanos) {
+    LockSupport.parkNanos(nanos - clock.getAsLong());
   }
 
   private boolean searchOneRound(RehearsalSearches made, long deadlineNanos) {
@@ -96,30 +138,10 @@ final class ReadinessProbe {
   /** Why the node should get no requests, if that is so. */
   CompletableFuture<Optional<String>> obstacle() {
     if (!rehearsed) {
-      return completedFuture(Optional.of("this node is warming up"));
+      return completedFuture(Optional.of(unready));
     }
-    return isInTouch()
-        .thenApply(
-            reached ->
-                reached ? Optional.empty() : Optional.of("this node is cut off from the cluster"));
-  }
-
-  /** Searches go on without the controllers, so a majority of some shard's replicas will do. */
-  private synchronized CompletableFuture<Boolean> isInTouch() {
-    if (inTouch.isDone() && System.nanoTime() - askedNanos >= CONTACT_NANOS) {
-      askedNanos = System.nanoTime();
-      inTouch =
-          controllers
-              .read(CONTACT_NANOS)
-              .thenApply(_ -> true)
-              .exceptionallyCompose(_ -> reachesReplicas());
-    }
-    return inTouch;
-  }
-
-  private CompletableFuture<Boolean> reachesReplicas() {
-    return documents
-        .get(IDS, CONTACT_NANOS)
-        .thenApply(outcomes -> outcomes.stream().anyMatch(Outcome.Found.class::isInstance));
+    return searches
+        .confirm()
+        .thenApply(reached -> reached ? Optional.empty() : Optional.of(NO_SHARD));
   }
 }

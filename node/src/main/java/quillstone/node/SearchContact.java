@@ -1,0 +1,90 @@
+package quillstone.node;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import quillstone.model.search.Answer;
+import quillstone.model.search.Fetch;
+import quillstone.model.search.Gate;
+import quillstone.model.search.Query;
+import quillstone.model.search.Search;
+import quillstone.model.search.Searches;
+
+/**
+ * Passes a coordinator's searches on, and knows from their answers whether it can search any shard.
+ * One shard is enough: those that are down are down for every coordinator, and a partial answer is
+ * better than none. Clients' searches count, so a coordinator that is merely full stays in contact.
+ * Thread-safe.
+ */
+final class SearchContact implements Searches {
+  /** Needs a fresh replica of each shard, as any search does, and gives it no work. */
+  private static final Search ROLL_CALL = Search.top(new Query.MatchNone(), 1, Fetch.NOTHING);
+
+  /** An answer is good for this long, which outlasts an election or a brief pause. */
+  private static final long GOOD_NANOS = SECONDS.toNanos(2);
+
+  /** A partial search takes all its time, so the first try is short. Both end within a second. */
+  private static final long FIRST_TRY_NANOS = MILLISECONDS.toNanos(200);
+
+  private static final long SECOND_TRY_NANOS = MILLISECONDS.toNanos(600);
+
+  private final Searches searches;
+  private final LongSupplier clock;
+  private volatile long coveredNanos;
+  private CompletableFuture<Boolean> asking = completedFuture(false);
+  private long askedNanos;
+
+  SearchContact(Searches searches, LongSupplier clock) {
+    this.searches = searches;
+    this.clock = clock;
+    coveredNanos = clock.getAsLong() - GOOD_NANOS;
+    askedNanos = coveredNanos;
+  }
+
+  @Override
+  public CompletableFuture<Answer> search(Search search, boolean fresh, long deadlineNanos) {
+    return searches
+        .search(search, fresh, deadlineNanos)
+        .whenComplete(
+            (answer, _) -> {
+              if (answer instanceof Answer.Found found && !found.coverage().covered().isEmpty()) {
+                coveredNanos = clock.getAsLong();
+              }
+            });
+  }
+
+  @Override
+  public Gate gate() {
+    return searches.gate();
+  }
+
+  /** Asks every shard to answer a search for nothing. */
+  CompletableFuture<Answer> callRoll(long timeoutNanos) {
+    return search(ROLL_CALL, false, clock.getAsLong() + timeoutNanos);
+  }
+
+  /** Whether some shard has just answered a search. If none has, it asks them. */
+  synchronized CompletableFuture<Boolean> confirm() {
+    if (isRecent()) {
+      return completedFuture(true);
+    }
+    if (asking.isDone() && clock.getAsLong() - askedNanos >= FIRST_TRY_NANOS) {
+      askedNanos = clock.getAsLong();
+      asking =
+          ask(FIRST_TRY_NANOS)
+              .thenCompose(reached -> reached ? completedFuture(true) : ask(SECOND_TRY_NANOS));
+    }
+    return asking;
+  }
+
+  private CompletableFuture<Boolean> ask(long timeoutNanos) {
+    return callRoll(timeoutNanos).thenApply(_ -> isRecent());
+  }
+
+  private boolean isRecent() {
+    return clock.getAsLong() - coveredNanos < GOOD_NANOS;
+  }
+}
