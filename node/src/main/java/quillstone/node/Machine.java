@@ -40,6 +40,9 @@ final class Machine {
   /** A client's write has timed out by then. */
   private static final Duration LONGEST_WRITE = Duration.ofSeconds(2);
 
+  /** A write that matters is tried again within 3 s, so a failure this old has been got over. */
+  private static final Duration FAILURE_STANDS = Duration.ofSeconds(10);
+
   private final PrometheusMeterRegistry metrics =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final Faults faults = new Faults();
@@ -116,14 +119,24 @@ final class Machine {
     return disk;
   }
 
-  /** A node whose disk is stuck still sends heartbeats, and its replicas still seem started. */
+  /**
+   * A node whose disk is stuck or failing still sends heartbeats, and its replicas seem started.
+   */
   List<HealthProblem> diskProblems() {
-    return disks.stream().anyMatch(disk -> disk.isStuck(LONGEST_WRITE))
-        ? List.of(
-            HealthProblem.yellow(
-                "The disk of %s has not finished a write in %d s, so the node acknowledges none."
-                    .formatted(tcp.self(), LONGEST_WRITE.toSeconds())))
-        : List.of();
+    if (disks.stream().anyMatch(disk -> disk.isStuck(LONGEST_WRITE))) {
+      return List.of(
+          diskProblem("has not finished a write in " + LONGEST_WRITE.toSeconds() + " s"));
+    }
+    return disks.stream()
+        .flatMap(disk -> disk.failureWithin(FAILURE_STANDS).stream())
+        .limit(1)
+        .map(failure -> diskProblem("fails writes (" + RedactedFailure.describe(failure) + ")"))
+        .toList();
+  }
+
+  private HealthProblem diskProblem(String what) {
+    return HealthProblem.yellow(
+        "The disk of %s %s, so the node acknowledges none.".formatted(tcp.self(), what));
   }
 
   ShardSearcher withFaults(ShardSearcher searcher) {

@@ -17,10 +17,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -42,6 +44,8 @@ public final class FileDisk implements Disk, AutoCloseable {
     void run() throws IOException;
   }
 
+  private record Failure(IOException cause, long nanos) {}
+
   private final Path folder;
   private final FileStore device;
   private final DiskGate gate;
@@ -49,6 +53,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final ExecutorService reader;
   private final Map<String, FileChannel> appending = new HashMap<>();
   private final Set<String> durablyNamed = new HashSet<>();
+  private final Map<String, Failure> failures = new ConcurrentHashMap<>();
   private volatile OptionalLong changeBeganNanos = OptionalLong.empty();
 
   public FileDisk(Path folder, DiskGate gate) throws IOException {
@@ -64,6 +69,15 @@ public final class FileDisk implements Disk, AutoCloseable {
   public boolean isStuck(Duration longest) {
     OptionalLong began = changeBeganNanos;
     return began.isPresent() && System.nanoTime() - began.getAsLong() > longest.toNanos();
+  }
+
+  /**
+   * Why a change of some file has failed within this time, unless that file has been made durable
+   * since. Any thread may ask.
+   */
+  public Optional<IOException> failureWithin(Duration time) {
+    failures.values().removeIf(failure -> System.nanoTime() - failure.nanos > time.toNanos());
+    return failures.values().stream().map(Failure::cause).findAny();
   }
 
   @Override
@@ -103,6 +117,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   @Override
   public CompletableFuture<Void> append(String name, byte[] bytes) {
     return change(
+        name,
         () -> {
           FileChannel file = open(name);
           for (int done = 0; done < bytes.length; ) {
@@ -114,26 +129,30 @@ public final class FileDisk implements Disk, AutoCloseable {
   @Override
   public CompletableFuture<Void> sync(String name) {
     return change(
+        name,
         () -> {
           open(name).force(false);
           if (!durablyNamed.contains(name)) {
             DurableFiles.syncFolder(folder);
             durablyNamed.add(name);
           }
+          failures.remove(name);
         });
   }
 
   @Override
   public CompletableFuture<Void> truncate(String name, long bytes) {
-    return change(() -> open(name).truncate(bytes).force(true));
+    return change(name, () -> open(name).truncate(bytes).force(true));
   }
 
   @Override
   public CompletableFuture<Void> replace(String name, byte[] bytes) {
     return change(
+        name,
         () -> {
           forget(name);
           DurableFiles.replace(folder.resolve(name), bytes);
+          failures.remove(name);
         });
   }
 
@@ -141,6 +160,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   @Override
   public CompletableFuture<Void> delete(String name) {
     return change(
+        name,
         () -> {
           forget(name);
           GradualFiles.Unlinked unlinked = GradualFiles.unlink(folder.resolve(name));
@@ -187,7 +207,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     IOUtils.close(appending.remove(name));
   }
 
-  private CompletableFuture<Void> change(Step step) {
+  private CompletableFuture<Void> change(String name, Step step) {
     return submit(
         writer,
         () -> {
@@ -195,6 +215,9 @@ public final class FileDisk implements Disk, AutoCloseable {
           try {
             gate.pass();
             step.run();
+          } catch (IOException e) {
+            failures.put(name, new Failure(e, System.nanoTime()));
+            throw e;
           } finally {
             changeBeganNanos = OptionalLong.empty();
           }

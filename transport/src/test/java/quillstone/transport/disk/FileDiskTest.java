@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Random;
@@ -57,6 +58,30 @@ class FileDiskTest {
       assertThat(disk.read("large", 0, large.length).join()).isEqualTo(large);
       assertThatThrownBy(() -> disk.read("gone", 0, 1).join())
           .hasCauseInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void aFailureStandsUntilThatFileIsDurableOrItIsLongAgo() throws IOException {
+    Duration lately = Duration.ofHours(1);
+    Path inTheWay = Files.createDirectory(folder.resolve("log"));
+    try (var disk = new FileDisk(folder, DiskGate.OPEN)) {
+      assertThat(disk.failureWithin(lately)).isEmpty();
+      assertThatThrownBy(disk.append("log", new byte[1])::join)
+          .hasCauseInstanceOf(IOException.class);
+      Files.delete(inTheWay);
+
+      disk.replace("other", new byte[1]).join();
+      disk.append("log", new byte[1]).join();
+      assertThat(disk.failureWithin(lately)).isPresent();
+
+      disk.sync("log").join();
+      assertThat(disk.failureWithin(lately)).isEmpty();
+
+      Files.createDirectory(folder.resolve("once"));
+      assertThatThrownBy(disk.sync("once")::join).hasCauseInstanceOf(IOException.class);
+      assertThat(disk.failureWithin(lately)).isPresent();
+      assertThat(disk.failureWithin(Duration.ZERO)).isEmpty();
     }
   }
 
