@@ -21,6 +21,9 @@ log was not at hand. It now goes only to those that answer, with a stamp of thei
 for 5 s, and a consent ends once the log has moved on. `override wiped` has a serial already, and the
 commands of a restore only ever move it forward.
 
+A paused *coordinator* could do the same, by reading: it would make its read only when it woke. So once
+the precondition is fixed, it checks that the client is still connected and has waited under 9 s.
+
 The lead that a drain counts dead nodes among the three that must stay is true, and harmless: the
 replicas stay where they are and the status says so (`PlannerTest`).
 

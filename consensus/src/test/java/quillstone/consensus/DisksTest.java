@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.control.log.Standing;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.document.Requester;
 
 /** Controllers that come back on intact, old, empty, damaged and foreign disks. */
 class DisksTest {
@@ -133,7 +134,7 @@ class DisksTest {
     cluster.start(second);
     assertWaitsFor("accept-loss");
 
-    cluster.front().acceptLoss(PATIENCE_NANOS).join();
+    cluster.front().acceptLoss(Requester.INSIDE, PATIENCE_NANOS).join();
 
     for (NodeId id : List.of(COORDINATOR, third)) {
       eventually(id + " stops itself", () -> !cluster.node(id).failures.isEmpty());

@@ -17,6 +17,7 @@ import quillstone.control.client.Inspections;
 import quillstone.control.client.Link;
 import quillstone.control.client.LocalCopy;
 import quillstone.control.client.MemoryFile;
+import quillstone.control.client.Presence;
 import quillstone.control.client.Reads;
 import quillstone.control.client.Submissions;
 import quillstone.control.log.Position;
@@ -34,6 +35,7 @@ import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
+import quillstone.model.document.Requester;
 import quillstone.model.freshness.LogPosition;
 import quillstone.model.runtime.Disk;
 import quillstone.model.runtime.Loop;
@@ -185,8 +187,8 @@ public final class ControlClient implements Controllers {
   }
 
   /** Tells the controllers that wait for lost entries to go on without them. */
-  public CompletableFuture<ClusterStatus> acceptLoss(long timeoutNanos) {
-    return onLoop(result -> inspections.acceptLoss(result, timeoutNanos));
+  public CompletableFuture<ClusterStatus> acceptLoss(Requester requester, long timeoutNanos) {
+    return onLoop(result -> inspections.acceptLoss(requester, result, timeoutNanos));
   }
 
   /**
@@ -201,7 +203,8 @@ public final class ControlClient implements Controllers {
       return;
     }
     var suspect = new Command.OnShards(new ShardCommand.Suspect(self.id()));
-    loop.when(orderOnce(suspect, Operator.PATIENCE_NANOS), _ -> {}, _ -> later.run());
+    loop.when(
+        orderOnce(suspect, Requester.INSIDE, Operator.PATIENCE_NANOS), _ -> {}, _ -> later.run());
   }
 
   boolean isController(NodeId node) {
@@ -215,14 +218,17 @@ public final class ControlClient implements Controllers {
 
   /**
    * For any other. It takes effect once at most, and never after one that was given once this call
-   * had ended. If another gets in first, this one is given again while there is time.
+   * had ended or its requester had left. If another gets in first, this one is given again while
+   * there is time.
    */
-  CompletableFuture<Receipt> orderOnce(Command command, long timeoutNanos) {
-    return orderOnceBy(command, loop.nanos() + timeoutNanos);
+  CompletableFuture<Receipt> orderOnce(Command command, Requester requester, long timeoutNanos) {
+    return orderOnceBy(command, requester, loop.nanos() + timeoutNanos);
   }
 
-  private CompletableFuture<Receipt> orderOnceBy(Command command, long deadlineNanos) {
+  private CompletableFuture<Receipt> orderOnceBy(
+      Command command, Requester requester, long deadlineNanos) {
     return read(Math.max(0, deadlineNanos - loop.nanos()))
+        .thenCompose(state -> Presence.confirm(requester, state))
         .thenCompose(
             state -> {
               boolean guarded = state.featureVersion() >= FeatureVersion.GUARDED_COMMANDS;
@@ -234,7 +240,7 @@ public final class ControlClient implements Controllers {
         .thenCompose(
             receipt ->
                 receipt.outcome().equals(Order.OVERTAKEN)
-                    ? orderOnceBy(command, deadlineNanos)
+                    ? orderOnceBy(command, requester, deadlineNanos)
                     : completedFuture(receipt));
   }
 

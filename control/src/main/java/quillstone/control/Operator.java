@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import quillstone.control.Controllers.Receipt;
+import quillstone.control.client.Presence;
 import quillstone.control.shards.FormerHolders;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.Seat;
@@ -21,12 +22,13 @@ import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Requester;
 
 /**
  * What an operator may do to a cluster, through a coordinator that has joined it. Any thread may
  * call it. A request that cannot be met fails with an {@link IllegalArgumentException}.
  */
-public record Operator(ControlClient client) {
+public record Operator(ControlClient client, Requester requester) {
   static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /**
@@ -37,17 +39,26 @@ public record Operator(ControlClient client) {
    */
   public record NodeDuties(int replicas, boolean controller, boolean unpurged) {}
 
+  public Operator(ControlClient client) {
+    this(client, Requester.INSIDE);
+  }
+
+  /** Gives no command once that requester has gone. */
+  public Operator onBehalfOf(Requester waiting) {
+    return new Operator(client, waiting);
+  }
+
   /** Starts or stops moving all replicas off the node, and gives its duties. */
   public CompletableFuture<NodeDuties> drain(NodeId node, boolean draining) {
     return client
-        .orderOnce(new Command.Drain(node, draining), PATIENCE_NANOS)
+        .orderOnce(new Command.Drain(node, draining), requester, PATIENCE_NANOS)
         .thenCompose(receipt -> duties(accepted(receipt).state(), node));
   }
 
   /** Changes the cluster's settings. Other nodes learn of it at their next heartbeat. */
   public CompletableFuture<Void> configure(Map<String, String> values, List<String> reset) {
     return client
-        .orderOnce(new Command.Configure(values, reset), PATIENCE_NANOS)
+        .orderOnce(new Command.Configure(values, reset), requester, PATIENCE_NANOS)
         .thenAccept(Operator::accepted);
   }
 
@@ -89,7 +100,8 @@ public record Operator(ControlClient client) {
                       .collect(toSet());
               ShardSet stuck =
                   client.state().shardMap().allShards().minus(status.servedBy(Group.MAJORITY));
-              return trust(node, stuck, alive, client.state());
+              return Presence.confirm(requester, client.state())
+                  .thenCompose(state -> trust(node, stuck, alive, state));
             });
   }
 
@@ -112,7 +124,9 @@ public record Operator(ControlClient client) {
               }
               FormerHolders former = state.formerHolders();
               var purged = new ShardCommand.Purged(node, former.shardsOf(node), former.serial());
-              return client.submit(purged, PATIENCE_NANOS).thenApply(_ -> purged.shards());
+              return Presence.confirm(requester, purged)
+                  .thenCompose(command -> client.submit(command, PATIENCE_NANOS))
+                  .thenApply(_ -> purged.shards());
             });
   }
 
@@ -143,7 +157,7 @@ public record Operator(ControlClient client) {
     boolean guarded = state.featureVersion() >= FeatureVersion.GUARDED_COMMANDS;
     var trust = new ShardCommand.Trust(own, node, guarded ? state.groups().revision() : 0);
     return client
-        .orderOnce(new Command.OnShards(trust), PATIENCE_NANOS)
+        .orderOnce(new Command.OnShards(trust), requester, PATIENCE_NANOS)
         .thenApply(receipt -> trusted(trust, accepted(receipt)));
   }
 

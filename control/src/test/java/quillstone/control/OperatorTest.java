@@ -20,6 +20,7 @@ import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Requester;
 import quillstone.model.freshness.LogPosition;
 import quillstone.testkit.world.Fabric.Envelope;
 
@@ -102,6 +103,35 @@ class OperatorTest extends SoloCluster {
   }
 
   @Test
+  void aNodeThatWakesAfterTheOperatorHasLeftGivesNoCommand() {
+    NodeId survivor = loseTwoOfAGroup().members().getFirst();
+    var gone =
+        new Requester() {
+          @Override
+          public CompletableFuture<Boolean> stillWaits(long stalledNanos) {
+            return CompletableFuture.completedFuture(false);
+          }
+
+          @Override
+          public void onHangUp(Runnable listener) {}
+        };
+    Operator late = operator.onBehalfOf(gone);
+
+    List<CompletableFuture<?>> results =
+        List.of(
+            late.configure(Map.of("name", "old"), List.of()),
+            late.drain(node(4), true),
+            late.trust(survivor),
+            late.declareWiped(node(9)),
+            client(0).acceptLoss(gone, 5 * SECOND));
+    world.runFor(3 * SECOND);
+
+    assertThat(results).allMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(sent).isEmpty();
+    assertThat(log.lossesAccepted()).isZero();
+  }
+
+  @Test
   void commandsThatAreGivenTogetherAllTakeEffect() {
     var all = new ArrayList<CompletableFuture<Void>>();
     for (int i = 0; i < 50; i++) {
@@ -165,14 +195,14 @@ class OperatorTest extends SoloCluster {
   @Test
   void aLossIsAcceptedOnlyByAControllerThatHearsOfItAtTheTime() {
     var paused = world.fabric().hold(envelope -> envelope.message() instanceof Request.AcceptLoss);
-    var _ = client(0).acceptLoss(5 * SECOND);
+    var _ = client(0).acceptLoss(Requester.INSIDE, 5 * SECOND);
     world.runFor(30 * SECOND);
     paused.lift();
     world.runFor(SECOND);
     assertThat(paused.count()).isPositive();
     assertThat(log.lossesAccepted()).isZero();
 
-    world.await(client(0).acceptLoss(5 * SECOND));
+    world.await(client(0).acceptLoss(Requester.INSIDE, 5 * SECOND));
 
     assertThat(log.lossesAccepted()).isOne();
   }

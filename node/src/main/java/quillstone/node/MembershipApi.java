@@ -1,5 +1,6 @@
 package quillstone.node;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -13,6 +14,7 @@ import quillstone.http.server.Response;
 import quillstone.http.server.Route;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Requester;
 import quillstone.records.api.ControlFailures;
 
 /** {@code /_cluster/drain} and {@code /_cluster/override}. */
@@ -20,12 +22,17 @@ final class MembershipApi {
   private static final String DRAIN = "/_cluster/drain/{node}";
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** The most impatient stock client gives up after 10 s. */
+  private static final Duration LONGEST_SILENCE = Duration.ofSeconds(9);
+
   private MembershipApi() {}
 
   /** For any node, and at once: while the controllers wait, a node may be unable to join. */
   static List<Route> beforeJoining(ControlClient control) {
     Route.Handler acceptLoss =
-        _ -> answer(control.acceptLoss(PATIENCE_NANOS), _ -> Response.acknowledged());
+        asked ->
+            answer(
+                control.acceptLoss(requester(asked), PATIENCE_NANOS), _ -> Response.acknowledged());
     return List.of(
         Route.of("POST", "/_cluster/override/accept-loss", Access.ADMIN, acceptLoss)
             .evenBeforeReady());
@@ -34,26 +41,38 @@ final class MembershipApi {
   /** For a coordinator that has joined. */
   static List<Route> afterJoining(Operator operator) {
     return List.of(
-        Route.of("PUT", DRAIN, Access.ADMIN, asked -> duties(operator.drain(node(asked), true))),
         Route.of(
-            "DELETE", DRAIN, Access.ADMIN, asked -> duties(operator.drain(node(asked), false))),
+            "PUT",
+            DRAIN,
+            Access.ADMIN,
+            asked -> duties(operator.onBehalfOf(requester(asked)).drain(node(asked), true))),
+        Route.of(
+            "DELETE",
+            DRAIN,
+            Access.ADMIN,
+            asked -> duties(operator.onBehalfOf(requester(asked)).drain(node(asked), false))),
         Route.of("GET", DRAIN, Access.ADMIN, asked -> duties(operator.dutiesOf(node(asked)))),
         Route.of(
             "POST",
             "/_cluster/override/trust/{node}",
             Access.ADMIN,
-            asked -> shards(operator.trust(node(asked)))),
+            asked -> shards(operator.onBehalfOf(requester(asked)).trust(node(asked)))),
         Route.of(
             "POST",
             "/_cluster/override/wiped/{node}",
             Access.ADMIN,
-            asked -> shards(operator.declareWiped(node(asked)))));
+            asked -> shards(operator.onBehalfOf(requester(asked)).declareWiped(node(asked)))));
   }
 
   private static CompletableFuture<Response> shards(CompletableFuture<ShardSet> result) {
     return answer(
         result,
         shards -> Response.json(200, json -> json.writeStringField("shards", shards.toString())));
+  }
+
+  /** A proxy may hide a hang-up, so a request that has lain here for long is not carried out. */
+  static Requester requester(Request request) {
+    return request.sender().givingUpAfterSilenceOf(LONGEST_SILENCE);
   }
 
   private static NodeId node(Request request) {

@@ -59,7 +59,7 @@ record SettingsApi(Operator operator) {
     }
     var _ = SearchDefaults.of(given);
     return MembershipApi.answer(
-        operator.configure(values, reset),
+        operator.onBehalfOf(MembershipApi.requester(request)).configure(values, reset),
         _ ->
             Response.json(
                 200,

@@ -16,6 +16,7 @@ import quillstone.control.wire.Reply;
 import quillstone.control.wire.Request;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.document.Requester;
 import quillstone.model.runtime.Loop;
 
 /** Asks every controller for its status, and joins what those that answer soon have said. */
@@ -79,11 +80,12 @@ public final class Inspections {
   }
 
   /** Goes only to the controllers that answer now, and is void if one reads it much later. */
-  public void acceptLoss(CompletableFuture<ClusterStatus> result, long timeoutNanos) {
+  public void acceptLoss(
+      Requester requester, CompletableFuture<ClusterStatus> result, long timeoutNanos) {
     var looked = new CompletableFuture<ClusterStatus>();
     Pending look = inspect(/* mayReuse= */ false, Awaited.ALL, looked, timeoutNanos);
     loop.when(
-        looked,
+        looked.thenCompose(status -> Presence.confirm(requester, status)),
         _ -> {
           long number = link.nextNumber();
           var orders = new LinkedHashMap<NodeId, Request>();
