@@ -36,7 +36,6 @@ sound log aside. It now takes its era from the end of its log. That has no test 
 **Tests.** `FaultSweepTest` fails the nth read, write, fsync (of folders too), rename and unlink, for
 every n, once and for a spell, through a start, a new segment, a snapshot and a purge, on a controller with
 no peer. That also covers the earlier untested fixes for folders' fsyncs, snapshots and digests in
-[library-assumptions.md](library-assumptions.md). It does not cut the power, so nothing shows that the
-rewrite after a failed fsync is needed, and it does not reach the receipt of another controller's
-snapshot. `RecoveryTest.failedFsyncsOfEveryControllersLogCostNothing` and
+[library-assumptions.md](library-assumptions.md). It does not reach the receipt of another
+controller's snapshot. `RecoveryTest.failedFsyncsOfEveryControllersLogCostNothing` and
 `aLogThatStaysUnreadableIsFetchedAfreshOnceTheOthersHaveTheirs` run three controllers.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -116,6 +117,32 @@ class FaultSweepTest {
     assertThat(once.struck).endsWith("raft-meta.tmp");
   }
 
+  /** Linux would serve the unwritten page from memory, and let the next fsync of that file pass. */
+  @Test
+  void aSegmentWhoseFsyncFailedIsWrittenAnewBeforeItsEntriesCount() throws IOException {
+    Path folder = root.resolve("anew");
+    var once = new Fault(1, 0);
+    Object failedFile;
+
+    try (var log = new LoneLog(folder)) {
+      log.add(0, SMALL_ENTRY_BYTES);
+      Path open = segments(folder).getLast().path();
+      // The link keeps the file's identity from being used again.
+      failedFile = identityOf(Files.createLink(root.resolve("link"), open));
+      try (var _ =
+          new FailingFiles(
+              folder, Call.FSYNC, path -> path.equals(open.toString()) && once.test(path))) {
+        log.add(1, SMALL_ENTRY_BYTES);
+      }
+      assertThat(log.numbers()).isEqualTo(upTo(2));
+    }
+
+    assertThat(once.struck).contains("log_inprogress");
+    for (SegmentFile segment : segments(folder)) {
+      assertThat(identityOf(segment.path())).isNotEqualTo(failedFile);
+    }
+  }
+
   @Test
   void damageThatTheSnapshotCoversCostsNothing() throws IOException {
     Path folder = root.resolve("covered");
@@ -200,6 +227,10 @@ class FaultSweepTest {
     }
     segments.sort((a, b) -> Long.compare(a.start(), b.start()));
     return segments;
+  }
+
+  private static Object identityOf(Path file) throws IOException {
+    return Files.readAttributes(file, BasicFileAttributes.class).fileKey();
   }
 
   private static BitSet upTo(int end) {

@@ -63,15 +63,18 @@ final class LoneLog implements Consensus.Machine, Network, AutoCloseable {
 
   /** All that is committed. */
   BitSet numbers() {
+    var found = new BitSet();
     eventually(
         "it leads",
         () -> {
           Standing standing = CompletableFuture.supplyAsync(consensus::standing, loop).join();
-          return standing.rank() == Standing.Rank.LEADER && index() >= standing.bound();
+          synchronized (this) {
+            found.clear();
+            found.or(numbers);
+            return standing.rank() == Standing.Rank.LEADER && index >= standing.bound();
+          }
         });
-    synchronized (this) {
-      return (BitSet) numbers.clone();
-    }
+    return found;
   }
 
   synchronized long index() {

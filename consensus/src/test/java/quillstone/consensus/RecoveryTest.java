@@ -159,10 +159,21 @@ class RecoveryTest {
     eventually("another leader", () -> !cluster.leader().equals(first));
     cluster.dropAppendsWhile(_ -> false);
 
-    cluster.heal();
+    Set<String> synced = ConcurrentHashMap.newKeySet();
+    try (var _ =
+        new FailingFiles(
+            cluster.logFolder(first),
+            Call.FSYNC,
+            path -> {
+              synced.add(Path.of(path).getFileName().toString());
+              return false;
+            })) {
+      cluster.heal();
+      cluster.awaitJoined(COORDINATOR);
+      assertMakesAMajority(first);
+    }
 
-    cluster.awaitJoined(COORDINATOR);
-    assertMakesAMajority(first);
+    assertThat(synced).as("it needed no second opening").noneMatch(name -> name.contains("probe"));
   }
 
   private void assertMakesAMajority(NodeId id) {
