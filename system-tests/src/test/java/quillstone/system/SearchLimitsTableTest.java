@@ -58,8 +58,9 @@ class SearchLimitsTableTest {
     Path mapping =
         Files.writeString(
             folder.resolve("mapping.json"), json("{'properties':{" + fields + keywords + "}}"));
+    // With one shard a search is one job, however many threads the machine has to split it between.
     cluster =
-        new RunningCluster(folder.resolve("cluster"), 3, 4, "--heap", "512m", "--mapping", mapping);
+        new RunningCluster(folder.resolve("cluster"), 3, 1, "--heap", "512m", "--mapping", mapping);
     http = cluster.http("n1");
 
     load(2, _ -> "{'title':'table','body':'" + "0 ".repeat(5_000_000) + "total'}");
