@@ -9,12 +9,14 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -35,6 +37,7 @@ import quillstone.model.search.Search;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
 import quillstone.model.search.Value;
+import quillstone.testkit.KnownBug;
 import quillstone.testkit.search.BruteForce;
 import quillstone.testkit.search.Findings;
 
@@ -223,10 +226,32 @@ class SearchLimitsTest {
     assertThat(blocker.declined()).as("abandoned").isEqualTo(index.all);
   }
 
-  /** Each of the phrases is a single step, of a minute or more. */
   @Test
   void longStepsLeaveThreadsForOtherSearchesAndStopOnceAbandoned(@TempDir Path other)
       throws IOException {
+    besideLongSteps(
+        other, busy -> assertThat(busy.ids(new Query.Ids(List.of("d1")))).containsExactly("d1"));
+  }
+
+  @Test
+  @KnownBug("a-long-step-holds-up-other-costly-searches")
+  void longStepsLeaveTurnsForCostlySearchesOfAnotherKind(@TempDir Path other) throws IOException {
+    List<Query> words =
+        IntStream.range(0, 100).<Query>mapToObj(i -> new Query.Term("body", "w" + i)).toList();
+    var paragraph = new Query.Bool(List.of(), words, List.of(), List.of(), 0);
+
+    besideLongSteps(
+        other,
+        busy -> {
+          // This is answered only once all the phrases have had their first turns.
+          assertThat(busy.ids(new Query.Ids(List.of("d1")))).hasSize(1);
+          assertThat(busy.start(top(paragraph), busy.all).finding)
+              .succeedsWithin(Duration.ofSeconds(2));
+        });
+  }
+
+  /** Runs the check on two threads, beside four phrases that are each one very long step. */
+  private void besideLongSteps(Path other, Consumer<TestIndex> check) throws IOException {
     var abandoned = new AtomicBoolean();
     try (var busy =
         new TestIndex(other, changes.archive, TestIndex.settings(2, ROOMY), DiskGate.OPEN)) {
@@ -251,7 +276,7 @@ class SearchLimitsTest {
       try {
         endless.forEach(job -> busy.node.searcher().search(List.of(job)));
 
-        assertThat(busy.ids(new Query.Ids(List.of("d1")))).containsExactly("d1");
+        check.accept(busy);
         assertThat(endless).noneMatch(job -> job.finding.isDone());
       } finally {
         abandoned.set(true);
