@@ -34,6 +34,8 @@ export function offerTakedown(id, title) {
   }
   current = takedowns.get(id);
   byId("reason").value = current.reason;
+  // The browser gives the focus to the first control that is visible as the dialog opens.
+  drawDialog(current);
   byId("takedown").showModal();
   draw();
 }

@@ -44,6 +44,9 @@ class SearchBoxTest {
           warden AND habeas OR mandamus OR patent => h m p
           warden habeas OR mandamus -habeas => m
           warden NOT habeas => m p
+          habeas++ OR patent => h p
+          +warden habeas OR +patent => h p
+          warden habeas | patent => h p
           warden (NOT habeas) => m p
           warden NOT(habeas) => m p
           warden\u00A0-habeas => m p

@@ -92,6 +92,9 @@ class ConsoleFaultsTest extends InBrowser {
     one("#close").click();
     one("#notices button").click();
     assertThat(text("#receipt")).contains("a is taken down", "Alpha heron", "sealed");
+    one("#close").click();
+    offer("Beta heron");
+    assertThat(browser.switchTo().activeElement()).as("after a receipt").isEqualTo(one("#reason"));
   }
 
   @Test

@@ -2,6 +2,7 @@ package quillstone.system;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static quillstone.system.harness.Program.quillstone;
 
 import com.sun.net.httpserver.HttpServer;
@@ -16,6 +17,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import quillstone.cli.cluster.ClusterFile;
+import quillstone.client.Client;
 import quillstone.system.harness.FreePorts;
 import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
@@ -35,7 +38,11 @@ class OperatorSlipsTest {
       assertThat(other.http("n1").put("filing-7", "sealed").status()).isEqualTo(201);
 
       expectFailure(quillstone("cluster", "up", "--dir", a), "is in use");
-      expectFailure(quillstone("takedown", "--dir", a, "filing-7"), "another cluster");
+      expectFailure(quillstone("takedown", "--dir", a, "filing-7"), "is not running");
+      try (var ofA = new Client(ClusterFile.clientOptions(a))) {
+        assertThatThrownBy(ofA.takedown("filing-7", "")::join)
+            .hasMessageContaining("another cluster");
+      }
       assertThat(other.http("n1").match("sealed", "20s").ids()).containsExactly("filing-7");
     } finally {
       quillstone("cluster", "down", "--dir", a).expectSuccess();
@@ -120,6 +127,17 @@ class OperatorSlipsTest {
       assertThat(next.http("n1").match("filing", "20s").ids()).containsExactly("kept");
       expectFailure(run(next, "takedown", "mistyped"), "no document has the id");
     }
+  }
+
+  @Test
+  void takedownWaitsToLearnWhetherTheClusterIsBeingRestored() throws IOException {
+    var answers =
+        List.of(
+            "503{\"error\":{\"type\":\"node_not_ready_exception\"},\"status\":503}",
+            "409{\"error\":{\"type\":\"restore_in_progress_exception\"},\"status\":409}",
+            "200{\"was_live\":false}");
+
+    assertThat(answered(answers, "takedown", "late").expectSuccess()).contains("is taken down");
   }
 
   @Test

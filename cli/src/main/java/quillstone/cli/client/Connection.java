@@ -46,6 +46,9 @@ public final class Connection {
     if (dir != null && urls != null) {
       throw new IllegalArgumentException("give --url or --dir, not both");
     }
+    if (dir != null) {
+      ClusterFile.requireRunning(dir);
+    }
     ClientOptions options =
         dir != null
             ? ClusterFile.clientOptions(dir)

@@ -58,6 +58,16 @@ public record ClusterFile(
         : options;
   }
 
+  /** While none of the folder's nodes runs, whatever answers on their ports is not its cluster. */
+  public static void requireRunning(Path folder) throws IOException {
+    List<Entry> nodes = read(folder).nodes;
+    Path real = folder.toRealPath();
+    if (nodes.stream().allMatch(node -> new NodeProcess(real, node).running().isEmpty())) {
+      throw new IOException(
+          "the cluster in " + folder + " is not running: start it with `quillstone cluster up`");
+    }
+  }
+
   public static ClusterFile read(Path folder) throws IOException {
     Path file = in(folder);
     if (!Files.exists(file)) {

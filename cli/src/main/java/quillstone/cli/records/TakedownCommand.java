@@ -77,9 +77,14 @@ public final class TakedownCommand implements Callable<Integer> {
   }
 
   /** Until a restore ends, an id that no document has may be one that is still to come. */
-  private static boolean isRestoring(Client client) {
+  private static boolean isRestoring(Client client) throws IOException, InterruptedException {
     String target = client.collectionPath() + "/_takedowns/origin";
+    var patience = new Patience();
     Response origin = client.send(Request.read(target)).join();
+    while (Patience.isPassing(origin.status())) {
+      patience.pause(Connection.reason(origin.status(), origin.json()));
+      origin = client.send(Request.read(target)).join();
+    }
     return origin.status() == 409
         && origin.json().at("/error/type").asText().equals("restore_in_progress_exception");
   }

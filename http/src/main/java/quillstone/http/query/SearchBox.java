@@ -28,8 +28,13 @@ final class SearchBox {
 
   /** A phrase, an escape, a sign for OR, a parenthesis, or what parts two required words. */
   private static final Pattern PIECE =
-      Pattern.compile(PHRASE + "|\\\\.|(?<or>\\s*+\\|\\s*+)|(?<bracket>[()])|(?<and>[\\s+]++)");
+      Pattern.compile(PHRASE + "|\\\\.|(?<or>\\s*+\\|\\s*+)|(?<bracket>[()])|(?<and>\\s++)");
 
+  /** A phrase, an escape, or a plus before a word or in one. */
+  private static final Pattern PLUS =
+      Pattern.compile(PHRASE + "|\\\\.|(?<sign>(?<![^\\s()|\"])\\++)|(?<letter>\\+)");
+
+  private static final Pattern BAR = Pattern.compile(PHRASE + "|(?<!\\S)(\\|)(?!\\S)");
   private static final Pattern BRACKET = Pattern.compile("(?<!\\\\)[()]");
 
   private SearchBox() {}
@@ -42,8 +47,8 @@ final class SearchBox {
             .replaceAll(found -> found.group(1) == null ? "$0" : " ");
     // The simple grammar forgives any punctuation, but would search for a field's name as a word.
     return FIELD.matcher(PHRASES.matcher(text).replaceAll("\"\"")).find()
-        ? QueryString.fromClause(context, everyWordOf(text))
-        : SimpleQueryString.fromClause(context, everyWordOf(grouped(withSigns(text))));
+        ? QueryString.fromClause(context, everyWordOf(withSpelledOr(text)))
+        : SimpleQueryString.fromClause(context, everyWordOf(grouped(withSigns(withoutPlus(text)))));
   }
 
   private static Options everyWordOf(String text) {
@@ -56,6 +61,18 @@ final class SearchBox {
             .put("words_in_any_field", true));
   }
 
+  private static String withSpelledOr(String text) {
+    return BAR.matcher(text).replaceAll(found -> found.group(1) == null ? "$0" : "OR");
+  }
+
+  /** Every word is required as it is, and the signs of {@code C++} would cancel an {@code OR}. */
+  private static String withoutPlus(String text) {
+    return PLUS.matcher(text)
+        .replaceAll(
+            found ->
+                found.group("sign") != null ? " " : found.group("letter") != null ? "\\\\+" : "$0");
+  }
+
   private static String withSigns(String text) {
     return SPELLED
         .matcher(text)
@@ -63,7 +80,7 @@ final class SearchBox {
             found ->
                 switch (found.group(1)) {
                   case null -> "$0";
-                  case "AND" -> "+ ";
+                  case "AND" -> " ";
                   case "OR" -> "| ";
                   default -> "-";
                 });
