@@ -1,11 +1,14 @@
 package quillstone.consensus;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.consensus.LiveCluster.CONTROLLERS;
 import static quillstone.consensus.LiveCluster.COORDINATOR;
 import static quillstone.consensus.LiveCluster.PATIENCE_NANOS;
 import static quillstone.consensus.LiveCluster.eventually;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,6 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,10 +70,13 @@ class RecoveryTest {
         new FailingFiles(
             root,
             Call.FSYNC,
-            path ->
-                path.contains("raft-meta")
-                    && !owner(path).equals(leader)
-                    && struck.add(owner(path)))) {
+            path -> {
+              boolean fails = path.endsWith("raft-meta.tmp") && !owner(path).equals(leader);
+              if (fails && isCalledBy("initElection")) {
+                struck.add(owner(path));
+              }
+              return fails;
+            })) {
       cluster.stop(leader);
       eventually("both elections fail", () -> struck.size() == 2);
     }
@@ -80,18 +89,33 @@ class RecoveryTest {
     cluster.startAll();
     NodeId follower = cluster.followers().getFirst();
     cluster.isolate(follower);
-    for (int i = 0; i < 5; i++) {
+    for (int i = 0; i < 20; i++) {
       cluster.change();
     }
-    Set<NodeId> struck = ConcurrentHashMap.newKeySet();
+    var struck = new AtomicBoolean();
+    var flushed = new AtomicLong(Long.MAX_VALUE);
 
     try (var _ =
         new FailingFiles(
             cluster.logFolder(follower),
             Call.FSYNC,
-            path -> path.contains("/current/log_") && struck.add(follower))) {
+            path -> {
+              if (struck.get() || !path.contains("log_inprogress")) {
+                return false;
+              }
+              // The rest of the batch queues up behind a slow flush.
+              LockSupport.parkNanos(MILLISECONDS.toNanos(50));
+              long end = endOf(Path.of(path));
+              struck.set(end - flushed.getAndSet(end) > 1);
+              return struck.get();
+            })) {
       cluster.heal();
-      eventually("the flush fails", () -> !struck.isEmpty());
+      eventually(
+          "a flush of several entries fails",
+          () -> {
+            cluster.change();
+            return struck.get();
+          });
     }
 
     assertMakesAMajority(follower);
@@ -174,6 +198,19 @@ class RecoveryTest {
     }
 
     assertThat(synced).as("it needed no second opening").noneMatch(name -> name.contains("probe"));
+  }
+
+  private static boolean isCalledBy(String method) {
+    return StackWalker.getInstance()
+        .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals(method)));
+  }
+
+  private static long endOf(Path segment) {
+    try {
+      return SegmentFile.read(segment).end();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private void assertMakesAMajority(NodeId id) {
