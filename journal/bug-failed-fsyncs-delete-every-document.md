@@ -23,3 +23,6 @@ a spell, through flushes, a merge, a restart and an erasure, with no peer. Its d
 durable after a failed fsync. It also cuts the power before every call that changes the disk.
 `DurabilityTest.aSegmentThatCannotBeOpenedForItsSyncIsNotLost` is gone with the call that it obstructed.
 The sweep fails every open instead. No affected kernel was run: the script judges the order of calls.
+
+The sweep was first landed failing its own check that it had failed three unlinks: its one merge was never
+committed. Its workload now has a second merge.

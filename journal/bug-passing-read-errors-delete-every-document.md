@@ -12,7 +12,8 @@ start was a lead from reading.
 rubbish and throws later, so a checksum can fail first. `SegmentFile.verify` now reads only by system
 calls, and it alone can declare damage. `Inspector` repeats a failed read each second, with health
 yellow. `ReadFailure` calls it a bad sector after 30 tries and 30 s, in all of which a probe file could
-be written, synced and read past the cache. `PatientReader` does the same at a start, and stops the
+be written, synced and read past the cache. It waits ten minutes if no segment at all can be read.
+`PatientReader` does the same at a start, and stops the
 node if the probe fails.
 
 **Cost.** A check copies what is in memory through a system call. A bad sector heals 30 s later than

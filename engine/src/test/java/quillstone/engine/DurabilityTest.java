@@ -143,6 +143,8 @@ class DurabilityTest {
     index.open();
 
     assertThat(index.store().shards()).isEqualTo(ShardSet.of(1));
+    assertThat(index.segmentFiles()).hasSize(damage.equals("missing") ? 1 : 2);
+    await(index.store().drop(ShardSet.of(0)));
     assertThat(index.segmentFiles()).hasSize(1);
   }
 
@@ -229,24 +231,6 @@ class DurabilityTest {
     assertThat(index.scan(0, 100))
         .containsExactlyInAnyOrderElementsOf(
             puts.stream().filter(put -> put.key().shard() == 0).map(Change::head).toList());
-  }
-
-  @Test
-  void aDamagedSegmentCostsEveryShardInItAndNoneComesBackInPart() throws IOException {
-    index.apply(changes.puts(20, "sealed"));
-    index.apply(List.of(changes.takedown("d0")));
-    index.checkpoint();
-    index.apply(List.of(changes.put("buffered", "sealed")));
-    var lost = new CompletableFuture<ShardSet>();
-    index.store().onLoss(lost::complete);
-
-    flipAByte(index.segmentFiles().getFirst());
-
-    assertThat(await(lost)).isEqualTo(index.all);
-    await(index.store().create(index.all));
-    index.checkpoint();
-    index.restart();
-    assertThat(index.all).allSatisfy(shard -> assertThat(index.scan(shard, 100)).isEmpty());
   }
 
   /** A disk at its reserve runs no merge that would join the two shards' segments. */

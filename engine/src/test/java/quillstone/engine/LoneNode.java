@@ -1,5 +1,6 @@
 package quillstone.engine;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.engine.TestIndex.await;
 
@@ -70,9 +71,15 @@ final class LoneNode implements AutoCloseable {
   }
 
   static void assertHolds(SegmentStore store, List<Change> changes) {
-    assertThat(contentsOf(store))
-        .usingRecursiveFieldByFieldElementComparator()
-        .containsExactlyInAnyOrderElementsOf(latestOf(changes));
+    assertThat(describe(contentsOf(store))).isEqualTo(describe(latestOf(changes)));
+  }
+
+  /** In a form that compares bodies by their bytes. */
+  static List<String> describe(List<Change> changes) {
+    return changes.stream()
+        .map(change -> change.head() + new String(change.body(), ISO_8859_1))
+        .sorted()
+        .toList();
   }
 
   static <T> T untilDone(Callable<T> step) {

@@ -7,6 +7,7 @@ import static quillstone.engine.TestIndex.await;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -48,6 +49,7 @@ class ReadErrorTest {
     node = new LoneNode(folder, changes.archive);
     node.create();
     node.write(changes.puts(20, "sealed"));
+    node.write(List.of(changes.takedown("d0")));
     node.checkpoint();
   }
 
@@ -103,6 +105,23 @@ class ReadErrorTest {
     node.store = LoneNode.open(folder, changes.archive);
 
     assertThat(node.store.shards()).isEqualTo(ShardSet.EMPTY);
+  }
+
+  @Test
+  void anOutageOfAllSegmentsGetsFarLongerThanABadSector() {
+    var lostNanos = new CompletableFuture<Long>();
+    node.store.onLoss(_ -> lostNanos.complete(System.nanoTime()));
+    long startNanos = System.nanoTime();
+
+    disk.inject(
+        (call, file, _, _) -> {
+          if (call == Call.READ && file.endsWith(".segment")) {
+            throw new IOException("Input/output error");
+          }
+        });
+
+    assertThat(Duration.ofNanos(await(lostNanos) - startNanos))
+        .isGreaterThan(LoneNode.BAD_SECTOR_AGE.multipliedBy(20));
   }
 
   private static void until(Callable<Boolean> condition) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static quillstone.system.harness.Program.quillstone;
 import static quillstone.system.harness.RunningCluster.PATIENCE;
 
 import java.io.IOException;
@@ -66,6 +67,63 @@ class DamagedSegmentsTest {
         clerk.stopAndCheck(cluster.http("n3"));
       }
     }
+  }
+
+  @Test
+  void threeReplicasDamagedInDifferentPlacesLoseNothing() throws IOException {
+    try (var cluster = new RunningCluster(folder.resolve("c"), 3, 6, "--erase-within-seconds", 8)) {
+      Http api = cluster.http("n1");
+      for (String id : List.of("n1", "n2", "n3", "sealed")) {
+        assertThat(api.put(id, "draft xq" + id + " filler".repeat(70)).status()).isEqualTo(201);
+      }
+      putAll(api, REVISED, "draft");
+      for (String node : cluster.names()) {
+        Path index = cluster.data(node).resolve("index");
+        await()
+            .atMost(PATIENCE)
+            .ignoreExceptions()
+            .until(() -> DecodedFiles.text(index).contains("xqsealed"));
+      }
+      assertThat(api.takedown("sealed").status()).isEqualTo(200);
+      await().atMost(PATIENCE).ignoreExceptions().until(() -> isErased(api));
+      assertThat(api.put("late", "draft").status()).isEqualTo(201);
+      assertThat(api.takedown("d0").status()).isEqualTo(200);
+      cluster.names().forEach(cluster::kill);
+
+      for (String node : cluster.names()) {
+        for (Path file : segmentsIn(cluster.data(node).resolve("index"))) {
+          String bytes = Files.readString(file, ISO_8859_1);
+          Files.writeString(file, bytes.replace("draft xq" + node, "spoilt  xx"), ISO_8859_1);
+        }
+      }
+      Files.delete(cluster.data("n3").resolve("index/manifest"));
+      cluster.names().forEach(cluster::launch);
+      await().atMost(PATIENCE).until(() -> awaitsOverrideEverywhere(cluster));
+      quillstone("override", "trust", "--dir", cluster.folder(), "n1").expectSuccess();
+      cluster.awaitGreen("n1");
+
+      assertThat(api.post("/archive/_count?timeout=20s", "{}").json().required("count").asInt())
+          .isEqualTo(3 + REVISED);
+      for (String id : List.of("n1", "n2", "n3", "late")) {
+        assertThat(api.get("/archive/_doc/" + id + "?timeout=20s").text()).contains("draft");
+      }
+      assertThat(api.put("d0", "again").status()).isEqualTo(410);
+      await()
+          .atMost(PATIENCE)
+          .until(() -> api.get("/archive/_takedown/d0?timeout=20s").json().hasNonNull("erased"));
+      for (String node : cluster.names()) {
+        assertThat(DecodedFiles.text(cluster.data(node).resolve("index"))).doesNotContain("spoilt");
+      }
+    }
+  }
+
+  private static boolean awaitsOverrideEverywhere(RunningCluster cluster) {
+    List<String> status = quillstone("status", "--dir", cluster.folder()).output().lines().toList();
+    return cluster.names().stream()
+        .allMatch(
+            node ->
+                status.stream()
+                    .anyMatch(line -> line.contains(node + ": shards 0-5: no replica can show")));
   }
 
   /** Checks answers until the node has taken part in some. */

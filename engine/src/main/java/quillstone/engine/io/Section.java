@@ -68,6 +68,18 @@ public final class Section {
     used = new long[verified.length];
   }
 
+  private Section(MemorySegment memory, long dataBytes) {
+    this.memory = memory;
+    this.dataBytes = dataBytes;
+    verified = new long[1];
+    used = new long[1];
+  }
+
+  /** A damaged section, in which nothing is checked. Only what has its own sum can be believed. */
+  public static Section unchecked(MemorySegment memory) {
+    return new Section(memory, 0);
+  }
+
   /** What was given to {@link SectionOutput#finish}. */
   public long root() {
     return getLong(memory.byteSize() - Integer.BYTES - Long.BYTES);

@@ -2,6 +2,8 @@ package quillstone.engine.io;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Objects;
+
 /** Reads a checked range of a section in order. Owned by one thread. */
 public final class SectionInput {
   private static final long CONTINUES = 0x8080_8080_8080_8080L;
@@ -55,7 +57,9 @@ public final class SectionInput {
 
   /** A length, and so many bytes. */
   public byte[] readBytes() {
-    byte[] bytes = new byte[readVInt()];
+    int length = readVInt();
+    Objects.checkFromIndexSize(position, length, section.memory().byteSize());
+    byte[] bytes = new byte[length];
     section.getBytes(position, bytes, 0, bytes.length);
     position += bytes.length;
     return bytes;

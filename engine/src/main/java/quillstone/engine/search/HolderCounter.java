@@ -30,7 +30,7 @@ final class HolderCounter {
 
   /** One for each of the snapshot's segments. */
   static HolderCounter[] of(Snapshot snapshot, ShardSet shards) {
-    boolean allHeld = shards.containsAll(snapshot.held());
+    boolean allHeld = shards.containsAll(snapshot.present());
     return snapshot.views().stream()
         .map(view -> new HolderCounter(view, shards, allHeld))
         .toArray(HolderCounter[]::new);

@@ -61,6 +61,7 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
   private final Unindexed unindexed;
   private final Preparer preparer;
   private final ChangeApplier applier;
+  private final Salvager salvager;
   private final Workers janitor = new Workers("index-remove", 1);
   private final Workers readers = new Workers("index-read", READ_THREADS);
 
@@ -90,22 +91,24 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
     var folder = new IndexFolder(path, Pace.restingAt(gate), device);
     files = new SegmentFiles(folder, archive.mapping(), janitor);
     pace = new Pace(settings.upkeepShare(), settings.threadsBesideSearches());
+    CatalogLoader.Loaded loaded;
     try {
       unindexed = new Unindexed(folder);
       preparer = new Preparer(archive.mapping(), unindexed);
       LegacyMigration.run(archive, files, preparer, settings);
       var limits =
           new BufferLimits(settings.bufferBytes(), settings.flushThreads(), pace::isSearched);
-      var loader = new CatalogLoader(archive, files, settings.badSectorAge());
-      state = new IndexState(archive, loader.load(), limits);
+      loaded = new CatalogLoader(archive, files, settings.badSectorAge()).load();
+      state = new IndexState(archive, loaded.catalog(), limits);
     } catch (IOException | RuntimeException e) {
       janitor.close();
       files.close();
       throw e;
     }
     janitor.repeat(REMOVAL_PAUSE, files::retryRemovals);
-    upkeep = Upkeep.start(archive, state, files, pace, settings, meters);
+    upkeep = Upkeep.start(archive, state, files, loaded.damaged(), pace, settings, meters);
     applier = new ChangeApplier(state, preparer, pace, settings);
+    salvager = new Salvager(files, applier, upkeep.committer(), settings.badSectorAge());
     janitor.repeat(Unindexed.REVIEW_PAUSE, () -> unindexed.review(state));
     importAnalysts = new Workers("index-apply-import", settings.applyThreads());
     Gauge.builder("quillstone.index.recent.bytes", state::bufferedBytes).register(meters);
@@ -139,7 +142,17 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
 
   @Override
   public ShardSet shards() {
-    return state.peek().held();
+    return state.peek().whole();
+  }
+
+  @Override
+  public ShardSet incomplete() {
+    return state.peek().incomplete();
+  }
+
+  @Override
+  public void noteRecovered(ShardSet shards) {
+    salvager.noteRecovered(shards);
   }
 
   @Override
@@ -149,7 +162,7 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
 
   @Override
   public CompletableFuture<Void> create(ShardSet shards) {
-    return upkeep.committer().create(shards);
+    return watched(salvager.create(shards), () -> shards);
   }
 
   @Override
@@ -277,6 +290,7 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
   public void close() {
     state.close();
     files.folder().close();
+    salvager.close();
     applier.close();
     readers.close();
     lister.close();
@@ -308,6 +322,10 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
             () -> {
               awaitDisk();
               try (IndexSnapshot snapshot = state.pin()) {
+                ShardSet incomplete = snapshot.catalog().incomplete();
+                if (!incomplete.isEmpty() && incomplete.intersects(shards.get())) {
+                  throw new NotHeldException(incomplete.intersect(shards.get()).next(0));
+                }
                 return reading.apply(snapshot.catalog());
               }
             }),

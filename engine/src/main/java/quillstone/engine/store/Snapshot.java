@@ -13,7 +13,14 @@ import quillstone.model.search.Statistics;
 public interface Snapshot extends AutoCloseable {
   ShardSet held();
 
-  /** Written segments, largest first, and then write buffers. Only held shards have live ones. */
+  /**
+   * The shards that may have live documents: those that are held, and what is left of damaged ones.
+   */
+  default ShardSet present() {
+    return held();
+  }
+
+  /** Written segments, largest first, and then write buffers. */
   List<SegmentView> views();
 
   /** What is stored of some documents of one of the {@link #views}, in the order given. */

@@ -25,7 +25,21 @@ public interface ShardStore {
   /** Names a listener for shards found corrupt while running. By then they are no longer held. */
   void onLoss(Consumer<ShardSet> listener);
 
-  /** Durably starts to hold these shards, empty. Those already held stay as they are. */
+  /**
+   * The shards that damage has taken out of {@link #shards}, and of which the rest is kept: their
+   * peers may be damaged too. They take changes, are erased and can be dropped, but cannot be read.
+   */
+  default ShardSet incomplete() {
+    return ShardSet.EMPTY;
+  }
+
+  /** Says that these shards have every acknowledged write, so that their damaged files can go. */
+  default void noteRecovered(ShardSet shards) {}
+
+  /**
+   * Durably starts to hold these shards: empty, or with every sound version of an {@link
+   * #incomplete} one, which may take minutes. Those already held stay as they are.
+   */
   CompletableFuture<Void> create(ShardSet shards);
 
   /** Durably forgets these shards and removes their files. */
@@ -85,7 +99,8 @@ public interface ShardStore {
    * left. A later import may bring old versions with it.
    *
    * @param spareNanos how much longer it may take, so as to leave the cores to searches
-   * @return the shards for which that does not hold, as for want of room. They hold up no other.
+   * @return the shards for which that does not hold, as for want of room, which holds up no other,
+   *     or while a damaged file is kept.
    */
   CompletableFuture<ShardSet> erase(ShardSet shards, long spareNanos);
 

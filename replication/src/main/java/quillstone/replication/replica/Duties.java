@@ -154,6 +154,7 @@ final class Duties {
             ? List.of("the disk is nearly full, so puts are refused and moves to it wait")
             : List.of();
     ShardSet serving = local.serving();
+    local.store.noteRecovered(serving);
     onStatus.accept(
         new ReplicaStatus(serving, local.seating().wanted().minus(serving), waits, alarms));
   }

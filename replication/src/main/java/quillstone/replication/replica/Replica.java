@@ -120,7 +120,12 @@ public final class Replica implements Prover {
     }
     Local local = started.join();
     local.placement.refresh();
-    return local.seating().wanted().union(local.imports.replacing()).union(local.store.shards());
+    return local
+        .seating()
+        .wanted()
+        .union(local.imports.replacing())
+        .union(local.store.shards())
+        .union(local.store.incomplete());
   }
 
   private final class Replay implements LogReader.Replay {

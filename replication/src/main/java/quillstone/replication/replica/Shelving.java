@@ -37,11 +37,11 @@ final class Shelving {
     }
     // An import puts its files in place even if the shard was found corrupt meanwhile.
     ShardSet surplus =
-        held.union(local.store.shards()).minus(seating.wanted()).minus(local.imports.replacing());
+        held.union(stored()).minus(seating.wanted()).minus(local.imports.replacing());
     if (!surplus.isEmpty()) {
       local.holdings.release(surplus);
       lastHeld = local.holdings.held();
-      change(surplus, () -> local.store.drop(surplus.intersect(local.store.shards())), () -> {});
+      change(surplus, () -> local.store.drop(surplus.intersect(stored())), () -> {});
       return;
     }
     ShardSet missing = ShardSet.EMPTY;
@@ -70,6 +70,10 @@ final class Shelving {
   private boolean mayStartEmpty(Group group) {
     Seat seat = group.seatOf(local.self);
     return seat == null || (seat.blank() && group.view() > revisionAtLoss);
+  }
+
+  private ShardSet stored() {
+    return local.store.shards().union(local.store.incomplete());
   }
 
   private CompletableFuture<Void> create(ShardSet shards) {

@@ -98,7 +98,9 @@ public final class Holdings {
         "indexing",
         () -> {
           noticeLosses();
-          List<Change> changes = batches.stream().flatMap(b -> b.changesOf(held)).toList();
+          // The log will be trimmed, and may have the last sound copy of a damaged shard's changes.
+          ShardSet kept = held.union(store.incomplete());
+          List<Change> changes = batches.stream().flatMap(b -> b.changesOf(kept)).toList();
           if (changes.isEmpty()) {
             return CompletableFuture.completedFuture(null);
           }

@@ -36,6 +36,10 @@ record BodyPlace(long offset, int packedBytes, int length) {
     }
   }
 
+  boolean needsDictionary() {
+    return packedBytes > 0 && !isLong(length);
+  }
+
   byte[] readBody(Section section, SourceDictionary dictionary) {
     if (packedBytes == 0) {
       return length == 0 ? new byte[0] : CheckedBytes.read(section, offset, length, offset);

@@ -153,6 +153,25 @@ public final class IndexFolder {
     }
   }
 
+  /** Whether there are segments, and the device delivers neither end of any. */
+  public boolean failsEverySegment() {
+    try {
+      List<String> segments = list().stream().filter(SegmentFiles::isSegment).toList();
+      for (String name : segments) {
+        Path file = path.resolve(name);
+        try (var reader = new UncachedReader(file, MemorySegment.NULL)) {
+          if (reader.readDirect(0, 1) != null
+              || reader.readDirect(Math.max(0, Files.size(file) - 1), 1) != null) {
+            return false;
+          }
+        }
+      }
+      return !segments.isEmpty();
+    } catch (IOException _) {
+      return true;
+    }
+  }
+
   /** Makes the creation and removal of files durable. */
   public void syncNames() throws IOException {
     pass();

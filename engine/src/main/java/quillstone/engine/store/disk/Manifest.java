@@ -14,10 +14,17 @@ import org.jspecify.annotations.Nullable;
 import quillstone.engine.io.CorruptSectionException;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Archive;
+import quillstone.model.wire.Added;
 import quillstone.model.wire.Codec;
 
-/** The commit point of all of a node's shards. A segment that it does not name is garbage. */
-public record Manifest(Archive archive, ShardSet held, List<Entry> segments) {
+/**
+ * The commit point of all of a node's shards. A segment that it does not name is garbage.
+ *
+ * @param held the shards that are whole
+ * @param damage null on a sound node
+ */
+public record Manifest(
+    Archive archive, ShardSet held, List<Entry> segments, @Added(1) @Nullable Damage damage) {
   public static final String NAME = "manifest";
   public static final int VERSION = 4;
 
@@ -39,7 +46,32 @@ public record Manifest(Archive archive, ShardSet held, List<Entry> segments) {
    * @param deadSinceMillis when the first of its content died, or 0
    */
   public record Entry(
-      String file, long identity, ShardSet shards, byte[] dead, long deadSinceMillis) {}
+      String file, long identity, ShardSet shards, byte[] dead, long deadSinceMillis) {
+    /** The identity of a file that was found without a manifest. */
+    public static final long UNKNOWN = Long.MIN_VALUE;
+
+    public Entry without(ShardSet others) {
+      return new Entry(file, identity, shards.minus(others), dead, deadSinceMillis);
+    }
+
+    public boolean isIdentity(long found) {
+      return identity == UNKNOWN || identity == found;
+    }
+  }
+
+  /**
+   * What is kept of damaged shards.
+   *
+   * @param incomplete the shards that lack something, whose versions in the segments count too
+   * @param files segments that are out of the index, each with the shards that may still need it
+   */
+  public record Damage(ShardSet incomplete, List<Entry> files) {
+    public static final Damage NONE = new Damage(ShardSet.EMPTY, List.of());
+  }
+
+  public Manifest {
+    damage = Damage.NONE.equals(damage) ? null : damage;
+  }
 
   /** A manifest of any version, whose checksum is right. */
   public record Frame(int version, ByteBuffer content) {

@@ -1,15 +1,11 @@
 package quillstone.engine.store.disk;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.BitSet;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -18,7 +14,6 @@ import quillstone.engine.format.MappedSegment;
 import quillstone.engine.io.CorruptSectionException;
 import quillstone.engine.io.Section;
 import quillstone.engine.io.SectionInput;
-import quillstone.engine.store.SummaryPacker;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Mapping;
 
@@ -38,12 +33,10 @@ public final class SegmentFile implements VersionSource {
   private final Arena arena;
   private final MemorySegment memory;
   private final long bytes;
-  private final long identity;
   private final @Nullable MappedSegment index;
   private final Section versions;
-  private final Map<Listing, VersionTable> tables = new EnumMap<>(Listing.class);
+  private final VersionDirectory contents;
   private final VersionTable all;
-  private final SourceDictionary dictionary;
   private final long rowsOffset;
   private final IdFilter filter;
   private final ShardSet shards;
@@ -67,26 +60,12 @@ public final class SegmentFile implements VersionSource {
     this.onUnused = onUnused;
     memory = file;
     bytes = file.byteSize();
-    long end = bytes - Long.BYTES;
-    long indexBytes = end < 0 ? -1 : file.get(Section.LONG, end);
-    if (indexBytes < 0 || indexBytes > end) {
-      throw new CorruptSectionException("the end of the file is damaged or missing");
-    }
-    versions = new Section(file.asSlice(indexBytes, end - indexBytes));
+    long indexBytes = VersionDirectory.indexBytesOf(file);
+    versions = new Section(VersionDirectory.versionsOf(file, indexBytes));
     versions.checkFrom(versions.root());
     var directory = new SectionInput(versions, versions.root());
-    int version = directory.readVInt();
-    if (version != VERSION) {
-      throw new UnknownVersionException(name, version, VERSION);
-    }
-    identity = directory.readVLong();
-    var summaries = SummaryPacker.read(directory);
-    dictionary = new SourceDictionary(directory.readBytes());
-    for (Listing listing : Listing.values()) {
-      tables.put(
-          listing, new VersionTable(versions, directory, summaries, dictionary, indexBytes > 0));
-    }
-    all = requireNonNull(tables.get(Listing.ALL));
+    contents = VersionDirectory.read(name, versions, directory, indexBytes > 0);
+    all = contents.table(Listing.ALL);
     // Its table is not verified yet, and a wrong offset only spoils advice.
     rowsOffset = Math.min(all.start(), versions.root());
     filter = IdFilter.read(versions, directory);
@@ -104,7 +83,7 @@ public final class SegmentFile implements VersionSource {
 
   /** A random number, by which the manifest knows that no other file has taken the name. */
   public long identity() {
-    return identity;
+    return contents.identity();
   }
 
   public long bytes() {
@@ -153,7 +132,7 @@ public final class SegmentFile implements VersionSource {
 
   @Override
   public VersionCursor cursor(Listing listing, VersionKey from) {
-    return requireNonNull(tables.get(listing)).cursor(from);
+    return contents.table(listing).cursor(from);
   }
 
   public int blockCount() {
@@ -277,7 +256,7 @@ public final class SegmentFile implements VersionSource {
   synchronized void unmap() {
     if (arena.scope().isAlive()) {
       arena.close();
-      dictionary.close();
+      contents.dictionary().close();
     }
   }
 }

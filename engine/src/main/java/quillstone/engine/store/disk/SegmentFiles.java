@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -15,6 +16,7 @@ import org.apache.lucene.util.IORunnable;
 import org.apache.lucene.util.IOUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.RedactedFailure;
 import quillstone.model.schema.Mapping;
 
@@ -29,6 +31,8 @@ public final class SegmentFiles implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentFiles.class);
 
   private static final Pattern NAME = Pattern.compile("([0-9]{1,18})\\.segment");
+  private static final Pattern NAME_IN_ANY_FORMAT =
+      Pattern.compile("(?:shard-([0-9]{1,5})-)?" + NAME);
 
   private final IndexFolder folder;
   private final Mapping mapping;
@@ -36,8 +40,11 @@ public final class SegmentFiles implements AutoCloseable {
   private final AtomicLong lastNumber = new AtomicLong();
   private final Set<SegmentFile> open = ConcurrentHashMap.newKeySet();
 
-  /** Until {@link #keepOnly} says otherwise, all that the folder had at the start is among them. */
-  private final Set<String> wanted = ConcurrentHashMap.newKeySet();
+  /**
+   * How many want each: its open file, and those who {@link #keep} it. Until {@link #keepOnly} says
+   * otherwise, all that the folder had at the start is among them.
+   */
+  private final Map<String, Integer> wanted = new ConcurrentHashMap<>();
 
   private volatile boolean mayHaveStrays;
 
@@ -46,17 +53,21 @@ public final class SegmentFiles implements AutoCloseable {
     this.folder = folder;
     this.mapping = mapping;
     this.janitor = janitor;
-    for (String name : folder.list()) {
-      var numbered = NAME.matcher(name);
-      if (numbered.matches()) {
-        lastNumber.accumulateAndGet(Long.parseLong(numbered.group(1)), Math::max);
-        wanted.add(name);
-      }
+    for (String name : list()) {
+      wanted.put(name, 1);
+      noteName(name);
     }
   }
 
   public static boolean isSegment(String name) {
     return NAME.matcher(name).matches();
+  }
+
+  /** Those of the shards that a segment of this name can have. In format 1 each had one. */
+  public static ShardSet shardsByName(String name, ShardSet all) {
+    var parts = NAME_IN_ANY_FORMAT.matcher(name);
+    String only = parts.matches() ? parts.group(1) : null;
+    return only == null ? all : all.filter(shard -> shard == Integer.parseInt(only));
   }
 
   public IndexFolder folder() {
@@ -70,6 +81,21 @@ public final class SegmentFiles implements AutoCloseable {
   /** Every segment that is open, whether or not the index has it. */
   public List<SegmentFile> all() {
     return List.copyOf(open);
+  }
+
+  /** The segments in the folder, those of format 1 included. */
+  public List<String> list() throws IOException {
+    return folder.list().stream().filter(NAME_IN_ANY_FORMAT.asMatchPredicate()).toList();
+  }
+
+  /** Keeps a segment that is wanted now in the folder, open or not, until it is let go. */
+  public void keep(String name) {
+    wanted.merge(name, 1, Integer::sum);
+  }
+
+  /** It blocks while the file is removed. */
+  public void letGo(String name) {
+    discard(name);
   }
 
   /** Maps a segment, and verifies only its directories. */
@@ -97,7 +123,7 @@ public final class SegmentFiles implements AutoCloseable {
    */
   public SegmentFile write(SegmentFileWriter.Content content) throws IOException {
     String name = lastNumber.incrementAndGet() + ".segment";
-    wanted.add(name);
+    wanted.put(name, 1);
     SegmentFile file = null;
     try {
       try (OutputStream out = folder.create(name)) {
@@ -127,15 +153,17 @@ public final class SegmentFiles implements AutoCloseable {
   public void keepOnly(Set<String> names) throws IOException {
     // The last process may have died between renaming a manifest and making that durable.
     folder.syncNames();
-    wanted.retainAll(names);
+    wanted.clear();
+    names.forEach(name -> wanted.put(name, 1));
+    // A damaged segment may be missing, and may come back.
+    names.forEach(this::noteName);
     mayHaveStrays = true;
     retryRemovals();
   }
 
   /** Once it returns, no segment that was unwanted before the call is in the folder. */
   public void removeStrays() throws IOException {
-    List<String> strays =
-        folder.list().stream().filter(name -> isSegment(name) && !wanted.contains(name)).toList();
+    List<String> strays = list().stream().filter(name -> !wanted.containsKey(name)).toList();
     IOUtils.applyToAll(strays, folder::delete);
   }
 
@@ -160,6 +188,13 @@ public final class SegmentFiles implements AutoCloseable {
     open.remove(file);
   }
 
+  private void noteName(String name) {
+    var numbered = NAME.matcher(name);
+    if (numbered.matches()) {
+      lastNumber.accumulateAndGet(Long.parseLong(numbered.group(1)), Math::max);
+    }
+  }
+
   private void remove(SegmentFile file) {
     tryRemoval(file::unmap);
     discard(file.name());
@@ -168,8 +203,9 @@ public final class SegmentFiles implements AutoCloseable {
   }
 
   private void discard(String name) {
-    wanted.remove(name);
-    tryRemoval(() -> folder.delete(name));
+    if (wanted.computeIfPresent(name, (_, count) -> count == 1 ? null : count - 1) == null) {
+      tryRemoval(() -> folder.delete(name));
+    }
   }
 
   private void tryRemoval(IORunnable removal) {

@@ -48,17 +48,23 @@ final class UncachedReader implements Section.Reader, Closeable {
 
   /** Reads past the page cache, unless the file system cannot. */
   MemorySegment read(long offset, long bytes) throws IOException {
+    MemorySegment direct = readDirect(offset, bytes);
+    // If the fault is the disk's, an ordinary read meets it too.
+    return direct == null ? readCached(offset, bytes) : direct;
+  }
+
+  /** Null if the device did not deliver it, for whatever reason. */
+  @Nullable MemorySegment readDirect(long offset, long bytes) {
     long skipped = offset % ALIGNMENT;
     long needed = skipped + bytes;
     MemorySegment target = buffer(Math.ceilDiv(needed, ALIGNMENT) * ALIGNMENT);
     try (var file = FileChannel.open(path, StandardOpenOption.READ, DIRECT)) {
-      if (file.read(target.asByteBuffer(), offset - skipped) >= needed) {
-        return target.asSlice(skipped, bytes);
-      }
+      return file.read(target.asByteBuffer(), offset - skipped) < needed
+          ? null
+          : target.asSlice(skipped, bytes);
     } catch (IOException | UnsupportedOperationException _) {
-      // If the fault is the disk's, an ordinary read meets it too.
+      return null;
     }
-    return readCached(offset, bytes);
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.util.Objects;
 import org.apache.lucene.store.ByteArrayDataInput;
 import org.apache.lucene.store.ByteArrayDataOutput;
 import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.packed.PackedInts;
 import org.apache.lucene.util.packed.PackedLongValues;
 import org.jspecify.annotations.Nullable;
@@ -182,6 +183,30 @@ final class VersionTable {
     return new Rows(low).filter(version -> version.key().compareTo(from) >= 0);
   }
 
+  /** Gives each row of a damaged table that passes its checksum, and says whether all did. */
+  boolean forEachSound(IOConsumer<StoredVersion> action) throws IOException {
+    boolean all = true;
+    long offset = 0;
+    // The size may be damaged too.
+    for (int number = 0; number < Math.min(size, root); number++) {
+      StoredVersion version = null;
+      try {
+        offset = number % stride == 0 ? offsets.get(number / stride) : after(offset);
+        version = decode(offset, number);
+      } catch (RuntimeException | InternalError _) {
+        all = false;
+      }
+      if (version != null) {
+        action.accept(version);
+      }
+    }
+    return all;
+  }
+
+  private long after(long offset) {
+    return offset + Short.BYTES + lengthAt(offset) + CheckedBytes.SUM_BYTES;
+  }
+
   private final class Rows implements VersionCursor {
     private int number;
     private long offset;
@@ -197,7 +222,7 @@ final class VersionTable {
         return null;
       }
       StoredVersion version = decode(offset, number++);
-      offset += Short.BYTES + lengthAt(offset) + CheckedBytes.SUM_BYTES;
+      offset = after(offset);
       return version;
     }
   }

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import quillstone.engine.store.disk.Manifest;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Archive;
 import quillstone.model.wire.Codec;
 
@@ -20,15 +21,29 @@ record LegacyManifest(Archive archive, Map<Integer, List<Entry>> shards) {
    * @param superseded the gaps between the rows that the shard's other segments supersede
    */
   record Entry(String file, long checksum, List<Integer> superseded) {
-    BitSet supersededRows() {
+    /** Its checksum serves as its identity. */
+    Manifest.Entry inShard(int shard) {
       var rows = new BitSet();
       int row = 0;
       for (int gap : superseded) {
         row += gap;
         rows.set(row);
       }
-      return rows;
+      return new Manifest.Entry(file, checksum, ShardSet.of(shard), rows.toByteArray(), 0);
     }
+  }
+
+  List<Manifest.Entry> entriesOf(ShardSet wanted) {
+    return wanted.stream()
+        .boxed()
+        .flatMap(
+            shard ->
+                shards.getOrDefault(shard, List.of()).stream().map(entry -> entry.inShard(shard)))
+        .toList();
+  }
+
+  ShardSet held() {
+    return ShardSet.of(shards.keySet(), shard -> shard);
   }
 
   static LegacyManifest of(Manifest.Frame frame) {

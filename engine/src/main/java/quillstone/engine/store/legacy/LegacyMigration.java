@@ -1,11 +1,7 @@
 package quillstone.engine.store.legacy;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -14,6 +10,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.NIOFSDirectory;
 import org.apache.lucene.util.IOUtils;
@@ -37,7 +34,7 @@ import quillstone.model.schema.Archive;
  *
  * <p>The new segments get names of their own, and the new manifest replaces the old one in a single
  * rename. A crash before that leaves the old folder whole, and the next start begins again. A crash
- * after it leaves old files, which the next start removes.
+ * after it leaves old files, which the next start removes. Those of a damaged shard are kept.
  */
 public final class LegacyMigration {
   private static final Logger LOG = LoggerFactory.getLogger(LegacyMigration.class);
@@ -45,8 +42,6 @@ public final class LegacyMigration {
   /** Saved rows only spared the old index some analysis at a start. */
   private static final Pattern EXPENDABLE =
       Pattern.compile(".*\\.(rows.*|scratch)|manifest\\.pending");
-
-  private static final Pattern SEGMENT = Pattern.compile("shard-[0-9]+-[0-9]+\\.segment");
 
   private final LegacyManifest old;
   private final SegmentFiles files;
@@ -75,7 +70,7 @@ public final class LegacyMigration {
           new PatientReader(folder, settings.badSectorAge())
               .read(Manifest.NAME, () -> Manifest.Frame.read(folder));
     } catch (CorruptSectionException _) {
-      // Whoever opens the folder next reports it. No segment is of use without it.
+      // Whoever opens the folder next reports it, and keeps the segments to be salvaged.
       frame = null;
     }
     if (frame != null && frame.version() > Manifest.VERSION) {
@@ -84,15 +79,16 @@ public final class LegacyMigration {
     if (frame != null && frame.version() == LegacyManifest.VERSION) {
       LegacyManifest old = LegacyManifest.of(frame);
       Manifest.requireSame(old.archive(), archive, folder);
-      remove(folder, EXPENDABLE);
-      files.keepOnly(Set.of());
+      removeExpendable(folder);
       new LegacyMigration(old, files, preparer, settings).migrate();
     }
-    remove(folder, EXPENDABLE);
-    remove(folder, SEGMENT);
+    removeExpendable(folder);
   }
 
   private void migrate() throws IOException {
+    Set<String> oldFiles =
+        old.entriesOf(old.held()).stream().map(Manifest.Entry::file).collect(Collectors.toSet());
+    files.keepOnly(oldFiles);
     LOG.info("Migrating {} shards to index format {}", waiting.size(), Manifest.VERSION);
     var parts = new ArrayList<CompletableFuture<List<MaskedSource>>>();
     try (var threads = new Workers("index-migrate", settings.applyThreads())) {
@@ -108,11 +104,11 @@ public final class LegacyMigration {
           entries.add(built.entry());
         }
       }
-      ShardSet held = ShardSet.of(old.shards().keySet(), shard -> shard);
-      new Manifest(old.archive(), held.filter(shard -> !damaged.contains(shard)), entries)
-          .write(files.folder());
+      ShardSet lost = ShardSet.of(damaged, shard -> shard);
+      var damage = new Manifest.Damage(lost, old.entriesOf(lost));
+      new Manifest(old.archive(), old.held().minus(lost), entries, damage).write(files.folder());
     } catch (CompletionException e) {
-      files.keepOnly(Set.of());
+      files.keepOnly(oldFiles);
       throw new IOException(
           "cannot migrate the index, which is left as it was: " + e.getCause(), e.getCause());
     } finally {
@@ -136,34 +132,31 @@ public final class LegacyMigration {
 
   private void migrateShard(Directory folder, int shard, SegmentBuilder builder)
       throws IOException {
-    List<LegacyManifest.Entry> entries = requireNonNull(old.shards().get(shard));
+    var reader = new PatientReader(files.folder(), settings.badSectorAge());
     var segments = new ArrayList<LegacySegment>();
     try {
       try {
-        for (LegacyManifest.Entry entry : entries) {
-          segments.add(new LegacySegment(folder, entry));
+        for (Manifest.Entry entry : old.entriesOf(ShardSet.of(shard))) {
+          segments.add(reader.read(entry.file(), () -> new LegacySegment(folder, entry)));
         }
-      } catch (CorruptSectionException | NoSuchFileException e) {
-        LOG.error("Shard {} is damaged, and this node no longer holds it", shard, e);
+      } catch (CorruptSectionException e) {
+        LOG.error(
+            "Shard {} is damaged, and this node does not serve it until it has been repaired",
+            shard,
+            e);
         damaged.add(shard);
         return;
       }
-      for (int i = 0; i < segments.size(); i++) {
-        LegacySegment segment = segments.get(i);
-        BitSet dead = entries.get(i).supersededRows();
-        for (int row = dead.nextClearBit(0);
-            row < segment.rows();
-            row = dead.nextClearBit(row + 1)) {
-          preparer.add(List.of(segment.change(shard, row)), builder::add);
-        }
+      for (LegacySegment segment : segments) {
+        segment.forEachCurrent(change -> preparer.add(List.of(change), builder::add));
       }
     } finally {
       IOUtils.close(segments);
     }
   }
 
-  private static void remove(IndexFolder folder, Pattern names) throws IOException {
-    List<String> found = folder.list().stream().filter(names.asMatchPredicate()).toList();
+  private static void removeExpendable(IndexFolder folder) throws IOException {
+    List<String> found = folder.list().stream().filter(EXPENDABLE.asMatchPredicate()).toList();
     if (!found.isEmpty()) {
       // The last process may have died between renaming a manifest and making that durable.
       folder.syncNames();

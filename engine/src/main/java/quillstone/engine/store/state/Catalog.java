@@ -22,9 +22,11 @@ import quillstone.model.document.Version;
  * <p>Invariant: an id has at most one live document, and that is its greatest version. Without one,
  * its greatest tombstone is. So a superseded tombstone needs no mask.
  *
+ * @param incomplete those of the held shards that have lost a file. They take changes, and answer
+ *     no read
  * @param sources files of documents, largest first, then write buffers, then files of tombstones
  */
-public record Catalog(ShardSet held, List<MaskedSource> sources) {
+public record Catalog(ShardSet held, ShardSet incomplete, List<MaskedSource> sources) {
   public static final Catalog EMPTY = new Catalog(ShardSet.EMPTY, List.of());
 
   private static final Comparator<MaskedSource> ORDER =
@@ -33,6 +35,24 @@ public record Catalog(ShardSet held, List<MaskedSource> sources) {
 
   /** An id's greatest version, and where it is. */
   public record Located(VersionSource source, StoredVersion stored) {}
+
+  public Catalog(ShardSet held, List<MaskedSource> sources) {
+    this(held, ShardSet.EMPTY, sources);
+  }
+
+  /** The shards that can be read. */
+  public ShardSet whole() {
+    return incomplete.isEmpty() ? held : held.minus(incomplete);
+  }
+
+  public Catalog withIncomplete(ShardSet shards) {
+    return new Catalog(held.union(shards), shards, sources);
+  }
+
+  /** Lacks a damaged source, and so has these shards only in part. */
+  public Catalog losing(Predicate<MaskedSource> damaged, ShardSet shards) {
+    return keeping(damaged.negate()).withIncomplete(incomplete.union(shards));
+  }
 
   public List<MaskedSource> maskedFiles() {
     return sources.stream().filter(MaskedSource::isFile).toList();
@@ -97,13 +117,16 @@ public record Catalog(ShardSet held, List<MaskedSource> sources) {
   /** Also holds these shards, and has these sources. */
   public Catalog with(ShardSet shards, List<MaskedSource> added) {
     return new Catalog(
-        held.union(shards), Stream.concat(sources.stream(), added.stream()).sorted(ORDER).toList());
+        held.union(shards),
+        incomplete,
+        Stream.concat(sources.stream(), added.stream()).sorted(ORDER).toList());
   }
 
   /** A file that has nothing of any other shard leaves at once. A buffer waits for its flush. */
   public Catalog without(ShardSet dropped, long nowMillis) {
     return new Catalog(
         held.minus(dropped),
+        incomplete.minus(dropped),
         sources.stream()
             .map(masked -> masked.without(dropped, nowMillis))
             .filter(masked -> !masked.isFile() || !masked.shards().isEmpty())
@@ -111,13 +134,13 @@ public record Catalog(ShardSet held, List<MaskedSource> sources) {
   }
 
   public Catalog keeping(Predicate<MaskedSource> wanted) {
-    return new Catalog(held, sources.stream().filter(wanted).toList());
+    return new Catalog(held, incomplete, sources.stream().filter(wanted).toList());
   }
 
   Catalog edited(VersionSource source, UnaryOperator<MaskedSource> edit) {
     var copy = new ArrayList<>(sources);
     copy.replaceAll(masked -> masked.source().equals(source) ? edit.apply(masked) : masked);
-    return new Catalog(held, copy);
+    return new Catalog(held, incomplete, copy);
   }
 
   private void requireHeld(int shard) {

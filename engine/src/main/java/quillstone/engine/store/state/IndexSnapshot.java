@@ -34,6 +34,11 @@ public final class IndexSnapshot implements Snapshot {
 
   @Override
   public ShardSet held() {
+    return catalog.whole();
+  }
+
+  @Override
+  public ShardSet present() {
     return catalog.held();
   }
 

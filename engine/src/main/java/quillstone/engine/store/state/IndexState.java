@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.lucene.store.AlreadyClosedException;
 import org.jspecify.annotations.Nullable;
@@ -154,6 +155,20 @@ public final class IndexState {
   }
 
   /**
+   * Installs a merge, unless one of its sources has left meanwhile. It would then take the shards
+   * of that source for dropped, and a damaged source's are not.
+   */
+  public synchronized boolean installIfCurrent(Rewrite merge) {
+    boolean current = merge.findsAllSourcesIn(catalog);
+    if (current) {
+      install(merge);
+    } else {
+      publish(catalog, merge.files());
+    }
+    return current;
+  }
+
+  /**
    * Forgets some shards and starts to hold others, in one step.
    *
    * @param added those that are already held must also be dropped
@@ -170,6 +185,18 @@ public final class IndexState {
             .with(added.held(), added.sources());
     totals = totals.with(added.held(), counted);
     publish(next, List.of());
+  }
+
+  /** Goes on without the damaged sources. The shards answer no read until they are made whole. */
+  public synchronized void lose(Predicate<MaskedSource> damaged, ShardSet shards) {
+    publish(catalog.losing(damaged, shards), List.of());
+  }
+
+  /** Lets incomplete shards be read as they are now. It counts their documents again. */
+  public synchronized void makeWhole(ShardSet shards) {
+    Catalog theirs = catalog.keeping(masked -> masked.shards().intersects(shards));
+    totals = totals.with(shards, FieldTotals.of(archive, theirs.sources()));
+    publish(catalog.withIncomplete(catalog.incomplete().minus(shards)), List.of());
   }
 
   /**

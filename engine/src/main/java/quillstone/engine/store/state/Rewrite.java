@@ -75,6 +75,10 @@ public final class Rewrite {
         .with(ShardSet.EMPTY, results);
   }
 
+  boolean findsAllSourcesIn(Catalog catalog) {
+    return sources.stream().allMatch(then -> catalog.maskOf(then.source()) != null);
+  }
+
   private BitSet diedSince(Catalog catalog) {
     var dead = new BitSet();
     for (int source = 0; source < indexed.size(); source++) {

@@ -1,11 +1,14 @@
 package quillstone.engine.store.upkeep;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -16,14 +19,15 @@ import quillstone.engine.store.disk.Manifest;
 import quillstone.engine.store.disk.SegmentFile;
 import quillstone.engine.store.disk.SegmentFiles;
 import quillstone.engine.store.state.Catalog;
+import quillstone.engine.store.state.FieldTotals;
 import quillstone.engine.store.state.MaskedSource;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Archive;
 
 /**
- * Opens the segments of the last commit. The shards of a damaged one are left out, to be copied
- * again from their peers. A read that fails is made again while the rest of the disk works. Any
- * other failure, such as too few file handles, stops the node and removes nothing.
+ * Opens the segments of the last commit. A damaged one is set aside, which leaves its shards
+ * incomplete. A read that fails is made again while the rest of the disk works. Any other failure,
+ * such as too few file handles, stops the node and removes nothing.
  */
 public record CatalogLoader(Archive archive, SegmentFiles files, Duration badSectorAge) {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogLoader.class);
@@ -31,46 +35,52 @@ public record CatalogLoader(Archive archive, SegmentFiles files, Duration badSec
   /** So much is verified at a start, in about a second. The rest is verified on first use. */
   private static final long VERIFIED_BYTES = 512 << 20;
 
-  public Catalog load() throws IOException {
+  /** What the index has, and the segments that are set aside. */
+  public record Loaded(Catalog catalog, List<Manifest.Entry> damaged) {}
+
+  public Loaded load() throws IOException {
     Manifest manifest = readManifest();
+    Manifest.Damage known = requireNonNullElse(manifest.damage(), Manifest.Damage.NONE);
     var intact = new ArrayList<MaskedSource>();
-    ShardSet lost = ShardSet.EMPTY;
+    var damaged = new ArrayList<>(known.files());
     long allowance = VERIFIED_BYTES;
     for (Manifest.Entry entry : manifest.segments().reversed()) {
       try {
         long verifiedBytes = allowance;
-        SegmentFile file = patiently(entry.file(), () -> open(entry, verifiedBytes));
-        allowance -= file.bytes() <= allowance ? file.bytes() : 0;
-        Deletions dead = Deletions.of(BitSet.valueOf(entry.dead()));
-        intact.add(new MaskedSource(file, dead, entry.shards(), entry.deadSinceMillis()));
+        MaskedSource opened = patiently(entry.file(), () -> open(entry, verifiedBytes));
+        allowance -= opened.file().bytes() <= allowance ? opened.file().bytes() : 0;
+        intact.add(opened);
       } catch (CorruptSectionException e) {
-        LOG.error(
-            "{} is damaged, and this node no longer holds shards {}",
-            entry.file(),
-            entry.shards(),
-            e);
-        lost = lost.union(entry.shards());
+        DamagedFiles.report(entry, e);
+        damaged.add(entry);
       }
     }
-    Catalog opened = Catalog.EMPTY.with(manifest.held(), intact);
-    Catalog catalog = opened.without(lost, System.currentTimeMillis());
-    files.keepOnly(Set.copyOf(catalog.files().stream().map(SegmentFile::name).toList()));
-    files.all().stream()
-        .filter(file -> catalog.maskOf(file) == null && !file.isRetired())
-        .forEach(SegmentFile::release);
-    return catalog;
+    files.keepOnly(
+        Stream.concat(manifest.segments().stream(), damaged.stream())
+            .map(Manifest.Entry::file)
+            .collect(Collectors.toSet()));
+    // A file that was salvaged before is tried again: what could not be read then may be by now.
+    ShardSet incomplete =
+        known.incomplete().union(ShardSet.unionOf(damaged, Manifest.Entry::shards));
+    return new Loaded(
+        Catalog.EMPTY.with(manifest.held(), intact).withIncomplete(incomplete), damaged);
   }
 
-  private SegmentFile open(Manifest.Entry entry, long allowanceBytes) throws IOException {
+  private MaskedSource open(Manifest.Entry entry, long allowanceBytes) throws IOException {
     SegmentFile file = files.open(entry.file());
     try {
       if (file.identity() != entry.identity()) {
         throw new CorruptSectionException("another file has taken its place");
       }
+      Deletions dead = Deletions.of(BitSet.valueOf(entry.dead()));
+      var masked = new MaskedSource(file, dead, entry.shards(), entry.deadSinceMillis());
       if (file.bytes() <= allowanceBytes) {
         file.verify();
+      } else {
+        // The index is about to read this much, and damage there must not stop every start.
+        var _ = FieldTotals.of(archive, List.of(masked));
       }
-      return file;
+      return masked;
     } catch (IOException | RuntimeException | Error e) {
       files.close(file);
       throw e;
@@ -83,16 +93,33 @@ public record CatalogLoader(Archive archive, SegmentFiles files, Duration badSec
   }
 
   private Manifest readManifest() throws IOException {
-    var empty = new Manifest(archive, ShardSet.EMPTY, List.of());
     Manifest.Frame frame;
     try {
       frame = patiently(Manifest.NAME, () -> Manifest.Frame.read(files.folder()));
     } catch (CorruptSectionException e) {
-      LOG.error("The manifest is damaged, and this node no longer holds any shard", e);
-      return empty;
+      return withoutManifest("damaged: " + e.getMessage());
     }
-    Manifest manifest = frame == null ? empty : Manifest.of(frame);
+    if (frame == null) {
+      // No segment is written before the first manifest.
+      return files.list().isEmpty()
+          ? new Manifest(archive, ShardSet.EMPTY, List.of(), null)
+          : withoutManifest("missing");
+    }
+    Manifest manifest = Manifest.of(frame);
     Manifest.requireSame(manifest.archive(), archive, files.folder());
     return manifest;
+  }
+
+  /** Any segment may then have any shard's versions, and any shard may lack some. */
+  private Manifest withoutManifest(String why) throws IOException {
+    LOG.error(
+        "This node serves no shard until it has been repaired, since its manifest is {}", why);
+    var found = new ArrayList<Manifest.Entry>();
+    for (String name : files.list()) {
+      ShardSet shards = SegmentFiles.shardsByName(name, archive.shards());
+      found.add(new Manifest.Entry(name, Manifest.Entry.UNKNOWN, shards, new byte[0], 0));
+    }
+    return new Manifest(
+        archive, ShardSet.EMPTY, List.of(), new Manifest.Damage(archive.shards(), found));
   }
 }

@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.lucene.util.IOSupplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import quillstone.engine.store.disk.IndexFolder;
 import quillstone.engine.store.disk.Manifest;
 import quillstone.engine.store.disk.SegmentFile;
@@ -32,13 +32,12 @@ import quillstone.model.schema.Archive;
  * the id without a version that was acknowledged long ago.
  */
 public final class Committer implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Committer.class);
-
   private static final long WORTH_A_SEGMENT_BYTES = 16 << 20;
 
   private final Archive archive;
   private final IndexState state;
   private final SegmentFiles files;
+  private final DamagedFiles damaged;
   private final Workers thread = new Workers("index-commit", 1);
 
   /** The segments that the manifest on disk may name. Each is retained. */
@@ -52,10 +51,16 @@ public final class Committer implements AutoCloseable {
   private volatile Consumer<ShardSet> onLoss = _ -> {};
 
   /** The state must hold what the manifest names, and nothing else. */
-  Committer(Archive archive, IndexState state, SegmentFiles files, Duration sweepPause) {
+  Committer(
+      Archive archive,
+      IndexState state,
+      SegmentFiles files,
+      List<Manifest.Entry> setAside,
+      Duration sweepPause) {
     this.archive = archive;
     this.state = state;
     this.files = files;
+    damaged = new DamagedFiles(files, setAside);
     committed = state.peek().keeping(MaskedSource::isFile);
     retainForManifest(committed);
     thread.repeat(sweepPause, this::sweepNow);
@@ -65,9 +70,19 @@ public final class Committer implements AutoCloseable {
     onLoss = listener;
   }
 
-  public CompletableFuture<Void> create(ShardSet shards) {
+  /** It fails if the shards have any other damaged files than those that were salvaged. */
+  public CompletableFuture<Void> create(ShardSet shards, List<Manifest.Entry> salvaged) {
     return thread.run(
         () -> {
+          List<String> known = salvaged.stream().map(Manifest.Entry::file).toList();
+          if (!damagedFilesOf(shards).stream().allMatch(entry -> known.contains(entry.file()))) {
+            throw new IOException("more damage has been found in shards " + shards);
+          }
+          ShardSet mended = shards.intersect(committed.incomplete());
+          if (!mended.isEmpty()) {
+            state.makeWhole(mended);
+            committed = committed.withIncomplete(committed.incomplete().minus(mended));
+          }
           edit(ShardSet.EMPTY, new Catalog(shards.minus(committed.held()), List.of()));
           write();
         });
@@ -77,6 +92,7 @@ public final class Committer implements AutoCloseable {
     return thread.run(
         () -> {
           edit(shards, Catalog.EMPTY);
+          damaged.spare(_ -> shards);
           write();
         });
   }
@@ -98,7 +114,7 @@ public final class Committer implements AutoCloseable {
             write();
           } catch (IOException e) {
             // It now shows versions that are in no log and that a crash may take back.
-            giveUp(added.held());
+            markIncomplete(_ -> false, added.held());
             throw e;
           }
         });
@@ -114,9 +130,55 @@ public final class Committer implements AutoCloseable {
     return thread.run(this::sweepNow);
   }
 
-  /** Stops holding the shards of a damaged file, and reports them. Any thread may call it. */
-  void lose(SegmentFile damaged, Exception cause) {
-    thread.start(() -> loseNow(damaged, cause));
+  /** Sets a damaged file aside, and reports its shards. Any thread may call it. */
+  void lose(SegmentFile file, Exception cause) {
+    thread.start(() -> loseNow(file, cause));
+  }
+
+  /** Any thread may call it. */
+  boolean keepsDamagedFiles() {
+    return damaged.keepsAny();
+  }
+
+  /**
+   * The damaged files of those of the shards that are incomplete, each for just those shards. The
+   * caller must {@linkplain SegmentFiles#letGo let go} of them.
+   */
+  public CompletableFuture<List<Manifest.Entry>> borrowDamaged(ShardSet shards) {
+    return thread.call(
+        () -> {
+          List<Manifest.Entry> found = damagedFilesOf(shards);
+          found.forEach(entry -> files.keep(entry.file()));
+          return found;
+        });
+  }
+
+  /** Says that a commit has all that a damaged file can give to the entry's shards. */
+  public CompletableFuture<Void> forgetDamaged(Manifest.Entry salvaged) {
+    return thread.run(
+        () ->
+            spare(
+                each -> each.file().equals(salvaged.file()) ? salvaged.shards() : ShardSet.EMPTY));
+  }
+
+  /** Each with the shards that it is kept for. Any thread may call it. */
+  public List<Manifest.Entry> damagedFiles() {
+    return damaged.entries();
+  }
+
+  /** See {@link quillstone.model.store.ShardStore#noteRecovered}. */
+  public CompletableFuture<Void> noteRecovered(ShardSet shards) {
+    // The caller may not have heard of the latest loss.
+    return thread.run(() -> spare(_ -> shards.intersect(committed.whole())));
+  }
+
+  /** Reports the shards of a damaged file as lost once more, so that it is salvaged again. */
+  public CompletableFuture<Void> reopenDamaged(String file) {
+    return thread.run(
+        () ->
+            damaged.entries().stream()
+                .filter(entry -> entry.file().equals(file))
+                .forEach(entry -> markIncomplete(_ -> false, entry.shards())));
   }
 
   @Override
@@ -182,30 +244,49 @@ public final class Committer implements AutoCloseable {
   private void write() throws IOException {
     if (!written) {
       var entries = committed.sources().stream().map(MaskedSource::entry).toList();
-      new Manifest(archive, committed.held(), entries).write(files.folder());
+      var damage = new Manifest.Damage(committed.incomplete(), damaged.entries());
+      new Manifest(archive, committed.whole(), entries, damage).write(files.folder());
       written = true;
     }
     Set<SegmentFile> named = Set.copyOf(committed.files());
     durable.stream().filter(file -> !named.contains(file)).forEach(SegmentFile::release);
     durable.retainAll(named);
+    damaged.committed();
   }
 
-  private void loseNow(SegmentFile damaged, Exception cause) throws IOException {
-    MaskedSource masked = state.peek().maskOf(damaged);
-    if (masked != null) {
-      LOG.error(
-          "{} is damaged, and this node no longer holds shards {}",
-          damaged.name(),
-          masked.shards(),
-          cause);
-      giveUp(masked.shards());
-      write();
+  private void loseNow(SegmentFile file, Exception cause) throws IOException {
+    // The pin keeps the file, which a merge may yet replace. It is then set aside for nothing.
+    try (IndexSnapshot snapshot = state.pin()) {
+      MaskedSource masked = snapshot.catalog().maskOf(file);
+      if (masked == null) {
+        return;
+      }
+      DamagedFiles.report(masked.entry(), cause);
+      damaged.add(masked.entry());
+      markIncomplete(each -> each.source().equals(file), masked.shards());
     }
+    write();
   }
 
-  private void giveUp(ShardSet shards) {
-    edit(shards, Catalog.EMPTY);
+  private void markIncomplete(Predicate<MaskedSource> lost, ShardSet shards) {
+    state.lose(lost, shards);
+    committed = committed.losing(lost, shards);
+    written = false;
     onLoss.accept(shards);
+  }
+
+  private List<Manifest.Entry> damagedFilesOf(ShardSet shards) {
+    ShardSet others = archive.shards().minus(shards.intersect(committed.incomplete()));
+    return damaged.entries().stream()
+        .map(entry -> entry.without(others))
+        .filter(entry -> !entry.shards().isEmpty())
+        .toList();
+  }
+
+  private void spare(Function<Manifest.Entry, ShardSet> unneeding) throws IOException {
+    damaged.spare(unneeding);
+    written = false;
+    write();
   }
 
   private void retainForManifest(Catalog catalog) {

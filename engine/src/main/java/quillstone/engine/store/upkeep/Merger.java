@@ -215,9 +215,10 @@ public final class Merger implements AutoCloseable {
   private void install(Rewrite rewrite, List<MaskedSource> sources) {
     rewrite.files().forEach(SegmentFile::retain);
     try {
-      state.install(rewrite);
-      List<SegmentFile> replaced = sources.stream().map(MaskedSource::file).toList();
-      rewrite.files().forEach(file -> file.displace(replaced));
+      if (state.installIfCurrent(rewrite)) {
+        List<SegmentFile> replaced = sources.stream().map(MaskedSource::file).toList();
+        rewrite.files().forEach(file -> file.displace(replaced));
+      }
     } finally {
       rewrite.files().forEach(SegmentFile::release);
     }

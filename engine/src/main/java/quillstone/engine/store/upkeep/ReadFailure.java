@@ -23,6 +23,9 @@ final class ReadFailure {
   /** However long a stall or a pause between two tries was, it proves nothing. */
   private static final int MIN_TRIES = 30;
 
+  /** It waits so many times as long if no segment can be read, which is unlike a bad sector. */
+  private static final int DOUBT = 20;
+
   private final IndexFolder folder;
   private final long patienceNanos;
   private long sinceNanos;
@@ -49,8 +52,11 @@ final class ReadFailure {
     if (tries++ == 0) {
       sinceNanos = System.nanoTime();
     }
-    return tries >= MIN_TRIES && System.nanoTime() - sinceNanos >= patienceNanos
-        ? Verdict.BAD_SECTOR
-        : Verdict.TOO_EARLY;
+    long ageNanos = System.nanoTime() - sinceNanos;
+    boolean proven =
+        tries >= MIN_TRIES
+            && ageNanos >= patienceNanos
+            && (ageNanos >= DOUBT * patienceNanos || !folder.failsEverySegment());
+    return proven ? Verdict.BAD_SECTOR : Verdict.TOO_EARLY;
   }
 }

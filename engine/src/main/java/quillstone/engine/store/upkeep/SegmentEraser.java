@@ -45,9 +45,10 @@ public final class SegmentEraser implements AutoCloseable {
   /** See {@link quillstone.model.store.ShardStore#erase}. */
   public CompletableFuture<ShardSet> erase(ShardSet shards, long spareNanos) {
     return thread
-        .call(() -> rewriteAll(shards, spareNanos))
+        .call(() -> rewriteAll(shards, spareNanos).union(heldUpByDamage(shards)))
         .thenCompose(
-            left -> awaitRemovals(shards).thenCompose(_ -> checkFolder()).thenApply(_ -> left));
+            left ->
+                awaitRemovals(shards).thenCompose(_ -> checkFolder(shards)).thenApply(left::union));
   }
 
   /** The room that puts must leave for it, once the buffers and the merges have been written. */
@@ -152,11 +153,22 @@ public final class SegmentEraser implements AutoCloseable {
   }
 
   /** A removal may have failed, and a half-written file may have anything. */
-  private CompletableFuture<Void> checkFolder() {
-    return thread.run(
+  private CompletableFuture<ShardSet> checkFolder(ShardSet shards) {
+    return thread.call(
         () -> {
+          ShardSet left = heldUpByDamage(shards);
+          if (!left.isEmpty()) {
+            LOG.warn(
+                "Erasure waits for damaged segments, which stay until their shards are repaired");
+          }
           files.removeStrays();
           files.folder().syncNames();
+          return left;
         });
+  }
+
+  /** There is no telling what a damaged file has. */
+  private ShardSet heldUpByDamage(ShardSet shards) {
+    return committer.keepsDamagedFiles() ? shards : ShardSet.EMPTY;
   }
 }

@@ -2,7 +2,9 @@ package quillstone.engine.store.upkeep;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.List;
 import quillstone.engine.store.StoreSettings;
+import quillstone.engine.store.disk.Manifest;
 import quillstone.engine.store.disk.SegmentFiles;
 import quillstone.engine.store.state.IndexState;
 import quillstone.model.schema.Archive;
@@ -24,10 +26,11 @@ public record Upkeep(
       Archive archive,
       IndexState state,
       SegmentFiles files,
+      List<Manifest.Entry> damaged,
       Pace pace,
       StoreSettings settings,
       MeterRegistry meters) {
-    var committer = new Committer(archive, state, files, SWEEP_PAUSE);
+    var committer = new Committer(archive, state, files, damaged, SWEEP_PAUSE);
     var inspector = new Inspector(state, files.folder(), committer, settings.badSectorAge());
     var merger = new Merger(state, files, inspector, pace, settings, meters);
     return new Upkeep(

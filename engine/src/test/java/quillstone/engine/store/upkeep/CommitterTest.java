@@ -8,6 +8,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import quillstone.engine.store.state.Rewrite;
 
 /** When a sweep commits. Each test begins with a small merge of two committed segments. */
 class CommitterTest {
@@ -42,6 +43,21 @@ class CommitterTest {
 
     assertThat(index.committedSizes()).containsExactly(30, 3);
     assertThat(index.filesOnDisk()).isEqualTo(2);
+  }
+
+  @Test
+  void aMergeThatADamagedSourceHasLeftTakesNothingFromTheOthers() throws Exception {
+    index.put(30, 35, 100);
+    index.flush();
+    Rewrite merge = index.writeMerge();
+    index.committer.lose(index.segments().getFirst().file(), new IOException("a bad sector"));
+    index.committer.checkpoint().join();
+
+    assertThat(index.state.installIfCurrent(merge)).isFalse();
+
+    index.committer.checkpoint().join();
+    assertThat(index.committedSizes()).containsExactly(5);
+    assertThat(index.filesOnDisk()).as("with the damaged one").isEqualTo(2);
   }
 
   @Test

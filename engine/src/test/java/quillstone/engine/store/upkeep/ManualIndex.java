@@ -43,8 +43,8 @@ final class ManualIndex implements AutoCloseable {
     var folder = new IndexFolder(path, DiskGate.OPEN, () -> new Space(1L << 40, 1L << 40));
     files = new SegmentFiles(folder, ARCHIVE.mapping(), Runnable::run);
     state = new IndexState(ARCHIVE, Catalog.EMPTY, new BufferLimits(1 << 30, 1, () -> false));
-    committer = new Committer(ARCHIVE, state, files, Duration.ofDays(1));
-    committer.create(ARCHIVE.shards()).join();
+    committer = new Committer(ARCHIVE, state, files, List.of(), Duration.ofDays(1));
+    committer.create(ARCHIVE.shards(), List.of()).join();
   }
 
   /** Puts the ids of a range, each with so many bytes that cannot be compressed. */
@@ -72,7 +72,11 @@ final class ManualIndex implements AutoCloseable {
   }
 
   void mergeAll() throws IOException {
-    state.install(Rewrite.write(segments(), files));
+    state.install(writeMerge());
+  }
+
+  Rewrite writeMerge() throws IOException {
+    return Rewrite.write(segments(), files);
   }
 
   List<MaskedSource> segments() {

@@ -1,0 +1,159 @@
+package quillstone.engine.store;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.lucene.util.IOConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quillstone.engine.store.disk.IndexFolder;
+import quillstone.engine.store.disk.Manifest;
+import quillstone.engine.store.disk.SegmentFiles;
+import quillstone.engine.store.disk.SegmentRemains;
+import quillstone.engine.store.disk.SegmentRemains.Found;
+import quillstone.engine.store.legacy.LegacySegment;
+import quillstone.engine.store.upkeep.Committer;
+import quillstone.engine.store.upkeep.Workers;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Change;
+import quillstone.model.runtime.Disk.Space;
+
+/**
+ * Starts to hold shards, with every sound version that damaged files have of them. These are
+ * applied like any other change, so each id keeps its greatest. To replication the result is an old
+ * disk: it vouches for nothing, and its peers supply the rest, even if they are damaged elsewhere.
+ */
+final class Salvager implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Salvager.class);
+
+  private static final int BATCH_BYTES = 1 << 20;
+  private static final int BATCH_CHANGES = 1024;
+
+  private final SegmentFiles files;
+  private final ChangeApplier applier;
+  private final Committer committer;
+  private final Workers thread = new Workers("index-apply-salvage", 1);
+
+  /** The damaged files that could not all be read when they were salvaged. The thread owns it. */
+  private final Set<String> unreadable = new HashSet<>();
+
+  Salvager(SegmentFiles files, ChangeApplier applier, Committer committer, Duration retryPause) {
+    this.files = files;
+    this.applier = applier;
+    this.committer = committer;
+    thread.repeat(retryPause, this::retryUnreadable);
+  }
+
+  CompletableFuture<Void> create(ShardSet shards) {
+    return thread.run(
+        () -> {
+          List<Manifest.Entry> damaged = committer.borrowDamaged(shards).join();
+          int done = 0;
+          try {
+            for (Manifest.Entry entry : damaged) {
+              salvage(entry);
+              files.letGo(entry.file());
+              done++;
+            }
+          } catch (InternalError e) {
+            throw new IOException("the disk did not deliver a page of a damaged segment", e);
+          } finally {
+            damaged.stream().skip(done).map(Manifest.Entry::file).forEach(files::letGo);
+          }
+          committer.create(shards, damaged).join();
+        });
+  }
+
+  /** An override may have blessed the shards without what a file could give by now. */
+  void noteRecovered(ShardSet shards) {
+    if (committer.damagedFiles().stream().anyMatch(entry -> entry.shards().intersects(shards))) {
+      thread.start(
+          () -> {
+            retryUnreadable();
+            committer.noteRecovered(shards).join();
+          });
+    }
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+  }
+
+  private void salvage(Manifest.Entry entry) throws IOException {
+    IndexFolder folder = files.folder();
+    boolean readable = isReadable(entry.file());
+    var batch = new Batch();
+    Found found =
+        SegmentFiles.isSegment(entry.file())
+            ? SegmentRemains.read(folder, entry, batch)
+            : LegacySegment.readIfSound(folder, entry, batch) ? Found.ALL : Found.SOME;
+    batch.apply();
+    if (found != Found.ALL && !folder.passesProbe()) {
+      throw new IOException("the disk is failing, so more of " + entry.file() + " may be sound");
+    }
+    if (found != Found.ALL && !(readable && isReadable(entry.file()))) {
+      unreadable.add(entry.file());
+    }
+    // No log has these versions.
+    committer.checkpoint().join();
+    LOG.info(
+        "Salvaged {} versions of shards {} from {}", batch.total, entry.shards(), entry.file());
+    if (found == Found.ALL
+        || (found == Found.ALL_THAT_PASSED && isSpentAndInTheWay(entry.file()))) {
+      committer.forgetDamaged(entry).join();
+    }
+  }
+
+  /** Whether all that failed in it was read and is wrong, and the shards need its room to heal. */
+  private boolean isSpentAndInTheWay(String name) throws IOException {
+    Space space = files.folder().space();
+    long bytes = Files.size(files.folder().path().resolve(name));
+    return !unreadable.contains(name) && space.freeBytes() - 2 * bytes < space.reserveBytes();
+  }
+
+  private void retryUnreadable() {
+    unreadable.retainAll(committer.damagedFiles().stream().map(Manifest.Entry::file).toList());
+    for (String name : unreadable.stream().filter(this::isReadable).toList()) {
+      LOG.info("{} can be read again, and will be salvaged again", name);
+      committer.reopenDamaged(name).join();
+      unreadable.remove(name);
+    }
+  }
+
+  private boolean isReadable(String name) {
+    try {
+      files.folder().readThrough(name);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private final class Batch implements IOConsumer<Change> {
+    private final List<Change> changes = new ArrayList<>();
+    private long bytes;
+    private long total;
+
+    @Override
+    public void accept(Change change) {
+      changes.add(change);
+      bytes += change.body().length;
+      if (bytes >= BATCH_BYTES || changes.size() >= BATCH_CHANGES) {
+        apply();
+      }
+    }
+
+    void apply() {
+      applier.applyInBulk(changes).join();
+      total += changes.size();
+      changes.clear();
+      bytes = 0;
+    }
+  }
+}
