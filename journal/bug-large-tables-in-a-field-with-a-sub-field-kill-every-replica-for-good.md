@@ -20,3 +20,5 @@ The next large document was also analyzed while the last was being flushed, and 
 **Cost.** A large put may wait for a flush. In a mapping with many sub-fields, smaller documents count as large, and are indexed by one thread.
 
 **Tests.** `SourceParserTest.countsTheHeapForEverySubField`, and `SmallHeapTest.theLargestDocumentsThatAreTakenFitWhateverTheMapping`, which puts four of about the largest accepted documents of six shapes at once into 128 MB.
+
+On real processes, both cases' clusters were stopped by f9b1651 and then opened green under the fix, with the same heaps. Six accepted tables of 8.2 MB, sent at once to nodes of 512 MB with the sub-field, were all stored.
