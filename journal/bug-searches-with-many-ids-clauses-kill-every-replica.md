@@ -15,3 +15,6 @@ bitmaps of `terms`, patterns and ranges of terms are charged to the account, and
 
 **Test.** `QueryPlanTest.anIdsClauseTakesNoRoomForOtherDocumentsAndASetOfTermsIsCharged`, and
 `SearchLimitsTableTest`.
+
+**Not shown.** The script passed in both runs on the unfixed build that were made for this fix, on four cores. So
+its pass on the fixed build proves little, and the test of the plan is what holds the fix.

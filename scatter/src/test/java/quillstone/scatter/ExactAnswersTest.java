@@ -151,7 +151,8 @@ class ExactAnswersTest {
     cluster.write(documents);
     // The statistics are held still, or the deletions would raise the scores that remain.
     Statistics fixed = cluster.bruteForce.statistics(WRIT.query(), documents);
-    var search = new Search(WRIT.query(), 20, List.of(), null, 0, List.of(), Fetch.NOTHING, fixed);
+    var search =
+        new Search(WRIT.query(), 20, List.of(), null, 0, List.of(), Fetch.NOTHING).scoredOn(fixed);
     assertBestOfCovered(cluster, documents, cluster.search(search));
     var floors = new ArrayList<Task.Rank>();
     cluster.world.fabric().watch(e -> rankings(e).forEach(floors::add));
@@ -365,6 +366,58 @@ class ExactAnswersTest {
     assertThat(((Answer.Found) cluster.world.await(answer)).ranked().hits())
         .extracting(Hit::id)
         .isEqualTo(documents.subList(1, 21).stream().map(each -> each.key().id()).toList());
+  }
+
+  @ParameterizedTest(name = "the page's first hit is taken down {0} times")
+  @ValueSource(ints = {0, 1, 2})
+  void aLaterPageFetchesTheTextOfItsOwnHitsAlone(int takedowns) {
+    var cluster = new SearchCluster(1, 6, 40);
+    List<Change> documents = ofFallingScore(40, 100);
+    cluster.write(documents);
+    var tasks = new ArrayList<Task>();
+    cluster.world.fabric().watch(e -> tasks(e).forEach(tasks::add));
+
+    var answer = cluster.start(Search.top(WRIT.query(), 60, Fetch.SOURCE).shownFrom(50));
+    for (int i = 0; i < takedowns; i++) {
+      Fabric.Rule textRound = cluster.world.fabric().hold(ExactAnswersTest::readsText);
+      assertThat(cluster.world.runUntil(() -> textRound.count() > 0, 50 * MILLIS)).isTrue();
+      var takenDown = new Version(true, 0, new Stamp(1, 2, 1));
+      cluster.write(List.of(new Change(documents.get(50 + i).key(), takenDown, new byte[0])));
+      textRound.lift();
+    }
+
+    var found = (Answer.Found) cluster.world.await(answer);
+    assertThat(found.coverage().partial()).isFalse();
+    assertThat(found.ranked().hits().subList(50, 60))
+        .extracting(Hit::source)
+        .containsExactlyElementsOf(
+            documents.stream().skip(50 + takedowns).limit(10).map(Change::body).toList());
+    assertThat(found.ranked().hits().subList(0, 50)).allMatch(hit -> hit.source().length == 0);
+    assertThat(tasks)
+        .noneMatch(task -> task instanceof Task.Rank rank && rank.search().fetch().source());
+  }
+
+  @Test
+  void aLeafThatIsLateWithTheTextOfALaterPageCostsOnlyItsOwnHits() {
+    var cluster = new SearchCluster(1, 30, 40);
+    List<Change> documents = ofFallingScore(40, 100);
+    cluster.write(documents);
+    int shard = documents.get(50).key().shard();
+    Set<NodeId> late = Set.copyOf(cluster.replicasOf(shard));
+    cluster.world.fabric().drop(e -> late.contains(e.to()) && readsText(e));
+
+    var found = cluster.search(Search.top(WRIT.query(), 60, Fetch.SOURCE).shownFrom(50));
+
+    assertThat(found.coverage().missing().contains(shard)).isTrue();
+    List<String> best =
+        documents.stream()
+            .filter(change -> found.coverage().covered().contains(change.key().shard()))
+            .map(change -> change.key().id())
+            .toList();
+    assertThat(found.ranked().hits().subList(50, 60))
+        .allMatch(hit -> hit.source().length > 0)
+        .extracting(Hit::id)
+        .isEqualTo(best.subList(50, 60));
   }
 
   static IntStream fewAndMany() {

@@ -43,8 +43,7 @@ record SearchParser(Mapping declared) {
     if (options.text("preference", "").startsWith("_shards")) {
       throw ApiException.badRequest("[preference] cannot choose shards");
     }
-    // Neither can change which collection answers: any other name is a 404.
-    var _ = options.flag("ignore_unavailable", false);
+    // It cannot change which collection answers: any other name is a 404.
     var _ = options.flag("allow_no_indices", true);
     String wildcards = options.text("expand_wildcards");
     if (wildcards != null && !wildcards.matches("(.*,)?(open|all)(,.*)?")) {
@@ -81,13 +80,14 @@ record SearchParser(Mapping declared) {
     long countUpTo = countUpTo(url, countUpTo(body, size == 0 ? COUNT_WITHOUT_HITS : 0));
     var search =
         new Search(
-            query(mapping, url, body),
-            size == 0 ? 0 : from + size,
-            sorting.indexedKeys(),
-            sorting.after(),
-            Math.max(0, countUpTo),
-            facets,
-            fetch);
+                query(mapping, url, body),
+                size == 0 ? 0 : from + size,
+                sorting.indexedKeys(),
+                sorting.after(),
+                Math.max(0, countUpTo),
+                facets,
+                fetch)
+            .shownFrom(from);
     if (sorting.cursor() != null) {
       search = ScoreCursor.resume(search, sorting.cursor());
     }

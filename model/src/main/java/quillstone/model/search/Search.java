@@ -13,6 +13,7 @@ import quillstone.model.wire.Added;
  * @param countUpTo matches must be counted exactly up to this many; 0 asks for no count
  * @param statistics what to score on, so that a page has the scores of the page before it; null for
  *     the collection's own. They hold every one of the {@link ScoredTerms}.
+ * @param from so many of the best hits will not be shown, and may come without their text
  */
 public record Search(
     Query query,
@@ -22,7 +23,8 @@ public record Search(
     long countUpTo,
     List<Facet> facets,
     Fetch fetch,
-    @Added(1) @Nullable Statistics statistics) {
+    @Added(1) @Nullable Statistics statistics,
+    @Added(2) int from) {
   /** A search on the collection's own statistics. */
   public Search(
       Query query,
@@ -32,11 +34,20 @@ public record Search(
       long countUpTo,
       List<Facet> facets,
       Fetch fetch) {
-    this(query, limit, sort, after, countUpTo, facets, fetch, null);
+    this(query, limit, sort, after, countUpTo, facets, fetch, null, 0);
   }
 
   public Search scoredOn(Statistics given) {
-    return new Search(query, limit, sort, after, countUpTo, facets, fetch, given);
+    return new Search(query, limit, sort, after, countUpTo, facets, fetch, given, from);
+  }
+
+  public Search shownFrom(int first) {
+    return new Search(query, limit, sort, after, countUpTo, facets, fetch, statistics, first);
+  }
+
+  /** Whether some of its hits need text and others do not, which no shard can tell apart. */
+  public boolean skipsText() {
+    return from > 0 && from < limit && (fetch.source() || !fetch.highlights().isEmpty());
   }
 
   /** The best hits by score, and nothing more. */

@@ -49,6 +49,11 @@ final class QueryRun {
   /** Twice the longest tick. */
   private static final long SHORT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /**
+   * Each is spoilt only if a shard is late, or a hit of the page changes between its two rounds.
+   */
+  private static final int MAX_PAGE_BACKUPS = 8;
+
   private final Context context;
   private final Search search;
   private final int hash;
@@ -65,6 +70,7 @@ final class QueryRun {
   private @Nullable ShardSet rankedAgain;
   private @Nullable ShardSet rankedPlainly;
 
+  private int pageBackups;
   private int running;
   private Part best;
 
@@ -182,16 +188,25 @@ final class QueryRun {
     scatter(
         text.task(),
         text.shards(),
-        late -> rankPlainly(ranked.shards().minus(late.gather().missing())),
+        late -> backUpText(ranked.shards().minus(late.gather().missing())),
         ended -> {
           Part whole = text.join(ended.exact());
           if (whole != null) {
             offer(whole);
           } else {
             context.outcomes.repeated();
-            rankPlainly(ranked.shards().minus(ended.gather().missing()));
+            backUpText(ranked.shards().minus(ended.gather().missing()));
           }
         });
+  }
+
+  /** The text of the hits before a later page could be far more than a search may carry. */
+  private void backUpText(ShardSet over) {
+    if (!search.skipsText()) {
+      rankPlainly(over);
+    } else if (pageBackups++ < MAX_PAGE_BACKUPS) {
+      rankWith(context.floors.none(search), over);
+    }
   }
 
   /** Starts a round that needs a backup if it is late. */
@@ -247,7 +262,7 @@ final class QueryRun {
     Answer result =
         switch (best.finding()) {
           case Finding.Ranked ranked -> {
-            context.text.learn(search.fetch(), ranked);
+            context.text.learn(search, ranked);
             context.floors.remember(search, hash, ranked.hits());
             int shardCount = context.dispatcher.allShards().size();
             yield new Answer.Found(ranked, new Coverage(shardCount, best.shards()), statistics);

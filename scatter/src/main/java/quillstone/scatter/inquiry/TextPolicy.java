@@ -43,6 +43,9 @@ final class TextPolicy {
    * @param hitsSent the most that the leaves together may send
    */
   int hitsWithText(Search search, Statistics statistics, int leaves, double hitsSent) {
+    if (search.skipsText()) {
+      return 0;
+    }
     int limit = search.limit();
     double bytes = bytesOfHit(search, statistics);
     if ((hitsSent - limit) * bytes <= SLIGHT_BYTES) {
@@ -72,9 +75,11 @@ final class TextPolicy {
     return bytes;
   }
 
-  void learn(Fetch fetch, Finding.Ranked ranked) {
-    if (fetch.source() && !ranked.hits().isEmpty()) {
-      double seen = (double) ranked.textBytes() / ranked.hits().size();
+  void learn(Search search, Finding.Ranked ranked) {
+    Fetch fetch = search.fetch();
+    int shown = ranked.hits().size() - search.from();
+    if (fetch.source() && shown > 0) {
+      double seen = (double) ranked.textBytes() / shown;
       bytesPerHit.merge(fetch.hashCode(), seen, (old, _) -> old + (seen - old) / 8);
       if (bytesPerHit.size() > MAX_KINDS) {
         bytesPerHit.pollFirstEntry();

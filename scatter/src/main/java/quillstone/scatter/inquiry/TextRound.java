@@ -29,7 +29,7 @@ final class TextRound {
   TextRound(Search search, Part ranked) {
     this.search = search;
     this.ranked = ranked;
-    lacking = ranked.hits().stream().filter(Hit::awaitsText).toList();
+    lacking = ranked.hits().stream().skip(search.from()).filter(Hit::awaitsText).toList();
   }
 
   /** The search of the first round, in which each leaf sends the text of so many hits. */
@@ -66,9 +66,10 @@ final class TextRound {
       return fetched;
     }
     ShardSet lost = shards().minus(fetched.shards());
-    // Neither the counts nor a full list can be taken apart by shard.
+    // Neither the counts, nor a full list, nor a later page can be taken apart by shard.
     if (!lost.isEmpty()
         && (search.countUpTo() > 0
+            || search.from() > 0
             || !search.facets().isEmpty()
             || ranked.hits().size() == search.limit())) {
       return null;
@@ -76,7 +77,8 @@ final class TextRound {
     Map<String, Hit> texts = HashMap.newHashMap(fetched.hits().size());
     fetched.hits().forEach(text -> texts.put(text.id(), text));
     var hits = new ArrayList<Hit>(ranked.hits().size());
-    for (Hit hit : ranked.hits()) {
+    hits.addAll(ranked.hits().subList(0, search.from()));
+    for (Hit hit : ranked.hits().subList(search.from(), ranked.hits().size())) {
       if (lost.contains(hit.shard())) {
         continue;
       }
