@@ -6,8 +6,8 @@ Case: `java-client-stalls-every-call-while-one-name-is-looked-up`. Found by the 
 
 **Cause.** Netty's default resolver blocks the thread that owns every socket and timer of the client.
 
-**Fix.** `Host` looks a name up on a thread of its own, one at a time for each coordinator. A request waits for it at most 2 s, and then goes elsewhere unsent.
+**Fix.** `Host` looks a name up on a thread of its own, one at a time for each coordinator. A read that waits for it is hedged, and a write waits within its timeout.
 
 **Cost.** A short-lived thread for a new connection to a name.
 
-**Test.** `ConnectionPoolTest.aSilentNameServerStopsNeitherTheClientsThreadNorTheRequestForLong`.
+**Test.** `ConnectionPoolTest.aRequestWaitsForASlowNameServerAndTheClientsThreadDoesNot`.

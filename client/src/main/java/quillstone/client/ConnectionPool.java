@@ -33,8 +33,6 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSession;
@@ -175,16 +173,11 @@ final class ConnectionPool {
 
     void open(Exchange first) {
       take(first);
-      var _ =
-          host.resolve()
-              .orTimeout(CONNECT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-              .whenCompleteAsync(this::resolved, ConnectionPool.this::later);
+      var _ = host.resolve().whenCompleteAsync(this::resolved, ConnectionPool.this::later);
     }
 
     private void resolved(InetSocketAddress target, @Nullable Throwable failure) {
-      if (failure instanceof TimeoutException) {
-        fail("its name could not be looked up in time");
-      } else if (failure != null) {
+      if (failure != null) {
         fail(Objects.requireNonNullElse(failure.getCause(), failure));
       } else if (exchange != null) {
         connect(target);

@@ -1,5 +1,6 @@
 package quillstone.client;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -45,7 +46,7 @@ class ConnectionPoolTest {
   }
 
   @Test
-  void aSilentNameServerStopsNeitherTheClientsThreadNorTheRequestForLong() throws Exception {
+  void aRequestWaitsForASlowNameServerAndTheClientsThreadDoesNot() throws Exception {
     var answer = new CompletableFuture<InetAddress>();
     var lookUps = new AtomicInteger();
     var named = URI.create("http://coordinator:9400");
@@ -61,12 +62,17 @@ class ConnectionPoolTest {
 
     var failures = List.of(send(pool), send(pool));
 
+    // Longer than a connection is given.
+    assertThat(loop.schedule(() -> pool.waiting(), 2_500, MILLISECONDS).get(30, SECONDS)).isZero();
+    assertThat(failures).noneMatch(CompletableFuture::isDone);
+    answer.complete(InetAddress.getLoopbackAddress());
+
     for (var failure : failures) {
-      assertThat(failure.get(30, SECONDS))
-          .isEqualTo(new Failure("its name could not be looked up in time", false, true));
+      assertThat(failure.get(30, SECONDS).reason())
+          .as("it tried to connect")
+          .isEqualTo("Too many open files");
     }
     assertThat(lookUps).hasValue(1);
-    answer.complete(InetAddress.getLoopbackAddress());
   }
 
   private CompletableFuture<Failure> send(ConnectionPool pool) {

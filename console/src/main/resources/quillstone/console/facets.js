@@ -22,7 +22,7 @@ export function filters() {
  * from the hits, so that a field with too many values to count costs only its own facet.
  */
 export async function countFacets(fields, send) {
-  const groups = Map.groupBy(fields, (_, i) => Math.floor(i / MOST_AGGREGATIONS)).values();
+  const groups = [...Map.groupBy(fields, (_, i) => Math.floor(i / MOST_AGGREGATIONS)).values()];
   return (await Promise.all(groups.map((group) => count(group, send)))).flat();
 }
 

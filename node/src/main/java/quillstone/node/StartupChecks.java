@@ -4,6 +4,7 @@ import com.github.luben.zstd.util.Native;
 import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
 import java.net.InetAddress;
+import quillstone.control.ControlSettings;
 import quillstone.model.cluster.Role;
 import quillstone.model.runtime.MemoryPlan;
 
@@ -25,6 +26,12 @@ public final class StartupChecks {
     if (host != null && !host.isLoopbackAddress()) {
       requireEpoll();
     }
+  }
+
+  /** Fails if a node would refuse these settings as it starts. Any process may call it. */
+  public static void requireUsable(NodeConfig config) throws IOException {
+    var _ = Protection.of(config);
+    var _ = ControlSettings.DEFAULT.withRepairAfter(config.repairAfter());
   }
 
   private static void requireRoomForHeap(MemoryPlan memory) throws IOException {

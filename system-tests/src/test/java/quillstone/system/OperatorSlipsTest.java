@@ -66,7 +66,13 @@ class OperatorSlipsTest {
     try {
       String before = Files.readString(dir.resolve("n1.properties"));
       for (String slip :
-          List.of("erase-within-second=600", "tick-ms=soon", "name=n1", "controllers=n1=nowhere")) {
+          List.of(
+              "erase-within-second=600",
+              "tick-ms=soon",
+              "name=n1",
+              "controllers=n1=nowhere",
+              "repair-after-seconds=0",
+              "credentials=mistyped")) {
         assertThat(quillstone("cluster", "up", "--dir", dir, "--set", slip).exitCode())
             .as(slip)
             .isEqualTo(1);

@@ -24,6 +24,7 @@ import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.node.DataFolder;
 import quillstone.node.NodeConfig;
+import quillstone.node.StartupChecks;
 import quillstone.scatter.ScatterSettings;
 import quillstone.transport.net.Address;
 
@@ -155,7 +156,7 @@ final class NodeOptions {
   static void check(Path file, Map<String, String> settings) throws IOException {
     var options = new NodeOptions();
     options.take(file, settings);
-    var _ = options.config();
+    StartupChecks.requireUsable(options.config());
   }
 
   /** Fails unless each of {@code --set} is a setting, with a value of its type. */

@@ -61,6 +61,15 @@ class RestoreGateTest {
   }
 
   @Test
+  void theRestoresOwnPutsPassFromTheStart() {
+    var gate = new RestoreGate(new Echo(), new Told(state(true, null), SILENCE));
+
+    gate.write(List.of(WRITES.get(0).asRestored(), WRITES.get(1).asRestored()), 1_000).join();
+
+    assertThat(passed).containsExactly("put", "versioned");
+  }
+
+  @Test
   void aCoordinatorThatHasNotHeardOfTheEndAsks() {
     assertThat(send(true, completedFuture(state(false))))
         .containsExactly("put", "versioned", "delete", "takedown");
