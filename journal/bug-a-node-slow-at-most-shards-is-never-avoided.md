@@ -6,6 +6,9 @@ rate.
 **Cause.** Its quick reply for the other tenth made it look idle, so it kept its third of the work. Hedging that took three times the budget. Nothing
 counted how many of a peer's shards were overdue.
 
-**Open.** Its test is marked as a known bug.
+**Fix.** The same as for [the low rate](bug-one-slow-node-empties-most-answers-at-a-low-query-rate.md): the shards that a peer leaves out are charged
+to its account, and an overdrawn peer is avoided.
+
+**Cost.** Three additions for each assignment of shards to a peer.
 
 **Test.** `SlowReplicaTest.aNodeThatIsSlowAtMostShardsIsAvoided`, in simulated time.

@@ -5,6 +5,9 @@
 **Cause.** The pause ended the read of the marks, so replicas had to ask a peer, and a lone one has none. A query kept its first evidence for every
 retry.
 
-**Open.** Its test is marked as a known bug.
+**Fix.** A batch without the marks takes those of any read that began no earlier than its own (`EvidenceReader`), and a decline starts such a read.
+Evidence is still gathered only after its queries arrived: `EvidenceReaderTest` and the mutant `earlier-marks-serve-a-later-batch` hold that.
+
+**Cost.** While the controllers do not answer, a batch whose shards are declined reads the marks again, one read at a time.
 
 **Test.** `LateShardTest.aLoneReplicaIsSearchedAlthoughOneReadOfTheMarksFailed`, in simulated time.

@@ -5,6 +5,18 @@
 **Cause.** A rack holds a replica of every shard, so it can get a whole query. Several attempts with no answer were taken for a costly query, which is
 not hedged.
 
-**Open.** Its test is marked as a known bug.
+**Fix.** A gather with no answer after 38 ms hedges one attempt, as a scout (`Hedges`), and another after 76 ms. If a scout answers first, its peer is
+blamed and the other attempts are overdue. Scouts never repeat more shards than the gather has, unless it has only one or two.
+
+Three other designs were dropped. Counting peers, as the review proposed, misses a rack. Counting racks misses two slow nodes of different copysets. A
+scout of a few shards would overlap the whole result of a costly query, which would then be thrown away.
+
+`RoutingTest.aQueryThatIsSlowEverywhereIsNotHedged` demanded no hedge at all on six nodes. Until something answers, that query and this fault send the
+coordinator the same messages, so no fix for slow nodes in general could pass it. `aQueryThatIsSlowEverywhereRepeatsTwoLeavesAtMostAndIsNeverTripled`
+replaces it. It allows the scouts, and it adds three nodes, relays and long timeouts. On three nodes the old code hedged a costly query again every 38
+ms.
+
+**Cost.** A costly query repeats the work of up to two leaves, within the budget. On three nodes, a query whose first attempt and scout both meet a
+slow replica is not tried on the third. That takes two slow nodes of the three.
 
 **Test.** `SlowReplicaTest.aQueryThatReachesOnlyTheSlowRackIsHedged`, in simulated time.

@@ -5,6 +5,8 @@
 **Cause.** Its remembered floor was too high for one shard. The backup without a floor began only if half of the shards had answered, since fewer were
 taken for a costly query.
 
-**Open.** Its test is marked as a known bug.
+**Fix.** The backup begins however few shards have answered.
+
+**Cost.** A costly query with a floor may be ranked again on under half of the shards, as it already could be on more.
 
 **Test.** `LateShardTest.aRepeatedQueryKeepsTheHitsOfAMinorityOfSoundShards`, in simulated time.

@@ -5,6 +5,9 @@
 **Cause.** Such a query is cut in three, and all the pieces could go to one node. Several attempts with no answer were taken for a costly query, which
 is not hedged.
 
-**Open.** Its test is marked as a known bug.
+**Fix.** The same as for [the slow rack](bug-a-slow-rack-is-not-hedged-and-answers-have-no-hits.md): a gather with no answer hedges one attempt as a
+scout, however many attempts it has.
+
+**Cost.** A costly query repeats up to two of its attempts.
 
 **Test.** `SlowReplicaTest.aQueryWhosePiecesAllGoToTheSlowNodeIsHedged`, in simulated time.

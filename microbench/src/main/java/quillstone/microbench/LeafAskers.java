@@ -145,7 +145,12 @@ final class LeafAskers {
       parts = new PartMerger(task);
       gather =
           new Gather(
-              new EncodedTask(task), shards, NO_MARKS, startNanos + DEADLINE_NANOS, pilot, this);
+              new EncodedTask(task),
+              shards,
+              () -> NO_MARKS,
+              startNanos + DEADLINE_NANOS,
+              pilot,
+              this);
     }
 
     @Override

@@ -52,8 +52,10 @@ public final class SearchRelay implements RequestServer.Worker {
   }
 
   /**
-   * Merges a job's parts until all are there. After half of its time it passes on what it has, so
-   * that a late copyset costs only its own shards. Those that it cannot ask for, it declines.
+   * Merges a job's parts until all are there. After a third of its time it passes on what it has,
+   * so that a late copyset costs only its own shards. That must be well before half time, when the
+   * coordinator starts its backup over the shards that have answered. Those that it cannot ask for,
+   * it declines.
    */
   private final class RelayedJob implements Gather.Listener {
     private final ShardJob job;
@@ -61,18 +63,19 @@ public final class SearchRelay implements RequestServer.Worker {
     private final Gather gather;
     private PartMerger held;
     private boolean holding = true;
-    private Loop.Timer halfTime = () -> {};
+    private Loop.Timer holdTime = () -> {};
 
     RelayedJob(ShardJob job, Evidence evidence) {
       this.job = job;
       task = job.task().task();
       held = new PartMerger(task);
       boolean urgent = task instanceof Task.Measure;
-      gather = new Gather(job.task(), job.shards(), evidence, job.cutoffNanos(), urgent, this);
+      gather =
+          new Gather(job.task(), job.shards(), () -> evidence, job.cutoffNanos(), urgent, this);
     }
 
     void start() {
-      halfTime = loop.schedule((job.cutoffNanos() - loop.nanos()) / 2, this::release);
+      holdTime = loop.schedule((job.cutoffNanos() - loop.nanos()) / 3, this::release);
       job.onCancel(gather::cancel);
       dispatcher.submit(gather);
     }
@@ -97,7 +100,7 @@ public final class SearchRelay implements RequestServer.Worker {
 
     @Override
     public void ended() {
-      halfTime.cancel();
+      holdTime.cancel();
       release();
       job.decline(gather.missing());
     }

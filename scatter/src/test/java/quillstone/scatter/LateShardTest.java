@@ -2,6 +2,7 @@ package quillstone.scatter;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
 
 import java.util.Comparator;
@@ -21,7 +22,6 @@ import quillstone.model.search.Fetch;
 import quillstone.model.search.Hit;
 import quillstone.model.search.Query;
 import quillstone.model.search.Search;
-import quillstone.testkit.KnownBug;
 import quillstone.testkit.world.Delay;
 
 /** A shard that is late costs only its own hits, and one that can be searched is not given up. */
@@ -35,7 +35,6 @@ class LateShardTest {
           List.of(new Fetch.Highlight("body", 100, 1, "<em>", "</em>", false)));
 
   @Test
-  @KnownBug("behind-relays-a-late-shard-costs-every-hit")
   void behindRelaysTheSoundShardsStillGetTheirTextRound() {
     var cluster = new SearchCluster(1, 12, 12, true);
 
@@ -43,7 +42,6 @@ class LateShardTest {
   }
 
   @Test
-  @KnownBug("late-copyset-with-most-shards-empties-a-repeated-query")
   void aRepeatedQueryKeepsTheHitsOfAMinorityOfSoundShards() {
     var cluster = new SearchCluster(1, 6, 3);
 
@@ -51,7 +49,6 @@ class LateShardTest {
   }
 
   @Test
-  @KnownBug("a-short-coordinator-pause-loses-a-lone-replicas-shards")
   void aLoneReplicaIsSearchedAlthoughOneReadOfTheMarksFailed() {
     var cluster = new SearchCluster(1, 3, 4);
     cluster.write(filings(4));
@@ -69,6 +66,17 @@ class LateShardTest {
     Search search = Search.top(WRIT, 20, Fetch.NOTHING);
 
     assertThat(cluster.search(search).coverage().partial()).isFalse();
+  }
+
+  @Test
+  void theBackupWaitsForTheFirstShardsIfNoneHasAnsweredByHalfTime() {
+    var cluster = new SearchCluster(1, 12, 12);
+    cluster.searchers.values().forEach(each -> each.setLatency(Delay.fixed(150 * MILLIS)));
+    Delay quick = Delay.fixed(MILLIS);
+    cluster.world.after(
+        100 * MILLIS, () -> cluster.searchers.values().forEach(each -> each.setLatency(quick)));
+
+    assertSoundShardsAnswer(cluster, SNIPPETS, 0);
   }
 
   /** Asks so many times, makes the largest copyset late, and asks again with no survey. */

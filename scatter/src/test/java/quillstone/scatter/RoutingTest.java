@@ -10,6 +10,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.Evidence;
@@ -172,13 +175,25 @@ class RoutingTest {
     assertThat(loss.count()).isEqualTo(2);
   }
 
-  @Test
-  void aQueryThatIsSlowEverywhereIsNotHedged() {
-    cluster.searchers.values().forEach(s -> s.setLatency(Delay.fixed(200 * MILLIS)));
+  @ParameterizedTest(name = "{0} nodes, relays: {1}, {2} ms")
+  @CsvSource({
+    "3, false, 200, 120",
+    "3, true, 5000, 120",
+    "6, false, 60, 60",
+    "6, false, 200, 120",
+    "6, true, 5000, 120",
+    "30, false, 200, 24",
+    "30, false, 5000, 24"
+  })
+  void aQueryThatIsSlowEverywhereRepeatsTwoLeavesAtMostAndIsNeverTripled(
+      int nodes, boolean relayed, long millis, long mostRepeated) {
+    var costly = new SearchCluster(1, nodes, 120, relayed);
+    costly.write(costly.corpus.add(30));
+    costly.searchers.values().forEach(s -> s.setLatency(Delay.fixed(millis * MILLIS)));
 
-    searchExactly(1);
+    costly.assertExact(ALL, costly.world.await(costly.start(ALL, (millis + 50) * MILLIS)));
 
-    assertThat(asked).hasSize(2);
+    assertThat(costly.count("shard.searches")).isBetween(120L, 120 + mostRepeated);
   }
 
   @Test
@@ -207,6 +222,26 @@ class RoutingTest {
     }
 
     assertThat(three.count("hedges.refused")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.15, 0.9, 1})
+  void aCoordinatorGivesUpItsOwnSlowReplicaAtALowRateAndReturnsToIt(double share) {
+    NodeId own = replicas.getFirst();
+    cluster.coordinateOn(own);
+    Delay quick = Delay.fixed(200 * MICROS);
+    cluster.searchers.get(own).setLatency(quick.withTail(share, Delay.fixed(3 * SECONDS)));
+    for (int i = 0; i < 600; i++) {
+      searchExactly(1);
+      cluster.world.runFor(600 * MILLIS);
+    }
+    assertThat(cluster.count("hedges.refused")).isZero();
+
+    cluster.searchers.get(own).setLatency(quick);
+    searchExactly(400);
+    asked.clear();
+    searchExactly(30);
+    assertThat(asked).filteredOn(replicas::contains).containsOnly(own);
   }
 
   @Test

@@ -141,7 +141,7 @@ final class CensusTaker {
                 new Gather(
                     new EncodedTask(task),
                     shards,
-                    proof,
+                    () -> proof,
                     loop.nanos() + ROUND_NANOS,
                     /* urgent= */ false,
                     listener));

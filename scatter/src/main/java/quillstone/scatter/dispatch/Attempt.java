@@ -7,6 +7,7 @@ import quillstone.model.search.ScoreFloor;
 /** Some of a gather's shards, asked of one peer. */
 final class Attempt {
   final Gather gather;
+  final Peer peer;
 
   /** Whether it follows another attempt. */
   final boolean repeated;
@@ -22,6 +23,9 @@ final class Attempt {
   /** The shards that no other attempt has taken over. */
   ShardSet unrepeated;
 
+  /** The shards for which its peer has been found slow. */
+  ShardSet blamed = ShardSet.EMPTY;
+
   /** The floor that it was sent with, if above the task's own. */
   @Nullable ScoreFloor floor;
 
@@ -31,7 +35,8 @@ final class Attempt {
   /** Whether the peer has answered some of the shards, so that the others are slow. */
   boolean partlyAnswered;
 
-  Attempt(Gather gather, ShardSet shards, boolean repeated) {
+  Attempt(Gather gather, Peer peer, ShardSet shards, boolean repeated) {
+    this.peer = peer;
     this.gather = gather;
     this.repeated = repeated;
     asked = shards;

@@ -2,8 +2,6 @@ package quillstone.scatter.dispatch;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.micrometer.core.instrument.Counter;
-import io.micrometer.core.instrument.MeterRegistry;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.search.Finding;
 import quillstone.model.search.ScoreFloor;
@@ -13,25 +11,17 @@ import quillstone.scatter.message.ShardReply;
 
 /**
  * Follows the calls that are under way: it hands their results to the gathers, and queues again the
- * shards that will not come, or not in time.
+ * shards that will not come.
  *
  * <p>Invariant: each missing shard waits in a queue, or is {@link Attempt#unbacked} in some call.
  */
 final class CallTracker {
-  /** An attempt is overdue once it has taken this many times as long as its gather's others. */
-  private static final int PACES = 2;
-
-  /** So few may all be slow by chance. More, with no answer for any, are a job that still runs. */
-  private static final int FEW_SHARDS = 2;
-
   private final ShardRouter router;
-  private final Counter hedgesRefused;
-  private final Counter silences;
+  private final Hedger hedger;
 
-  CallTracker(ShardRouter router, MeterRegistry meters) {
+  CallTracker(ShardRouter router, Hedger hedger) {
     this.router = router;
-    hedgesRefused = meters.counter("quillstone.search.hedges.refused");
-    silences = meters.counter("quillstone.search.silences");
+    this.hedger = hedger;
   }
 
   /** Returns whether the reply leaves shards to be asked for again. */
@@ -42,7 +32,10 @@ final class CallTracker {
       Call lost = peer.call(id);
       if (lost != null) {
         peer.calls().remove(lost);
-        lost.attempts().forEach(attempt -> reroute(attempt, peer, nowNanos));
+        for (Attempt attempt : lost.attempts()) {
+          hedger.reroute(attempt, nowNanos);
+          attempt.pending = ShardSet.EMPTY;
+        }
         more = true;
       }
     }
@@ -50,8 +43,8 @@ final class CallTracker {
     int reached = -1;
     int reachedUrgent = -1;
     for (ShardReply.Result result : reply.results()) {
-      if (result.finding() instanceof Finding.Ranked) {
-        peer.finishedWork();
+      if (result.finding() != null) {
+        peer.delivered(result.finding());
       }
       if (call != null && result.item() < call.attempts().size()) {
         Attempt attempt = call.attempts().get(result.item());
@@ -73,47 +66,6 @@ final class CallTracker {
     return more;
   }
 
-  /** After its review, queues again all that a silent peer owes, or a live one is overdue with. */
-  void repeatOverdue(Peer peer, long nowNanos) {
-    boolean silent = peer.isSilent(nowNanos);
-    boolean rerouted = false;
-    for (Call call : peer.calls()) {
-      for (Attempt attempt : call.open()) {
-        if (!attempt.unrepeated.intersects(attempt.pending)) {
-          continue;
-        }
-        if (silent) {
-          reroute(attempt, peer, nowNanos);
-          rerouted = true;
-        } else if (isOverdue(attempt, peer, nowNanos - call.sentNanos())) {
-          hedge(attempt, peer, nowNanos);
-        }
-      }
-    }
-    if (rerouted) {
-      silences.increment();
-    }
-  }
-
-  /**
-   * A shard is compared with the same task's other shards, never with other tasks. A costly task is
-   * slow on every replica, and a hedge would only double it.
-   */
-  private static boolean isOverdue(Attempt attempt, Peer peer, long ageNanos) {
-    if (peer.level() == Level.RELAY) {
-      return false; // It hedges for itself.
-    }
-    if (attempt.partlyAnswered) {
-      return true;
-    }
-    long paceNanos = attempt.gather.paceNanos();
-    if (attempt.overtaken && paceNanos > 0 && attempt.asked.size() <= FEW_SHARDS) {
-      // A hedge is small and passes the queue, so it should be far quicker than the others were.
-      return ageNanos > (attempt.repeated ? paceNanos / PACES : PACES * paceNanos);
-    }
-    return paceNanos >= 0 && ageNanos > Math.max(PACES * paceNanos, Peer.PATIENCE_NANOS);
-  }
-
   private boolean take(
       Attempt attempt, ShardReply.Result result, Peer peer, Call call, long nowNanos) {
     ShardSet shards = requireNonNullElse(result.shards(), attempt.asked);
@@ -128,11 +80,17 @@ final class CallTracker {
       return declined(attempt, shards, peer, nowNanos);
     }
     attempt.partlyAnswered = true;
+    gather.noteStragglers(attempt.pending);
     if (gather.wants(shards)) {
       var part = new Part(shards, finding, floor(attempt, result));
+      if (!gather.hasAnswer()) {
+        hedger.blameOutrun(gather, shards, nowNanos);
+      }
       if (!gather.accept(part, nowNanos - call.sentNanos())) {
-        // The attempt that has answered the rest may still bring these, but it is slow at them.
-        router.enqueue(gather, shards.intersect(gather.missing()), Reason.HEDGE, false);
+        // It overlaps the result of another attempt. If that still runs the rest, asking again
+        // would be a hedge, and must wait for the budget.
+        ShardSet unbacked = shards.intersect(attempt.unrepeated).intersect(gather.missing());
+        router.enqueue(gather, gather.hedges().handBack(unbacked), Reason.REROUTE, false);
         return true;
       }
     }
@@ -152,37 +110,6 @@ final class CallTracker {
     ShardSet unbacked = shards.intersect(attempt.unrepeated).intersect(gather.missing());
     router.enqueue(gather, unbacked, Reason.REROUTE, false);
     return true;
-  }
-
-  private void reroute(Attempt attempt, Peer peer, long nowNanos) {
-    ShardSet shards = attempt.unbacked();
-    attempt.unrepeated = ShardSet.EMPTY;
-    if (attempt.gather.wants(shards)) {
-      attempt.gather.noteFailure(peer, shards, false, nowNanos);
-      router.enqueue(attempt.gather, shards, Reason.REROUTE, peer.level() == Level.RELAY);
-    }
-  }
-
-  private void hedge(Attempt attempt, Peer peer, long nowNanos) {
-    Gather gather = attempt.gather;
-    var _ =
-        router
-            .topology()
-            .divide(
-                attempt.unbacked(),
-                false,
-                (queue, shards) -> {
-                  if (!queue.tryHedge(shards, attempt.partlyAnswered, nowNanos)) {
-                    hedgesRefused.increment();
-                    return;
-                  }
-                  attempt.unrepeated = attempt.unrepeated.minus(shards);
-                  gather.noteFailure(peer, shards, false, nowNanos);
-                  queue.add(gather, shards, Reason.HEDGE);
-                  if (attempt.isQueued()) {
-                    peer.satOnWork(nowNanos);
-                  }
-                });
   }
 
   /** The highest floor that the result's shards may have been searched with. */

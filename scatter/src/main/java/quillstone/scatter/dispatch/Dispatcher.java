@@ -29,6 +29,7 @@ public final class Dispatcher {
   private final Network.Port<ShardRequest> relays;
   private final Ticker ticker;
   private final ShardRouter router;
+  private final Hedger hedger;
   private final CallTracker tracker;
   private Consumer<Runnable> beforeTick = Runnable::run;
   private ShardSet sample = ShardSet.EMPTY;
@@ -51,7 +52,8 @@ public final class Dispatcher {
     relays = network.port(Level.RELAY.requests());
     ticker = new Ticker(loop, () -> beforeTick.accept(this::tick));
     router = new ShardRouter(network.self(), level, loop, maps, settings, meters);
-    tracker = new CallTracker(router, meters);
+    hedger = new Hedger(router, meters);
+    tracker = new CallTracker(router, hedger);
   }
 
   /** Any thread may call it. The loop polls {@code maps}, which must be cheap. */
@@ -121,7 +123,8 @@ public final class Dispatcher {
 
   /**
    * How long new work would wait at the busiest copyset, or for this very loop. A node that is
-   * paused or slow adds nothing while another replica has room, and neither does a slow shard.
+   * paused or slow adds nothing while another replica has room, and neither does a slow shard or a
+   * stuck copyset.
    */
   public long queueNanos() {
     return queueNanos;
@@ -152,11 +155,12 @@ public final class Dispatcher {
     ticker.setInterval(router.topology().tickNanos());
     List<Peer> peers = router.peers();
     peers.forEach(peer -> peer.review(awakeNanos));
-    peers.forEach(peer -> tracker.repeatOverdue(peer, awakeNanos));
+    long tick = ++ticks;
+    peers.forEach(peer -> hedger.repeatOverdue(peer, tick, awakeNanos));
     queueNanos =
         Math.max(router.queueNanos(awakeNanos), relayedQueueNanos) + ticker.latenessNanos();
     relayedQueueNanos /= 2;
-    router.assign(++ticks, awakeNanos);
+    router.assign(tick, awakeNanos);
     boolean busy = router.hasWaiting();
     for (Peer peer : peers) {
       send(peer, awakeNanos);

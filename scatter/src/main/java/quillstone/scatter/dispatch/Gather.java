@@ -26,7 +26,10 @@ public final class Gather {
     /** The place after which no further hit can matter. */
     ScoreFloor floor();
 
-    /** No replica of what is missing can be asked now, so no queue is to blame. Called once. */
+    /**
+     * What is missing has no replica that can be asked, or only stuck ones, so no queue is to
+     * blame. Called once.
+     */
     void stalled();
 
     /** Called once, unless the gather is cancelled. */
@@ -47,16 +50,17 @@ public final class Gather {
   private record Failure(Peer peer, ShardSet shards, boolean declined, long atNanos) {}
 
   private final EncodedTask task;
-  private final Evidence evidence;
+  private final QueryEvidence evidence;
   private final long cutoffNanos;
   private final boolean urgent;
   private final int size;
   private final List<Failure> failures = new ArrayList<>(0);
+  private final Hedges hedges;
   private ShardSet missing;
   private Loop.Timer cutoff = () -> {};
-  private int firstAttempts;
   private long paceNanos = -1;
   private boolean paceSettled;
+  private ShardSet stragglers = ShardSet.EMPTY;
   private ShardSet stranded = ShardSet.EMPTY;
   private long strandedTick;
   private boolean worthWaiting;
@@ -68,19 +72,19 @@ public final class Gather {
   /**
    * Makes one that has not started.
    *
-   * @param evidence must have been gathered after the task's query arrived
    * @param urgent whether another round waits for this one, so that it passes the leaves' queues
    */
   public Gather(
       EncodedTask task,
       ShardSet shards,
-      Evidence evidence,
+      QueryEvidence evidence,
       long cutoffNanos,
       boolean urgent,
       Listener listener) {
     this.task = task;
     this.missing = shards;
     this.size = shards.size();
+    this.hedges = new Hedges(size);
     this.evidence = evidence;
     this.cutoffNanos = cutoffNanos;
     this.listener = listener;
@@ -89,6 +93,11 @@ public final class Gather {
 
   public ShardSet missing() {
     return missing;
+  }
+
+  /** Whether all that is missing was left out of some answer, and so has been through a queue. */
+  public boolean lacksOnlyStragglers() {
+    return stragglers.containsAll(missing);
   }
 
   public boolean isOver() {
@@ -137,7 +146,7 @@ public final class Gather {
   }
 
   Evidence evidence() {
-    return evidence;
+    return evidence.current();
   }
 
   long remainingNanos(long nowNanos) {
@@ -159,17 +168,21 @@ public final class Gather {
     return floor.isAbove(ownFloor()) ? floor : null;
   }
 
-  void noteFirstAttempt() {
-    firstAttempts++;
+  Hedges hedges() {
+    return hedges;
+  }
+
+  /** Until then nothing shows whether its peers are slow or its task is costly. */
+  boolean hasAnswer() {
+    return paceNanos >= 0;
   }
 
   /**
    * How long an attempt should take, judging by the others: as long as the one that brought the
-   * task to a quarter of its shards. It is negative while all are still running, as they are for a
-   * costly task, and 0 if there are no others.
+   * task to a quarter of its shards. It is known once the gather {@link #hasAnswer}.
    */
   long paceNanos() {
-    return paceNanos < 0 && firstAttempts < 2 ? 0 : paceNanos;
+    return paceNanos;
   }
 
   /**
@@ -196,8 +209,16 @@ public final class Gather {
     return true;
   }
 
+  /** Notes the shards that a peer has left out of its answer. */
+  void noteStragglers(ShardSet shards) {
+    stragglers = stragglers.union(shards);
+  }
+
   void noteFailure(Peer peer, ShardSet shards, boolean declined, long nowNanos) {
     failures.add(new Failure(peer, shards, declined, nowNanos));
+    if (declined) {
+      evidence.declined();
+    }
   }
 
   /** How often the peer has failed any of these shards. */
@@ -223,8 +244,8 @@ public final class Gather {
   }
 
   /**
-   * Notes that no replica of these shards can be asked at this tick. Once that holds for all that
-   * is missing, the gather has stalled, and it ends if none of it is worth waiting for.
+   * Notes that no replica is likely to answer for these shards at this tick. Once that holds for
+   * all that is missing, the gather has stalled, and it ends if none of it is worth waiting for.
    */
   void strand(ShardSet shards, boolean mayRecover, long tick) {
     if (tick != strandedTick) {

@@ -1,8 +1,14 @@
 package quillstone.scatter.dispatch;
 
+import java.util.Arrays;
+
 /**
  * The shard searches that one asker may repeat in one copyset. With one budget for all copysets, a
  * busy one would spend the others' share on making itself busier.
+ *
+ * <p>Each peer has an account of a quarter of that, which pays for the shards that it is slow at.
+ * One that is overdrawn is avoided until the copyset's work has paid the debt. So whatever the rate
+ * of queries, a slow peer is tried only as often as the budget can make good.
  */
 final class HedgeBudget {
   /** Slow shards need a hundredth. The rest is for nodes that stall briefly. */
@@ -11,22 +17,40 @@ final class HedgeBudget {
   /** At 2,500 queries a second for each asker, this is all the work of 16 ms. */
   private static final int SAVED_QUERIES = 40;
 
+  /** Two slow peers then leave half of the budget for hedges of hedges, and for scouts. */
+  private static final double PEER_SHARE = 0.25;
+
   private final double most;
+  private final double[] accounts;
   private double saved;
 
-  HedgeBudget(int copysetShards) {
+  HedgeBudget(int copysetShards, int peers) {
     most = (double) SAVED_QUERIES * copysetShards;
     saved = most;
+    accounts = new double[peers];
+    Arrays.fill(accounts, PEER_SHARE * most);
   }
 
   /** Notes shard searches that were needed anyway. */
   void earn(int shards) {
     saved = Math.min(most, saved + SHARE * shards);
+    for (int peer = 0; peer < accounts.length; peer++) {
+      accounts[peer] = Math.min(PEER_SHARE * most, accounts[peer] + PEER_SHARE * SHARE * shards);
+    }
   }
 
   boolean trySpend(int shards) {
     boolean enough = saved >= shards;
     saved -= enough ? shards : 0;
     return enough;
+  }
+
+  /** A debt is at most what 400 queries pay, so a peer that is well again is soon asked again. */
+  void charge(int peer, int shards) {
+    accounts[peer] = Math.max(-PEER_SHARE * most, accounts[peer] - shards);
+  }
+
+  boolean isOverdrawn(int peer) {
+    return accounts[peer] < 0;
   }
 }

@@ -35,17 +35,16 @@ final class Outbox {
   }
 
   /** An item runs on one thread, so only those with few enough shards are joined. */
-  void add(Gather gather, ShardSet shards, Reason reason, int mostJoined) {
+  void add(Gather gather, Peer peer, ShardSet shards, Reason reason, int mostJoined) {
     shardCount += shards.size();
     Attempt attempt = latest.get(gather);
     if (attempt != null && attempt.asked.size() + shards.size() <= mostJoined) {
       attempt.widen(shards);
       return;
     }
-    attempt = new Attempt(gather, shards, reason != Reason.FIRST);
+    attempt = new Attempt(gather, peer, shards, reason != Reason.FIRST);
     latest.put(gather, attempt);
     if (reason == Reason.FIRST) {
-      gather.noteFirstAttempt();
       attempts.addLast(attempt);
     } else {
       // Its query is older than the new ones, and their answers will show if it is slow again.

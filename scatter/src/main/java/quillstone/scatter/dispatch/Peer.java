@@ -8,6 +8,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.search.Finding;
 import quillstone.scatter.message.Level;
 import quillstone.scatter.message.ShardReply;
 
@@ -40,11 +41,15 @@ final class Peer {
 
   private static final long RECENT_NANOS = MILLISECONDS.toNanos(250);
 
+  /** Longer than a usual query lasts. A peer that is only overloaded delivers something by then. */
+  private static final long STUCK_NANOS = MILLISECONDS.toNanos(300);
+
   private final NodeId node;
   private final Level level;
   private final boolean local;
   private final Outbox outbox = new Outbox();
   private final List<Call> calls = new ArrayList<>();
+  private final ProbeLag lag = new ProbeLag();
   private long heardNanos;
   private long sentNanos;
   private long probedNanos;
@@ -54,6 +59,10 @@ final class Peer {
   // Whether a probe has had no sign of life since, and when the first such was sent.
   private boolean unanswered;
   private long unansweredNanos;
+
+  // Whether it has been given work since it last delivered any, and when it first was.
+  private boolean owing;
+  private long owingNanos;
 
   // What it has in its queue, as of the last review.
   private long queueNanos;
@@ -126,7 +135,7 @@ final class Peer {
 
   /** Puts the shards in its outbox. */
   void assign(Gather gather, ShardSet shards, Reason reason) {
-    outbox.add(gather, shards, reason, (int) (LONG_JOB_NANOS / Math.max(1, shardNanos)));
+    outbox.add(gather, this, shards, reason, (int) (LONG_JOB_NANOS / Math.max(1, shardNanos)));
     queuedShards += shards.size();
   }
 
@@ -150,6 +159,27 @@ final class Peer {
     return unanswered && nowNanos - unansweredNanos >= GONE_NANOS;
   }
 
+  /**
+   * Whether it takes as long over a probe as a silent peer, though older replies may still come.
+   */
+  boolean lags(long nowNanos) {
+    return lag.nanos(nowNanos) >= SILENCE_NANOS;
+  }
+
+  /** Whether it would start a hedge at once. A relay has no queue of its own but its messages. */
+  boolean hasRoom(long nowNanos) {
+    return !isSilent(nowNanos) && (level == Level.RELAY ? !lags(nowNanos) : !isLate());
+  }
+
+  boolean isStuck(long nowNanos) {
+    return owing && nowNanos - owingNanos >= STUCK_NANOS;
+  }
+
+  /** Whether it has finished no ranking since it last sat on work, however long ago that was. */
+  boolean isSitting() {
+    return sitting;
+  }
+
   boolean isAvoided(long nowNanos) {
     return (sitting && nowNanos - satNanos < AVOID_NANOS) || hasDeclined(nowNanos);
   }
@@ -164,11 +194,13 @@ final class Peer {
     heardNanos = nowNanos;
     everHeard = true;
     unanswered = false;
+    lag.heard(reply.call());
   }
 
-  /** It has finished a ranking, so whatever it seemed to sit on was only slow to come. */
-  void finishedWork() {
-    sitting = false;
+  /** After a ranking, whatever it seemed to sit on was only slow to come. */
+  void delivered(Finding finding) {
+    owing = false;
+    sitting &= !(finding instanceof Finding.Ranked);
   }
 
   /** It has finished this item of the call, and so has begun the earlier ones of the same queue. */
@@ -203,7 +235,7 @@ final class Peer {
     }
   }
 
-  /** It answers probes, but has finished no ranking for so long that one had to be hedged. */
+  /** It answers probes, but has finished no ranking for so long that one is overdue. */
   void satOnWork(long nowNanos) {
     sitting = true;
     satNanos = nowNanos;
@@ -246,10 +278,13 @@ final class Peer {
   void sent(Call call, boolean probe, long nowNanos) {
     if (!call.attempts().isEmpty()) {
       calls.add(call);
+      owingNanos = owing ? owingNanos : nowNanos;
+      owing = true;
     }
     sentNanos = nowNanos;
     owesCancel = false;
     if (probe) {
+      lag.probed(call.id(), nowNanos);
       probedNanos = nowNanos;
       unansweredNanos = unanswered ? unansweredNanos : nowNanos;
       unanswered = true;

@@ -53,7 +53,7 @@ final class ShardQueue {
     fullNanos = Math.max(FULL_NANOS, FULL_TICKS * (tickNanos - FULL_NANOS));
     this.shards = shards;
     this.peers = peers;
-    this.budget = new HedgeBudget(shards.size());
+    this.budget = new HedgeBudget(shards.size(), peers.size());
     this.turn = firstTurn;
   }
 
@@ -79,7 +79,8 @@ final class ShardQueue {
     for (Peer peer : peers) {
       costNanos = Math.min(costNanos, peer.costNanos(wanted.size()));
     }
-    if (costNanos < Peer.LONG_JOB_NANOS) {
+    // A piece of a scout would spoil the result of the attempt that it repeats, by overlapping it.
+    if (costNanos < Peer.LONG_JOB_NANOS || (reason == Reason.HEDGE && !gather.hasAnswer())) {
       waiting.add(new Entry(gather, wanted, reason, false));
     } else {
       wanted.cut(peers.size()).forEach(part -> waiting.add(new Entry(gather, part, reason, false)));
@@ -92,17 +93,44 @@ final class ShardQueue {
     return entries;
   }
 
-  /** Whether a hedge could start at once, and the budget allows it. Then it is charged. */
-  boolean tryHedge(ShardSet wanted, boolean evenIfAllAreLate, long nowNanos) {
-    boolean room = evenIfAllAreLate;
+  /** Whether a hedge could start at once. */
+  boolean hasRoom(long nowNanos) {
     for (Peer peer : peers) {
-      room |= !peer.isLate() && !peer.isSilent(nowNanos);
+      if (peer.hasRoom(nowNanos)) {
+        return true;
+      }
     }
-    return room && budget.trySpend(wanted.size());
+    return false;
+  }
+
+  /** Whether the budget allows a hedge. Then it is charged. */
+  boolean tryHedge(ShardSet wanted) {
+    return budget.trySpend(wanted.size());
+  }
+
+  /** Notes that the peer was slow at these shards, whether or not they are hedged. */
+  void blame(Peer peer, ShardSet slow) {
+    int index = peers.indexOf(peer);
+    if (index >= 0) {
+      budget.charge(index, slow.size());
+    }
+  }
+
+  /** Whether no peer delivers anything. That is no queue, since less work would not shorten it. */
+  boolean isStuck(long nowNanos) {
+    for (Peer peer : peers) {
+      if (!peer.isStuck(nowNanos) && !peer.isSilent(nowNanos)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** How long new work would wait at the best peer that is fit to take it, or 0 if none is. */
   long queueNanos(long nowNanos) {
+    if (isStuck(nowNanos)) {
+      return 0;
+    }
     long least = Long.MAX_VALUE;
     for (Peer peer : peers) {
       long delayNanos = peer.delayNanos(nowNanos);
@@ -116,8 +144,9 @@ final class ShardQueue {
   /** The share of the peers that would rather get no work. */
   double reluctantShare(long nowNanos) {
     int reluctant = 0;
-    for (Peer peer : peers) {
-      reluctant += peer.isLate() || peer.isSuspect() || peer.isAvoided(nowNanos) ? 1 : 0;
+    for (int i = 0; i < peers.size(); i++) {
+      Peer peer = peers.get(i);
+      reluctant += peer.isLate() || peer.isSuspect() || isAvoided(i, nowNanos) ? 1 : 0;
     }
     return (double) reluctant / peers.size();
   }
@@ -169,6 +198,10 @@ final class ShardQueue {
     }
   }
 
+  private boolean isAvoided(int index, long nowNanos) {
+    return budget.isOverdrawn(index) || peers.get(index).isAvoided(nowNanos);
+  }
+
   private boolean isFull(Peer peer) {
     return peer.durationNanos(peer.outbox().shardCount()) * peers.size() >= fullNanos;
   }
@@ -186,12 +219,14 @@ final class ShardQueue {
     Peer best = null;
     long least = Long.MAX_VALUE;
     for (int i = 0; i < peers.size(); i++) {
-      Peer peer = peers.get((turn + i) % peers.size());
+      int index = (turn + i) % peers.size();
+      Peer peer = peers.get(index);
       if (peer.isSilent(nowNanos) || entry.gather.refusalNanos(peer, entry.shards, nowNanos) > 0) {
         continue;
       }
       boolean doubtful =
-          peer.isAvoided(nowNanos)
+          isAvoided(index, nowNanos)
+              || (entry.reason == Reason.HEDGE && peer.isSitting())
               || (!isRelayed() && evidence.doubts(peer.node()).intersects(entry.shards));
       long against =
           (doubtful ? DOUBTFUL : 0)

@@ -10,8 +10,8 @@
  *
  * <p>A {@link Gather} is one task on its way to its shards. It waits in each copyset's {@link
  * ShardQueue} for the {@link Ticker}, and then becomes an {@link Attempt} in a {@link Call} to a
- * {@link Peer}. An attempt that is overdue puts its shards back in the queue, within that copyset's
- * {@link HedgeBudget}. A cell and its relays have the shape of a copyset and its replicas, so the
- * same rule serves both.
+ * {@link Peer}. The {@link Hedger} puts the shards of an overdue attempt back in the queue, within
+ * that copyset's {@link HedgeBudget}. A cell and its relays have the shape of a copyset and its
+ * replicas, so the same rule serves both.
  */
 package quillstone.scatter.dispatch;

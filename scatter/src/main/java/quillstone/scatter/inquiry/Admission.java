@@ -41,6 +41,7 @@ final class Admission implements Gate {
     private final Runnable onRefusal;
     private Loop.Timer patience = () -> {};
     private boolean released;
+    private boolean mayBeQueued = true;
 
     private Ticket(long deadlineNanos, Consumer<Ticket> onStart, Runnable onRefusal) {
       this.arrivedNanos = loop.nanos();
@@ -55,6 +56,11 @@ final class Admission implements Gate {
 
     long deadlineNanos() {
       return deadlineNanos;
+    }
+
+    /** If the query has run out of time, slow shards are to blame, and no hidden queue. */
+    void noteEveryQueuePassed() {
+      mayBeQueued = false;
     }
 
     /** The query no longer waits in any queue. It does nothing the second time. */
@@ -209,6 +215,7 @@ final class Admission implements Gate {
     window.ended(
         nowNanos - ticket.arrivedNanos,
         ticket.timeoutNanos(),
+        ticket.mayBeQueued,
         queueNanos.getAsLong(),
         strain.level(nowNanos),
         nowNanos);

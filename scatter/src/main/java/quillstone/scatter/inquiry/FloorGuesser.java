@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import quillstone.model.cluster.ShardSet;
-import quillstone.model.freshness.Evidence;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.Loop;
 import quillstone.model.search.Fetch;
@@ -16,6 +15,7 @@ import quillstone.model.search.Search;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
 import quillstone.scatter.dispatch.Dispatcher;
+import quillstone.scatter.dispatch.QueryEvidence;
 import quillstone.scatter.message.Part;
 
 /**
@@ -79,7 +79,7 @@ final class FloorGuesser {
       Search search,
       int hash,
       Statistics statistics,
-      Evidence evidence,
+      QueryEvidence evidence,
       long deadlineNanos,
       Consumer<Guess> then) {
     if (!search.sort().isEmpty() || search.limit() == 0) {
@@ -111,7 +111,7 @@ final class FloorGuesser {
   }
 
   private void pilot(
-      Search search, Statistics statistics, Evidence evidence, Consumer<Guess> then) {
+      Search search, Statistics statistics, QueryEvidence evidence, Consumer<Guess> then) {
     ShardSet sample = dispatcher.sample();
     int length = safeRank(search.limit(), sample);
     if (length >= search.limit()) {

@@ -30,7 +30,7 @@ public final class QueryBatcher {
 
   private final Loop loop;
   private final Dispatcher dispatcher;
-  private final EvidenceSource evidenceSource;
+  private final EvidenceReader reader;
   private final Admission admission;
   private final ArrivalQueue arrivals;
   private final Surveyor surveyor;
@@ -46,7 +46,7 @@ public final class QueryBatcher {
       MeterRegistry meters) {
     this.loop = loop;
     this.dispatcher = dispatcher;
-    this.evidenceSource = evidenceSource;
+    this.reader = new EvidenceReader(loop, evidenceSource);
     this.arrivals = new ArrivalQueue(loop);
     var outcomes = new Outcomes(meters);
     this.admission = new Admission(loop, dispatcher::queueNanos, dispatcher::leaves, outcomes);
@@ -95,24 +95,26 @@ public final class QueryBatcher {
     batch = new ArrayList<>();
     // Invariant: the evidence is gathered after every query of the batch has arrived. Older
     // evidence could lack the mark of a write that was acknowledged before one of them.
-    CompletableFuture<Evidence> gathering = evidenceSource.gather();
+    EvidenceReader.Read read = reader.read();
     var ticking = new Once<Boolean>(_ -> tick.run());
     ticking.orAfter(loop, Math.min(dispatcher.tickNanos(), leastTimeLeft(queries)) / 2, false);
     long nowNanos = loop.nanos();
     var hurried = new ArrayList<QueryRun>();
     queries.removeIf(query -> query.deadlineNanos() - nowNanos < HURRY_NANOS && hurried.add(query));
-    sendWhenGathered(hurried, gathering);
-    sendWhenGathered(queries, gathering);
+    sendWhenGathered(hurried, read);
+    sendWhenGathered(queries, read);
     // Behind the tasks that send the queries, in whichever order the future runs them.
-    loop.when(gathering, _ -> loop.execute(() -> ticking.accept(true)), _ -> {});
+    loop.when(read.gathering(), _ -> loop.execute(() -> ticking.accept(true)), _ -> {});
   }
 
-  private void sendWhenGathered(List<QueryRun> queries, CompletableFuture<Evidence> gathering) {
+  private void sendWhenGathered(List<QueryRun> queries, EvidenceReader.Read read) {
     if (!queries.isEmpty()) {
-      var sending = new Once<Evidence>(evidence -> surveyor.prepare(queries, evidence));
+      var sending =
+          new Once<Evidence>(
+              evidence -> surveyor.prepare(queries, reader.startingWith(evidence, read)));
       // Asking a peer is always a valid proof, so a query with little time need not wait for marks.
       sending.orAfter(loop, leastTimeLeft(queries) / 2, new Evidence.ByPeer());
-      loop.when(gathering, sending, _ -> sending.accept(new Evidence.ByPeer()));
+      loop.when(read.gathering(), sending, _ -> sending.accept(new Evidence.ByPeer()));
     }
   }
 

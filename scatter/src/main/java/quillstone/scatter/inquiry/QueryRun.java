@@ -20,6 +20,7 @@ import quillstone.model.search.Search;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
 import quillstone.scatter.dispatch.Dispatcher;
+import quillstone.scatter.dispatch.QueryEvidence;
 import quillstone.scatter.inquiry.FloorGuesser.Guess;
 import quillstone.scatter.message.Part;
 
@@ -62,7 +63,7 @@ final class QueryRun {
   private final CompletableFuture<Answer> answer;
   private final List<Round> rounds = new ArrayList<>(2);
   private final Loop.Timer waiting;
-  private Evidence evidence = new Evidence.ByPeer();
+  private QueryEvidence evidence = Evidence.ByPeer::new;
   private Statistics statistics = Statistics.NONE;
   private ShardSet shards = ShardSet.EMPTY;
 
@@ -115,7 +116,7 @@ final class QueryRun {
   }
 
   /** Ranks these shards. They are all of them, unless the statistics come from only these. */
-  void rank(Statistics statistics, ShardSet shards, Evidence evidence) {
+  void rank(Statistics statistics, ShardSet shards, QueryEvidence evidence) {
     waiting.cancel();
     this.statistics = statistics;
     this.shards = shards;
@@ -147,8 +148,7 @@ final class QueryRun {
         late -> {
           if (!late.floorWasTooHigh()) {
             use.accept(late.exact());
-          } else if (2 * late.answered().size() >= over.size()) {
-            // With fewer than half, the query is costly, and a second ranking could not finish.
+          } else {
             rankAgain(late.answered());
           }
         },
@@ -258,6 +258,10 @@ final class QueryRun {
     waiting.cancel();
     rounds.forEach(Round::cancel);
     long nowNanos = context.loop.nanos();
+    if (!rounds.isEmpty()
+        && rounds.stream().allMatch(each -> each.gather().lacksOnlyStragglers())) {
+      ticket.noteEveryQueuePassed();
+    }
     ticket.release(nowNanos);
     Answer result =
         switch (best.finding()) {

@@ -82,10 +82,17 @@ final class QueryWindow {
   /**
    * Learns from a query that has ended.
    *
+   * @param mayBeQueued whether some of its work may still be in a queue
    * @param queueNanos how long work waits at the busiest copyset
    * @param strain from 0, while few are refused, to 1
    */
-  void ended(long tookNanos, long timeoutNanos, long queueNanos, double strain, long nowNanos) {
+  void ended(
+      long tookNanos,
+      long timeoutNanos,
+      boolean mayBeQueued,
+      long queueNanos,
+      double strain,
+      long nowNanos) {
     running.free(timeoutNanos);
     // A stall says nothing of the rate.
     double gapNanos = Math.min((double) (nowNanos - endedNanos), QUEUE_NANOS);
@@ -99,7 +106,7 @@ final class QueryWindow {
     recentQueueNanos =
         Math.max((double) queueNanos, recentQueueNanos * (1 - gapNanos / QUEUE_MEMORY_NANOS));
     double queued = Math.max((double) queueNanos, strain * recentQueueNanos) / QUEUE_NANOS;
-    boolean lost = used >= 1 && size > AT_REST / 2;
+    boolean lost = used >= 1 && mayBeQueued && size > AT_REST / 2;
     double pressure = lost ? slowness : Math.min(slowness, queued);
     double useful = Math.max(recentlyEnded * SLACK_NANOS / MEMORY_NANOS, 2 * running.taken());
     opening &= queued < 1 && !lost;

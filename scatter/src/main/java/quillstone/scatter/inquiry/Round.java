@@ -2,13 +2,13 @@ package quillstone.scatter.inquiry;
 
 import java.util.function.Consumer;
 import quillstone.model.cluster.ShardSet;
-import quillstone.model.freshness.Evidence;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.Loop;
 import quillstone.model.search.Finding;
 import quillstone.model.search.ScoreFloor;
 import quillstone.model.search.Task;
 import quillstone.scatter.dispatch.Gather;
+import quillstone.scatter.dispatch.QueryEvidence;
 import quillstone.scatter.message.EncodedTask;
 import quillstone.scatter.message.Part;
 import quillstone.scatter.message.PartMerger;
@@ -29,7 +29,7 @@ final class Round implements Gather.Listener {
   Round(
       Task task,
       ShardSet shards,
-      Evidence evidence,
+      QueryEvidence evidence,
       long cutoffNanos,
       boolean urgent,
       Allowance memory,
@@ -54,9 +54,20 @@ final class Round implements Gather.Listener {
     onStall = action;
   }
 
-  /** Runs the action once: when the round stalls, or is still running after this long. */
+  /**
+   * Runs the action when the round stalls, or is still running after this long. If no shard has
+   * answered by then, it runs once more after half as long again.
+   */
   void onLate(Loop loop, long afterNanos, Consumer<Round> action) {
-    late = new Once<>(action);
+    late =
+        new Once<>(
+            round -> {
+              if (answered().isEmpty()) {
+                late = new Once<>(action);
+                late.orAfter(loop, afterNanos / 2, this);
+              }
+              action.accept(round);
+            });
     late.orAfter(loop, afterNanos, this);
   }
 

@@ -8,7 +8,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import quillstone.model.cluster.ShardSet;
-import quillstone.model.freshness.Evidence;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.Loop;
 import quillstone.model.search.Finding;
@@ -18,6 +17,7 @@ import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
 import quillstone.scatter.census.CommonWords;
 import quillstone.scatter.dispatch.Dispatcher;
+import quillstone.scatter.dispatch.QueryEvidence;
 
 /** Gives each query of a batch its statistics: from the cache, or from a survey that they share. */
 final class Surveyor {
@@ -69,7 +69,7 @@ final class Surveyor {
   }
 
   /** Starts each query's ranking, now or once its terms are measured. */
-  void prepare(List<QueryRun> batch, Evidence evidence) {
+  void prepare(List<QueryRun> batch, QueryEvidence evidence) {
     long nowNanos = loop.nanos();
     ShardSet all = dispatcher.allShards();
     var surveys = new ArrayList<Survey>();
@@ -121,7 +121,7 @@ final class Surveyor {
     return surveys.getLast();
   }
 
-  private void start(Survey survey, ShardSet all, Evidence evidence, long nowNanos) {
+  private void start(Survey survey, ShardSet all, QueryEvidence evidence, long nowNanos) {
     var task = new Task.Measure(List.copyOf(survey.terms));
     var round =
         new Round(
@@ -146,7 +146,7 @@ final class Surveyor {
    * Invariant: an answer marked complete was scored on statistics of all shards. So a query ranks
    * only the shards that its survey covered, and is partial if the survey was.
    */
-  private void resume(Waiter waiter, Round survey, Evidence evidence) {
+  private void resume(Waiter waiter, Round survey, QueryEvidence evidence) {
     ShardSet covered = survey.exact().shards();
     waiter.query.tookPartIn(survey);
     switch (survey.exact().finding()) {

@@ -10,6 +10,7 @@ import quillstone.model.search.ScoreFloor;
  * News of one call, or the answer to a probe. Whatever a call's replies have not named is still
  * running.
  *
+ * @param call the id of the request that it answers. An answer to a probe may give 0 instead.
  * @param unknown the awaited calls that a probed node does not have
  * @param shardNanos from a leaf: the processor time that it has lately needed to rank one shard
  * @param parallelism from a leaf: how many jobs it can work on at once

@@ -82,7 +82,7 @@ public final class RequestServer {
     if (request.probe()) {
       long[] unknown =
           Arrays.stream(request.awaited()).filter(id -> !calls.containsKey(id)).toArray();
-      reply(asker, 0, List.of(), unknown);
+      reply(asker, request.id(), List.of(), unknown);
     }
     if (!request.batches().isEmpty() && !calls.containsKey(request.id())) {
       accept(asker, request, calls);

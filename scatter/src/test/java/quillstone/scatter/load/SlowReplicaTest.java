@@ -5,24 +5,20 @@ import static quillstone.testkit.world.Delay.SECONDS;
 
 import org.junit.jupiter.api.Test;
 import quillstone.scatter.ScatterSettings;
-import quillstone.testkit.KnownBug;
 
 /** A slow replica costs no answer, and a stuck copyset only its own shards. In simulated time. */
 class SlowReplicaTest {
   @Test
-  @KnownBug("a-node-slow-at-most-shards-is-never-avoided")
   void aNodeThatIsSlowAtMostShardsIsAvoided() {
     assertThat(Slowdown.run(cheap(3), 80, false, Slowdown.ofNode(0.9, 3_000)).misses()).isZero();
   }
 
   @Test
-  @KnownBug("one-slow-node-empties-most-answers-at-a-low-query-rate")
   void aSlowNodeCostsNoAnswerAtALowRate() {
     assertThat(Slowdown.run(cheap(3), 1, false, Slowdown.ofNode(1, 3_000)).misses()).isZero();
   }
 
   @Test
-  @KnownBug("one-slow-node-is-never-hedged-for-queries-of-a-few-milliseconds")
   void aQueryWhosePiecesAllGoToTheSlowNodeIsHedged() {
     var shape = new Shape(3, 3, 1, 12, 5_000, 1, false, ScatterSettings.DEFAULT);
 
@@ -30,13 +26,11 @@ class SlowReplicaTest {
   }
 
   @Test
-  @KnownBug("a-slow-rack-is-not-hedged-and-answers-have-no-hits")
   void aQueryThatReachesOnlyTheSlowRackIsHedged() {
     assertThat(Slowdown.run(cheap(6), 8, false, Slowdown.ofRack(1, 3_000)).misses()).isZero();
   }
 
   @Test
-  @KnownBug("a-slow-relay-is-never-hedged-and-answers-have-no-hits")
   void aRelayOnASlowLinkIsHedged() {
     Shape shape = cheap(3).withRelays(true);
 
@@ -44,7 +38,6 @@ class SlowReplicaTest {
   }
 
   @Test
-  @KnownBug("hedges-reach-twice-their-budget-when-slow-shards-do-answer")
   void resultsThatOverlapAddNoHedgesPastTheBudget() {
     Slowdown seen = Slowdown.run(cheap(3), 60, false, Slowdown.ofCopyset(0.8, 30));
 
@@ -53,7 +46,6 @@ class SlowReplicaTest {
   }
 
   @Test
-  @KnownBug("one-stalled-copyset-makes-an-idle-cluster-refuse-most-searches")
   void aStuckCopysetRefusesNoSearch() {
     Slowdown seen = Slowdown.run(cheap(6), 300, true, Slowdown.ofCopyset(1, 3_000));
 
