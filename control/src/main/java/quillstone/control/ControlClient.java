@@ -26,6 +26,7 @@ import quillstone.control.state.ClusterState;
 import quillstone.control.state.Command;
 import quillstone.control.state.Delta;
 import quillstone.control.status.ClusterStatus;
+import quillstone.control.status.Fitness;
 import quillstone.control.wire.Order;
 import quillstone.control.wire.Reply;
 import quillstone.control.wire.Request;
@@ -66,6 +67,7 @@ public final class ControlClient implements Controllers {
   private final CompletableFuture<ClusterState> joined = new CompletableFuture<>();
   private final List<Supplier<List<HealthProblem>>> problemSources = new CopyOnWriteArrayList<>();
   private volatile Supplier<List<String>> waits = List::of;
+  private volatile Supplier<? extends @Nullable Fitness> fitness = () -> null;
   private volatile LogPosition logEnd = LogPosition.START;
   private long beats;
 
@@ -173,6 +175,11 @@ public final class ControlClient implements Controllers {
     problemSources.add(source);
   }
 
+  /** Says whether this node's replicas can do their part. It is asked before each heartbeat. */
+  public void reportFitnessFrom(Supplier<Fitness> source) {
+    fitness = source;
+  }
+
   /** Asks who is alive and what the cluster is waiting for. Any one controller can answer. */
   public CompletableFuture<ClusterStatus> status(long timeoutNanos) {
     return onLoop(result -> inspections.begin(result, timeoutNanos));
@@ -275,7 +282,8 @@ public final class ControlClient implements Controllers {
             logEnd,
             waits.get().stream().limit(MAX_WAITS).toList(),
             link.controllers(),
-            problems()));
+            problems(),
+            fitness.get()));
     memory.keep(copy.memory(), this::joinIfListed);
     beats++;
     loop.schedule(nanosUntilNextBeat(), this::beat);

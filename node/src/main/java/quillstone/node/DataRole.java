@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import quillstone.control.ControlClient;
+import quillstone.control.status.Fitness;
 import quillstone.engine.IndexSettings;
 import quillstone.engine.NodeIndex;
 import quillstone.engine.store.upkeep.BadSectors;
@@ -63,6 +64,8 @@ final class DataRole {
     controllers.explainWaitsWith(() -> replica.status().waits());
     controllers.reportProblemsFrom(
         () -> replica.status().alarms().stream().map(HealthProblem::yellow).toList());
+    controllers.reportFitnessFrom(
+        () -> new Fitness(!machine.diskProblems().isEmpty(), replica.status().silentPeers()));
     PageReader.start(loop, network, replica, index.store(), () -> controllers.state().groups());
 
     // A cold node is a hundred times slower. Until it listens, queries are routed around it.

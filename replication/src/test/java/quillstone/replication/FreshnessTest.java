@@ -12,6 +12,7 @@ import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
 
 import java.util.ArrayList;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -80,10 +81,44 @@ class FreshnessTest {
     assertThat(trio.measured("quillstone.replica.behind.shards")).isEqualTo(1);
     assertThat(trio.measured("quillstone.replica.lag.seconds")).isBetween(8.0, 10.1);
     assertThat(trio.replica(A).status().waits()).singleElement().asString().contains("b and c");
+    assertThat(trio.replica(A).status().alarms()).singleElement().asString().contains("behind");
+    assertThat(trio.replica(A).status().silentPeers()).containsExactly(B, C);
 
     lag.lift();
     trio.world.runFor(2 * SECONDS);
     assertThat(trio.measured("quillstone.replica.lag.seconds")).isZero();
+    trio.world.runFor(2 * SECONDS);
+    assertThat(trio.replica(A).status().alarms()).isEmpty();
+    assertThat(trio.replica(A).status().silentPeers()).isEmpty();
+  }
+
+  @Test
+  void briefMarksRaiseNoAlarmHoweverManyThereAre() {
+    var trio = new Trio();
+    for (int i = 0; i < 20; i++) {
+      Fabric.Rule lag = trio.world.fabric().starve(A, Traffic.CHANGES);
+      trio.mustWrite(put("d" + i, "order"));
+      trio.world.runFor(300 * MILLIS);
+      lag.lift();
+
+      BooleanSupplier alarmed =
+          () ->
+              !trio.replica(A).status().alarms().isEmpty()
+                  || !trio.replica(A).status().silentPeers().isEmpty();
+      assertThat(trio.world.runUntil(alarmed, 700 * MILLIS)).isFalse();
+    }
+    assertThat(trio.measured("quillstone.marks")).isGreaterThanOrEqualTo(20);
+  }
+
+  @Test
+  void replicasNameAPeerThatTheyCannotReachThoughNothingIsWritten() {
+    var trio = new Trio();
+    trio.world.fabric().isolate(C);
+
+    trio.world.runFor(11 * SECONDS);
+
+    assertThat(trio.replica(A).status().silentPeers()).containsExactly(C);
+    assertThat(trio.replica(C).status().silentPeers()).containsExactly(A, B);
   }
 
   @Test

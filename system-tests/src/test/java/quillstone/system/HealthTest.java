@@ -7,6 +7,7 @@ import static quillstone.system.harness.RunningCluster.PATIENCE;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -39,11 +40,27 @@ class HealthTest {
   }
 
   @Test
-  void aFailingDiskIsYellow() throws IOException {
+  void oneLaggingReplicaIsYellowAndTwoAreRed() {
+    inject("n1", "{\"kind\":\"lag\"}");
+    await().atMost(PATIENCE).until(() -> cluster.http("n3").put("one", "order").status() < 300);
+    awaitHealth("yellow", "n1: shards", "are behind", "n1 gets no answer from n2");
+
+    inject("n2", "{\"kind\":\"lag\"}");
+    await().atMost(PATIENCE).until(() -> cluster.http("n3").put("two", "order").status() == 500);
+    awaitHealth("red", "have no majority that works");
+  }
+
+  @Test
+  void oneFailingDiskIsYellowAndTwoAreRed() throws IOException {
     refuseProbes("n1");
     awaitHealth("yellow", "The disk of n1 fails writes");
 
-    Files.delete(probeOf("n1"));
+    refuseProbes("n2");
+    awaitHealth("red", "The disk of n1 fails", "The disk of n2 fails", "no majority that works");
+
+    for (String node : List.of("n1", "n2")) {
+      Files.delete(probeOf(node));
+    }
   }
 
   @Test

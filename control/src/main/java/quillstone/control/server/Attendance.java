@@ -1,5 +1,7 @@
 package quillstone.control.server;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -8,6 +10,7 @@ import quillstone.control.ControlSettings;
 import quillstone.control.log.Position;
 import quillstone.control.shards.ShardLedger;
 import quillstone.control.state.Ledger;
+import quillstone.control.status.Fitness;
 import quillstone.control.wire.Request;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
@@ -26,6 +29,7 @@ public final class Attendance {
     final LogPosition logEnd;
     final List<String> waits;
     final List<HealthProblem> problems;
+    final Fitness fitness;
     final long heardAtRoll;
     Position known;
 
@@ -43,6 +47,7 @@ public final class Attendance {
       boot = heartbeat.boot();
       waits = heartbeat.waits();
       problems = heartbeat.problems();
+      fitness = requireNonNullElse(heartbeat.fitness(), Fitness.SOUND);
       known = heartbeat.known();
       heardAtRoll = roll;
     }

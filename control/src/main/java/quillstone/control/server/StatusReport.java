@@ -17,8 +17,10 @@ import quillstone.control.state.Ledger.Enrolment;
 import quillstone.control.state.Restore;
 import quillstone.control.status.ClusterStatus;
 import quillstone.control.status.ClusterStatus.NodeStatus;
+import quillstone.control.status.Fitness;
 import quillstone.control.status.ReplicaReport;
 import quillstone.model.cluster.HealthProblem;
+import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 
@@ -38,7 +40,12 @@ public final class StatusReport {
       List<String> waits,
       List<HealthProblem> ofControllers) {
     List<HealthProblem> problems =
-        Stream.of(ofControllers.stream(), problemsOfRestore(ledger), problemsOfNodes())
+        Stream.of(
+                ofControllers.stream(),
+                problemsOfRestore(ledger),
+                problemsOfNodes(),
+                problemsOfLinks(),
+                problemsOfGroups(ledger))
             .flatMap(each -> each)
             .toList();
     if (ledger == null) {
@@ -84,6 +91,54 @@ public final class StatusReport {
   private Stream<HealthProblem> problemsOf(NodeId node) {
     return requireNonNull(attendance.of(node)).problems.stream()
         .map(problem -> new HealthProblem(problem.severity(), node + ": " + problem.description()));
+  }
+
+  /** A peer that is away has a warning of its own. */
+  private Stream<HealthProblem> problemsOfLinks() {
+    return attendance.alive().stream()
+        .map(Member::id)
+        .flatMap(
+            node ->
+                fitnessOf(node).silentPeers().stream()
+                    .filter(attendance::isAlive)
+                    .map(
+                        peer ->
+                            "%s gets no answer from %s, though both are up".formatted(node, peer)))
+        .limit(MAX_OF_A_KIND)
+        .map(HealthProblem::yellow);
+  }
+
+  private Stream<HealthProblem> problemsOfGroups(@Nullable Ledger ledger) {
+    if (ledger == null) {
+      return Stream.empty();
+    }
+    return ledger.groups().list().stream()
+        .filter(group -> !lacksMajority(group) && !hasWorkingPair(group))
+        .limit(MAX_OF_A_KIND)
+        .map(
+            group ->
+                HealthProblem.red(
+                    "shards %s have no majority that works: no two of %s can store a write and answer each other"
+                        .formatted(group.shards(), group.members())));
+  }
+
+  private boolean hasWorkingPair(Group group) {
+    List<NodeId> storing =
+        group.seats().stream()
+            .filter(this::isPresent)
+            .map(Seat::node)
+            .filter(node -> !fitnessOf(node).diskFails())
+            .toList();
+    return storing.stream()
+        .anyMatch(a -> storing.stream().anyMatch(b -> !a.equals(b) && hears(a, b) && hears(b, a)));
+  }
+
+  private boolean hears(NodeId node, NodeId peer) {
+    return !fitnessOf(node).silentPeers().contains(peer);
+  }
+
+  private Fitness fitnessOf(NodeId node) {
+    return requireNonNull(attendance.of(node)).fitness;
   }
 
   private static Stream<HealthProblem> problemsOfRestore(@Nullable Ledger ledger) {
@@ -157,11 +212,12 @@ public final class StatusReport {
     return seat.serving() && attendee != null && attendee.boot == seat.boot();
   }
 
+  private boolean isPresent(Seat seat) {
+    return serves(seat) && attendance.isAlive(seat.node());
+  }
+
   private boolean lacksMajority(Group group) {
-    return group.seats().stream()
-            .filter(seat -> serves(seat) && attendance.isAlive(seat.node()))
-            .count()
-        < Group.MAJORITY;
+    return group.seats().stream().filter(this::isPresent).count() < Group.MAJORITY;
   }
 
   private String describeWait(Group group) {

@@ -1,8 +1,10 @@
 package quillstone.control.wire;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quillstone.control.log.Memory;
 import quillstone.control.log.Position;
+import quillstone.control.status.Fitness;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
@@ -25,6 +27,7 @@ public sealed interface Request {
    * @param waits what the node's replicas are waiting for, in sentences for an operator
    * @param controllers as the node was given them
    * @param problems what the node knows of that keeps health from green
+   * @param fitness null unless the node holds replicas
    */
   @Tag(1)
   record Heartbeat(
@@ -35,7 +38,8 @@ public sealed interface Request {
       LogPosition logEnd,
       List<String> waits,
       List<NodeId> controllers,
-      List<HealthProblem> problems)
+      List<HealthProblem> problems,
+      @Added(1) @Nullable Fitness fitness)
       implements Request {}
 
   /** Asks how far the log may be committed. */

@@ -8,9 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.Seat;
+import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.Evidence;
 import quillstone.model.freshness.Prover;
@@ -149,13 +151,32 @@ final class Duties {
             waits.add("shards " + post.scope.shards() + ": " + wait);
           }
         });
-    List<String> alarms =
-        local.watermark.isReached()
-            ? List.of("the disk is nearly full, so puts are refused and moves to it wait")
-            : List.of();
     ShardSet serving = local.serving();
     local.store.noteRecovered(serving);
     onStatus.accept(
-        new ReplicaStatus(serving, local.seating().wanted().minus(serving), waits, alarms));
+        new ReplicaStatus(
+            serving, local.seating().wanted().minus(serving), waits, alarms(), silentPeers()));
+  }
+
+  private List<String> alarms() {
+    var alarms = new ArrayList<String>();
+    if (local.watermark.isReached()) {
+      alarms.add("the disk is nearly full, so puts are refused and moves to it wait");
+    }
+    ShardSet behind =
+        followings().map(Following::longBehind).reduce(ShardSet.EMPTY, ShardSet::union);
+    if (!behind.isEmpty()) {
+      alarms.add(
+          "shards " + behind + " are behind, and take no searches until they have caught up");
+    }
+    return alarms;
+  }
+
+  private List<NodeId> silentPeers() {
+    return followings().flatMap(each -> each.silentPeers().stream()).distinct().sorted().toList();
+  }
+
+  private Stream<Following> followings() {
+    return running.values().stream().filter(Following.class::isInstance).map(Following.class::cast);
   }
 }

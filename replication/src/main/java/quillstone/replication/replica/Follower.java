@@ -60,6 +60,11 @@ final class Follower {
     }
   }
 
+  /** How long the peer has left this follower's question unanswered. */
+  long unansweredNanos() {
+    return pull == null ? 0 : pull.conversation().unansweredNanos();
+  }
+
   void close() {
     if (pull != null) {
       pull.conversation().close();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,9 @@ import quillstone.replication.message.Scope;
 final class Following implements Duty {
   /** Being behind for less than this is no news. */
   private static final long NOTEWORTHY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A question is repeated every second, and a busy peer may take a few to answer. */
+  private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final Local local;
   private final Scope scope;
@@ -73,7 +77,7 @@ final class Following implements Duty {
   @Override
   public @Nullable String waitsFor() {
     Mark mark = mark();
-    return mark == null || lagNanos() < NOTEWORTHY_NANOS
+    return mark == null || longBehind().isEmpty()
         ? null
         : "missing writes that " + mark.first() + " and " + mark.second() + " have";
   }
@@ -81,6 +85,19 @@ final class Following implements Duty {
   /** The shards whose mark this node has not reached. */
   ShardSet behind() {
     return behind;
+  }
+
+  /** The same, unless it may be a brief mark, such as any busy replica gets now and then. */
+  ShardSet longBehind() {
+    return lagNanos() < NOTEWORTHY_NANOS ? ShardSet.EMPTY : behind;
+  }
+
+  /** The peers that do not answer. Even an idle follower asks its peer every few seconds. */
+  List<NodeId> silentPeers() {
+    return followers.entrySet().stream()
+        .filter(follower -> follower.getValue().unansweredNanos() >= SILENCE_NANOS)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** How long it has been behind without a break. */

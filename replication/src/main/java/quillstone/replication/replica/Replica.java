@@ -53,7 +53,7 @@ public final class Replica implements Prover {
 
   private @Nullable Duties duties;
   private volatile ReplicaStatus status =
-      new ReplicaStatus(ShardSet.EMPTY, ShardSet.EMPTY, List.of(), List.of());
+      new ReplicaStatus(ShardSet.EMPTY, ShardSet.EMPTY, List.of(), List.of(), List.of());
 
   private Replica(Surroundings outside) {
     this.outside = outside;
@@ -210,17 +210,19 @@ public final class Replica implements Prover {
   }
 
   private void waitFor(String what) {
-    publish(new ReplicaStatus(ShardSet.EMPTY, holdings.held(), List.of(what), List.of()));
+    publish(
+        new ReplicaStatus(ShardSet.EMPTY, holdings.held(), List.of(what), List.of(), List.of()));
   }
 
   private void publish(ReplicaStatus latest) {
     if (!latest.equals(status)) {
       LOG.info(
-          "serving {} shards, recovering {} {} {}",
+          "serving {} shards, recovering {} {} {}{}",
           latest.serving().size(),
           latest.recovering().size(),
           latest.waits(),
-          latest.alarms());
+          latest.alarms(),
+          latest.silentPeers().isEmpty() ? "" : ", with no answer from " + latest.silentPeers());
     }
     status = latest;
   }
