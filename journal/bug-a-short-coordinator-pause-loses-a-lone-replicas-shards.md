@@ -8,6 +8,9 @@ retry.
 **Fix.** A batch without the marks takes those of any read that began no earlier than its own (`EvidenceReader`), and a decline starts such a read.
 Evidence is still gathered only after its queries arrived: `EvidenceReaderTest` and the mutant `earlier-marks-serve-a-later-batch` hold that.
 
+The tester also read that after one failure the reads got only 25 ms, so that controllers which need 50 were never heard again. `MarkReaderTest` showed
+it. They now get the full 75 ms once a second, in an extra read that no query waits for.
+
 **Cost.** While the controllers do not answer, a batch whose shards are declined reads the marks again, one read at a time.
 
 **Test.** `LateShardTest.aLoneReplicaIsSearchedAlthoughOneReadOfTheMarksFailed`, in simulated time.

@@ -31,6 +31,7 @@ final class FakeControllers implements Controllers {
   private final List<ShardCommand> commands = new ArrayList<>();
   private ShardLedger ledger;
   private boolean down;
+  private long delayNanos = MILLIS;
 
   FakeControllers(World world, List<NodeId> members, ShardSet shards) {
     this.world = world;
@@ -40,6 +41,10 @@ final class FakeControllers implements Controllers {
 
   void setDown(boolean down) {
     this.down = down;
+  }
+
+  void setDelay(long nanos) {
+    delayNanos = nanos;
   }
 
   long count(Class<? extends ShardCommand> kind) {
@@ -89,10 +94,10 @@ final class FakeControllers implements Controllers {
 
   private <T> CompletableFuture<T> answer(Supplier<T> work, long timeoutNanos) {
     var result = new CompletableFuture<T>();
-    if (down) {
+    if (down || delayNanos > Math.max(MILLIS, timeoutNanos)) {
       world.after(timeoutNanos, () -> result.completeExceptionally(new TimeoutException()));
     } else {
-      world.after(MILLIS, () -> result.complete(work.get()));
+      world.after(delayNanos, () -> result.complete(work.get()));
     }
     return result;
   }

@@ -23,6 +23,9 @@ public final class MarkReader implements EvidenceSource {
    */
   private static final int PATIENCE_WITH_THE_LIVE = 3;
 
+  /** Controllers that have failed get that time again so often, in a read that nobody waits for. */
+  private static final long RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** By this time after a coordinator, every live node has heard of a revision by heartbeat. */
   private static final long SPREAD_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -32,6 +35,7 @@ public final class MarkReader implements EvidenceSource {
   private final Counter byMarks;
   private final Counter byPeer;
   private volatile boolean answeredLastTime = true;
+  private long retriedNanos;
 
   /** The revision that nodes should know, and the next, which was first seen at that time. */
   private long commonRevision;
@@ -53,20 +57,31 @@ public final class MarkReader implements EvidenceSource {
     this.controllers = controllers;
     this.nanos = nanos;
     this.patienceNanos = settings.evidenceNanos();
+    this.retriedNanos = nanos.getAsLong() - RETRY_NANOS;
     this.byMarks = meters.counter("quillstone.evidence", "by", "marks");
     this.byPeer = meters.counter("quillstone.evidence", "by", "peer");
   }
 
   @Override
   public CompletableFuture<Evidence> gather() {
-    long waitNanos = answeredLastTime ? PATIENCE_WITH_THE_LIVE * patienceNanos : patienceNanos;
+    boolean patient = answeredLastTime;
+    if (!patient && takeRetry()) {
+      // Otherwise controllers that are always a little late would never be heard again.
+      var _ =
+          controllers
+              .readMarks(PATIENCE_WITH_THE_LIVE * patienceNanos)
+              .thenRun(() -> answeredLastTime = true);
+    }
+    long waitNanos = patient ? PATIENCE_WITH_THE_LIVE * patienceNanos : patienceNanos;
     // Only a linearizable read will do. A write is acknowledged after its mark is committed, and
     // the state that this node last heard of may be from before that.
     return controllers
         .readMarks(waitNanos)
         .handle(
             (read, failure) -> {
-              answeredLastTime = failure == null;
+              if (patient || failure == null) {
+                answeredLastTime = failure == null;
+              }
               if (failure != null) {
                 byPeer.increment();
                 return new Evidence.ByPeer();
@@ -74,6 +89,13 @@ public final class MarkReader implements EvidenceSource {
               byMarks.increment();
               return evidenceOf(read);
             });
+  }
+
+  private synchronized boolean takeRetry() {
+    long nowNanos = nanos.getAsLong();
+    boolean due = nowNanos - retriedNanos >= RETRY_NANOS;
+    retriedNanos = due ? nowNanos : retriedNanos;
+    return due;
   }
 
   private synchronized Evidence evidenceOf(Controllers.MarksRead read) {
