@@ -16,6 +16,11 @@ coordinator the same messages, so no fix for slow nodes in general could pass it
 replaces it. It allows the scouts, and it adds three nodes, relays and long timeouts. On three nodes the old code hedged a costly query again every 38
 ms.
 
+The first fix had a fault of its own. With two of three nodes slow, every scout could go to the second slow one, so that none won and nothing was
+learned. A peer that has left a hedge unanswered now comes after its fellows for hedges until it finishes a ranking
+(`RoutingTest.theOneSoundReplicaIsFoundAfterOneQuery`). Such old faults also counted for so much that a scout could go back to the node that was slow
+now. They now count for less than having failed this query (`aFaultThatMovesFromNodeToNodeCostsNoAnswer`).
+
 **Cost.** A costly query repeats the work of up to two leaves, within the budget. On three nodes, a query whose first attempt and scout both meet a
 slow replica is not tried on the third. That takes two slow nodes of the three.
 

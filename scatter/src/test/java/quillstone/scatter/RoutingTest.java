@@ -244,6 +244,46 @@ class RoutingTest {
     assertThat(asked).filteredOn(replicas::contains).containsOnly(own);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void theOneSoundReplicaIsFoundAfterOneQuery(int sound) {
+    var three = new SearchCluster(1, 3, 48);
+    three.write(three.corpus.add(30));
+    List<NodeId> slow = new ArrayList<>(three.replicasOf(0));
+    slow.remove(sound);
+    three.coordinateOn(slow.getFirst());
+    slow.forEach(node -> three.searchers.get(node).setLatency(Delay.fixed(3 * SECONDS)));
+    var _ = three.search(ALL);
+
+    for (int i = 0; i < 300; i++) {
+      three.world.runFor(600 * MILLIS);
+      three.assertExact(ALL, three.search(ALL));
+    }
+  }
+
+  @ParameterizedTest(name = "after a stall of all three: {0}")
+  @ValueSource(booleans = {false, true})
+  void aFaultThatMovesFromNodeToNodeCostsNoAnswer(boolean stalls) {
+    var three = new SearchCluster(1, 3, 48);
+    three.write(three.corpus.add(30));
+    List<NodeId> nodes = three.replicasOf(0);
+    three.coordinateOn(nodes.getFirst());
+
+    for (int turn = 0; turn < 30; turn++) {
+      three.searchers.values().forEach(each -> each.setLatency(Delay.fixed(3 * SECONDS)));
+      for (int i = 0; stalls && turn % 6 == 0 && i < 2; i++) {
+        var _ = three.search(ALL);
+        three.world.runFor(SECONDS);
+      }
+      three.searchers.values().forEach(each -> each.setLatency(Delay.fixed(MILLIS)));
+      three.searchers.get(nodes.get(turn % 3)).setLatency(Delay.fixed(3 * SECONDS));
+      for (int i = 0; i < 60; i++) {
+        three.assertExact(ALL, three.search(ALL));
+        three.world.runFor(600 * MILLIS);
+      }
+    }
+  }
+
   @Test
   void aCellWhoseRelaysAreAllStoppedIsAskedDirectly() {
     var relayed = new SearchCluster(1, 12, 40, true);

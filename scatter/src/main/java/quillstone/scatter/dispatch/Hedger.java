@@ -73,6 +73,9 @@ final class Hedger {
     if (gather.isOver()) {
       return;
     }
+    if (attempt.repeated && attempt.isQueued() && ageNanos > Peer.PATIENCE_NANOS) {
+      attempt.peer.missedHedge();
+    }
     if (attempt.peer.level() == Level.RELAY) {
       // It hedges slow leaves for itself, so only its own link and loop count against it.
       if (ageNanos > Peer.PATIENCE_NANOS && attempt.peer.lags(nowNanos)) {

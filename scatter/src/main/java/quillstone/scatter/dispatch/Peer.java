@@ -76,6 +76,7 @@ final class Peer {
   private long shardNanos;
   private int parallelism;
   private boolean sitting;
+  private boolean unfitForHedges;
   private long satNanos;
   private long declinedNanos;
   private long declinedForNanos;
@@ -175,9 +176,9 @@ final class Peer {
     return owing && nowNanos - owingNanos >= STUCK_NANOS;
   }
 
-  /** Whether it has finished no ranking since it last sat on work, however long ago that was. */
-  boolean isSitting() {
-    return sitting;
+  /** Whether it has finished no ranking since it was last overdue, however long ago that was. */
+  boolean isUnfitForHedges() {
+    return unfitForHedges;
   }
 
   boolean isAvoided(long nowNanos) {
@@ -200,7 +201,10 @@ final class Peer {
   /** After a ranking, whatever it seemed to sit on was only slow to come. */
   void delivered(Finding finding) {
     owing = false;
-    sitting &= !(finding instanceof Finding.Ranked);
+    if (finding instanceof Finding.Ranked) {
+      sitting = false;
+      unfitForHedges = false;
+    }
   }
 
   /** It has finished this item of the call, and so has begun the earlier ones of the same queue. */
@@ -239,6 +243,12 @@ final class Peer {
   void satOnWork(long nowNanos) {
     sitting = true;
     satNanos = nowNanos;
+    unfitForHedges = true;
+  }
+
+  /** It has done no better than the peer that it took over from. The task may just be costly. */
+  void missedHedge() {
+    unfitForHedges = true;
   }
 
   /** Forgets the calls that nobody waits for, and measures the queue that the others make. */

@@ -224,13 +224,16 @@ final class ShardQueue {
       if (peer.isSilent(nowNanos) || entry.gather.refusalNanos(peer, entry.shards, nowNanos) > 0) {
         continue;
       }
+      boolean hedge = entry.reason == Reason.HEDGE;
       boolean doubtful =
-          isAvoided(index, nowNanos)
-              || (entry.reason == Reason.HEDGE && peer.isSitting())
+          (hedge ? peer.isAvoided(nowNanos) : isAvoided(index, nowNanos))
               || (!isRelayed() && evidence.doubts(peer.node()).intersects(entry.shards));
+      // An old fault must not send a hedge back to the peer that is slow now.
+      boolean wasSlow = hedge && (budget.isOverdrawn(index) || peer.isUnfitForHedges());
       long against =
           (doubtful ? DOUBTFUL : 0)
               + (peer.isSuspect() ? DOUBTFUL - 1 : 0)
+              + (wasSlow ? BUSY : 0)
               + (peer.isLate() || isFull(peer) ? BUSY : 0)
               + FAILED * (long) entry.gather.failures(peer, entry.shards);
       long rank = (against << 40) + backlogNanos(peer);
