@@ -2,15 +2,18 @@ package quillstone.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.net.SocketException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import quillstone.testkit.KnownBug;
 
 /** A write is not stored once its client has given up, even where a proxy hides that. */
 class HangUpTest {
@@ -119,6 +122,52 @@ class HangUpTest {
       }
       assertThat(new ObjectMapper().readTree(body.toString()).at("/items/0/index/status").asInt())
           .isEqualTo(201);
+    }
+  }
+
+  /** Such a body ends with its connection, so a proxy would pass a plain close on as success. */
+  @Test
+  void anEarlyAnswerOverHttp10IsResetIfTheNodeStopsBeforeItIsWhole() throws IOException {
+    try (var served = Served.ready()) {
+      served.archive.slowness = new CompletableFuture<>();
+      served.client.write(
+          "POST /archive/_bulk HTTP/1.0\r\nContent-Length: %d\r\n\r\n".formatted(BULK.length));
+      served.client.write(BULK);
+      assertThat(served.client.read().status()).isEqualTo(200);
+
+      served.server.close();
+
+      assertThatExceptionOfType(SocketException.class)
+          .isThrownBy(
+              () -> {
+                while (!served.client.closedByServer()) {
+                  // Spaces.
+                }
+              });
+    }
+  }
+
+  @Test
+  @KnownBug("slow-put-gets-429-after-a-short-pause-or-wait")
+  void aPutWhoseBodyKeepsComingLongAfterAShortWaitIsStored() throws Exception {
+    try (var served = Served.withRoom(1 << 20, Duration.ofMinutes(5))) {
+      String start = "{\"notes\":\"" + "x".repeat(40_000);
+      int seconds = 10;
+      try (var hog = served.connect()) {
+        hog.sendHead("PUT /archive/_doc/hog", 400_000);
+        hog.write(new byte[200_000]);
+        await().until(() -> served.held("small writes") == 200_000);
+        served.client.sendHead("PUT /archive/_doc/1", start.length() + seconds + 2L);
+        served.client.write(start);
+        await().until(() -> served.waitingForRoom("small writes") == 1);
+      }
+      for (int i = 0; i < seconds; i++) {
+        Thread.sleep(Duration.ofSeconds(1));
+        served.client.write("x");
+      }
+      served.client.write("\"}");
+
+      assertThat(served.client.read().status()).isEqualTo(201);
     }
   }
 }

@@ -7,7 +7,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
-import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
@@ -78,10 +77,7 @@ final class EarlyAnswer {
       return response;
     }
     if (!response.status().equals(HttpResponseStatus.OK)) {
-      // An error under a 200 would pass for success. A reset means an unknown outcome.
-      if (channel.isActive()) {
-        channel.config().setOption(ChannelOption.SO_LINGER, 0);
-      }
+      // An error under a 200 would pass for success. A broken answer means an unknown outcome.
       var _ = channel.close();
     }
     return new DefaultLastHttpContent(response.content());
@@ -135,7 +131,10 @@ final class EarlyAnswer {
     head.headers().add("x-accel-buffering", "no");
     // HTTP/1.0, which nginx speaks by default, has no chunks: its body ends with the connection.
     boolean chunked = exchange.version.equals(HttpVersion.HTTP_1_1);
-    exchange.keepAlive &= chunked;
+    if (!chunked) {
+      exchange.keepAlive = false;
+      channel.pipeline().addLast(new UnfinishedBody());
+    }
     HttpUtil.setTransferEncodingChunked(head, chunked);
     HttpUtil.setKeepAlive(head, exchange.keepAlive);
     var _ = channel.write(head);
