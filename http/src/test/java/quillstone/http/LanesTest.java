@@ -158,6 +158,32 @@ class LanesTest {
     assertThat(client.call("POST /_search", LONG_SEARCH).reason()).contains("holds its limit");
   }
 
+  @Test
+  void longJsonBodiesOfDifferentLanesAreNotAllTreesAtOnce() throws Exception {
+    var begun = new AtomicInteger();
+    Route.Handler parses =
+        Route.Handler.now(
+            _ -> {
+              begun.incrementAndGet();
+              return unblock.join();
+            });
+    var lanes = List.of(Lane.READS, Lane.WRITES, Lane.REMOVALS);
+    for (Lane lane : lanes) {
+      served.server.serve(List.of(Route.of("PUT", "/_" + lane, Access.WRITE, parses).in(lane)));
+      another().send("PUT /_" + lane, new byte[2_000_000]);
+    }
+    await().until(() -> served.running() == lanes.size() && begun.get() > 0);
+
+    assertThat(client.call("POST /_search?timeout=1m", LONG_SEARCH).status()).isEqualTo(200);
+    Thread.sleep(500);
+    assertThat(begun).hasValue(1);
+
+    unblock.complete(Response.acknowledged());
+    for (RawClient other : others) {
+      assertThat(other.read().status()).isEqualTo(200);
+    }
+  }
+
   private void fillWithBulksOf(int bytes) throws IOException {
     served.archive.slowness = load;
     String lane = bytes < 500_000 ? "small bulks" : "bulks";
@@ -194,7 +220,9 @@ class LanesTest {
           case SMALL_WRITES -> Lane.WRITES;
           default -> lane;
         };
-    served.server.serve(List.of(Route.of("PUT", "/_block", Access.WRITE, blocks).in(ofRoute)));
+    // Like a put or a bulk, whose body is no JSON tree.
+    Route route = Route.of("PUT", "/_block", Access.WRITE, blocks).withBodyUpTo(ROOM_BYTES);
+    served.server.serve(List.of(route.in(ofRoute)));
     for (int i = 0; i < WORKERS; i++) {
       another().send("PUT /_block", json("x".repeat(large ? 600_000 : 20_000)));
     }

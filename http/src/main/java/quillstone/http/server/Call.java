@@ -116,7 +116,9 @@ final class Call {
               arrivalNanos,
               pass.elapsedMillis(),
               channel.eventLoop());
-      var response = pass.route().handler().handle(request);
+      Route route = pass.route();
+      var response =
+          resources.trees.parse(route, body.length, () -> route.handler().handle(request));
       parsed = true;
       var _ = response.exceptionally(Renderer::responseTo).thenAccept(this::respond);
     } catch (RuntimeException | StackOverflowError e) {

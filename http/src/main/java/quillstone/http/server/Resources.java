@@ -28,6 +28,8 @@ final class Resources implements AutoCloseable {
   /** Requests refused before they reached a handler. */
   final Counter turnedAway;
 
+  final TreeBudget trees;
+
   private final Map<SingleThreadEventLoop, PacedLoop> loops = new ConcurrentHashMap<>();
   private final Map<Lane, UploadBudget> uploads = new EnumMap<>(Lane.class);
   private final Map<Lane, ThreadPoolExecutor> workers = new EnumMap<>(Lane.class);
@@ -44,6 +46,7 @@ final class Resources implements AutoCloseable {
     }
     searchAnswers = new AnswerBudget("search responses", bytesInFlight, meters);
     otherAnswers = new AnswerBudget("responses", bytesInFlight, meters);
+    trees = new TreeBudget(bytesInFlight);
     turnedAway = meters.counter("quillstone.http.turned.away");
     meters.gauge("quillstone.http.running", running);
   }
