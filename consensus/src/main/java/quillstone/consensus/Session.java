@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.AccessDeniedException;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.ClientId;
@@ -42,6 +43,7 @@ final class Session {
   private static final Logger LOG = LoggerFactory.getLogger(Session.class);
   private static final RaftGroupId GROUP = RaftGroupId.valueOf(LogFolder.GROUP);
   private static final long SLOW_FSYNC_MILLIS = 300;
+  private static final long APPLY_CHECK_NANOS = 1_000_000;
 
   private final LogFolder folder;
   private final RaftServer.Division division;
@@ -281,6 +283,7 @@ final class Session {
   /** Gives the most that this server can have promised. */
   Floor close() {
     doorkeeper.close();
+    awaitApplied();
     Position flushed = flushed();
     try {
       division.getRaftServer().close();
@@ -288,6 +291,18 @@ final class Session {
       LOG.warn("The controllers' log did not close cleanly: {}", e.toString());
     }
     return new Floor(division.getInfo().getCurrentTerm(), flushed);
+  }
+
+  /**
+   * A server that is closing waits until all that is committed is applied, and does so for ever if
+   * a read fails meanwhile. Before that, a failed read makes it close itself.
+   */
+  private void awaitApplied() {
+    DivisionInfo info = division.getInfo();
+    RaftLog log = division.getRaftLog();
+    while (info.isAlive() && info.getLastAppliedIndex() < log.getLastCommittedIndex()) {
+      LockSupport.parkNanos(APPLY_CHECK_NANOS);
+    }
   }
 
   /** No entry is acknowledged before it is flushed. */

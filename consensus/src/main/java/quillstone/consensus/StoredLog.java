@@ -63,6 +63,12 @@ final class StoredLog {
    */
   void mend() throws IOException {
     folder.passGate();
+    for (Path file : LogFolder.list(folder.segmentFolder())) {
+      // Ratis would take the copy that an interrupted seal left for an open segment.
+      if (DurableFiles.isScratch(file)) {
+        Files.deleteIfExists(file);
+      }
+    }
     SegmentFile last = segments.isEmpty() ? null : segments.getLast();
     List<Path> cut = last != null && last.damaged() ? List.of(last.path()) : List.of();
     if (!unusable.isEmpty() || !cut.isEmpty()) {

@@ -13,7 +13,10 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -140,6 +143,58 @@ class FaultSweepTest {
     assertThat(once.struck).contains("log_inprogress");
     for (SegmentFile segment : segments(folder)) {
       assertThat(identityOf(segment.path())).isNotEqualTo(failedFile);
+    }
+  }
+
+  @Test
+  void aReadThatFailsWhileTheLogClosesLeavesItFreeToOpen() throws IOException {
+    Path folder = root.resolve("closing");
+    // Ratis keeps six segments in memory, and reads older ones again to apply them.
+    int count = 30;
+    try (var log = new LoneLog(folder)) {
+      IntStream.range(0, count).forEach(number -> log.add(number, LARGE_ENTRY_BYTES));
+    }
+    var applying = new AtomicBoolean();
+    Predicate<String> slowAndFailing =
+        _ -> {
+          if (!Thread.currentThread().getName().endsWith("StateMachineUpdater")) {
+            return false;
+          }
+          applying.set(true);
+          LockSupport.parkNanos(MILLISECONDS.toNanos(SPELL_MILLIS));
+          return true;
+        };
+
+    try (var _ = new FailingFiles(folder, Call.READ, slowAndFailing);
+        var _ = new LoneLog(folder)) {
+      LiveCluster.eventually("an old entry is read", applying::get);
+    }
+
+    try (var log = new LoneLog(folder)) {
+      assertThat(log.numbers()).isEqualTo(upTo(count));
+    }
+  }
+
+  /** A power cut can take a segment's unsynced entries, and leave the copy that was being made. */
+  @Test
+  void theCopyOfAnInterruptedOpeningIsNotTakenForASegment() throws IOException {
+    Path folder = root.resolve("interrupted");
+    try (var log = new LoneLog(folder)) {
+      log.add(0, SMALL_ENTRY_BYTES);
+    }
+    // Its second life begins a segment, with an entry that adds no number.
+    try (var log = new LoneLog(folder)) {
+      assertThat(log.numbers()).isEqualTo(upTo(1));
+    }
+    Path open = segments(folder).getLast().path();
+    Files.move(open, Path.of(open + ".new"));
+    Files.createFile(open);
+
+    for (int number = 1; number <= 2; number++) {
+      try (var log = new LoneLog(folder)) {
+        log.add(number, SMALL_ENTRY_BYTES);
+        assertThat(log.numbers()).isEqualTo(upTo(number + 1));
+      }
     }
   }
 
