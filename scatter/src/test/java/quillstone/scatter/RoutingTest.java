@@ -24,6 +24,7 @@ import quillstone.model.search.Query;
 import quillstone.model.search.Search;
 import quillstone.scatter.message.Level;
 import quillstone.scatter.message.ShardRequest;
+import quillstone.testkit.KnownBug;
 import quillstone.testkit.search.MemorySearcher;
 import quillstone.testkit.world.Delay;
 import quillstone.testkit.world.Fabric;
@@ -247,16 +248,20 @@ class RoutingTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void theOneSoundReplicaIsFoundAfterOneQuery(int sound) {
-    var three = new SearchCluster(1, 3, 48);
-    three.write(three.corpus.add(30));
-    List<NodeId> slow = new ArrayList<>(three.replicasOf(0));
-    slow.remove(sound);
-    three.coordinateOn(slow.getFirst());
-    slow.forEach(node -> three.searchers.get(node).setLatency(Delay.fixed(3 * SECONDS)));
+    SearchCluster three = threeWithOneSound(sound);
     var _ = three.search(ALL);
 
     for (int i = 0; i < 300; i++) {
       three.world.runFor(600 * MILLIS);
+      three.assertExact(ALL, three.search(ALL));
+    }
+  }
+
+  @Test
+  @KnownBug("two-slow-nodes-of-three-cost-the-first-searches")
+  void theOneSoundReplicaIsFoundByTheFirstQuery() {
+    for (int sound = 0; sound < 3; sound++) {
+      SearchCluster three = threeWithOneSound(sound);
       three.assertExact(ALL, three.search(ALL));
     }
   }
@@ -358,6 +363,17 @@ class RoutingTest {
     cluster.unproven.clear();
 
     cluster.assertExact(ALL, cluster.world.await(answer));
+  }
+
+  /** The other two are slow, and one of those coordinates. */
+  private static SearchCluster threeWithOneSound(int sound) {
+    var three = new SearchCluster(1, 3, 48);
+    three.write(three.corpus.add(30));
+    List<NodeId> slow = new ArrayList<>(three.replicasOf(0));
+    slow.remove(sound);
+    three.coordinateOn(slow.getFirst());
+    slow.forEach(node -> three.searchers.get(node).setLatency(Delay.fixed(3 * SECONDS)));
+    return three;
   }
 
   private void searchExactly(int times) {

@@ -5,6 +5,8 @@ import static quillstone.testkit.world.Delay.SECONDS;
 
 import org.junit.jupiter.api.Test;
 import quillstone.scatter.ScatterSettings;
+import quillstone.scatter.message.Level;
+import quillstone.testkit.KnownBug;
 
 /** A slow replica costs no answer, and a stuck copyset only its own shards. In simulated time. */
 class SlowReplicaTest {
@@ -50,6 +52,15 @@ class SlowReplicaTest {
     Slowdown seen = Slowdown.run(cheap(6), 300, true, Slowdown.ofCopyset(1, 3_000));
 
     assertThat(seen.after(SECONDS)).extracting(call -> call.covered).containsOnly(500);
+  }
+
+  @Test
+  @KnownBug("a-relay-with-slow-links-to-its-leaves-is-not-hedged")
+  void aRelayThatIsSlowOnlyTowardsItsLeavesCostsNoAnswer() {
+    Shape shape = cheap(6).withRelays(true);
+    var fault = Slowdown.ofLinks(Level.RELAY, Level.LEAF, 100);
+
+    assertThat(Slowdown.run(shape, 100, true, fault).misses()).isZero();
   }
 
   private static Shape cheap(int nodes) {

@@ -86,16 +86,24 @@ record Slowdown(List<Call> calls, long startNanos, double repeated) {
 
   /** Delays the messages between the coordinator and one relay, by so much each way. */
   static Consumer<ModelCluster> ofRelay(long millis) {
+    return ofLinks(Level.COORDINATOR, Level.RELAY, millis);
+  }
+
+  /** Delays the messages between two levels that one relay sends or gets, by so much each way. */
+  static Consumer<ModelCluster> ofLinks(Level upper, Level lower, long millis) {
     return cluster -> {
       NodeId relay = cluster.firstRack().getFirst();
       Predicate<Fabric.Envelope> slow =
           envelope ->
               switch (envelope.message()) {
-                case ShardRequest _ ->
-                    envelope.to().equals(relay)
-                        && envelope.protocol().id() == Level.RELAY.requests().id();
+                case ShardRequest request ->
+                    request.from() == upper
+                        && envelope.protocol().id() == lower.requests().id()
+                        && relay.equals(upper == Level.RELAY ? envelope.from() : envelope.to());
                 case ShardReply reply ->
-                    envelope.from().equals(relay) && reply.from() == Level.RELAY;
+                    reply.from() == lower
+                        && envelope.protocol().id() == upper.replies().id()
+                        && relay.equals(upper == Level.RELAY ? envelope.to() : envelope.from());
                 default -> false;
               };
       Fabric fabric = cluster.world.fabric();
