@@ -30,3 +30,6 @@ The log renames nothing. Only the failed reads and listings showed a fault.
 **A fault test was changed.** `ErasureRulesTest.reportsCountForNothingOnceAnotherNodeHasTakenASeat` no longer reached its trigger once the new file operations had shifted the simulated timing: the target of its move never took its seat.
 The script filled that node's disk without waiting for the copy to end, and a move to a full disk waits by design. It also needed a resend of the dropped request for the seat within half a second.
 It now waits for that request, and holds it back instead of dropping it. Its assertions and seed are the same, and it still fails under the mutant `erased-in-another-view`.
+
+A tester who had not written that change, a model, checked it and found it as strict: the mutant still breaks `ERASED_MEANS_GONE` in it.
+The same tester took up the gaps that are named above, in `bug-an-id-that-looks-like-a-log-frame-is-replayed-as-one.md`, `bug-a-log-file-lost-with-its-marker-goes-unnoticed.md` and `bug-a-restart-believes-a-frame-whose-fsync-failed.md`.

@@ -15,6 +15,7 @@ import quillstone.model.runtime.Disk.FileInfo;
 import quillstone.model.runtime.Loop;
 import quillstone.replication.Retry;
 import quillstone.replication.log.LogFormat.Damaged;
+import quillstone.replication.log.LogFormat.NoHeader;
 import quillstone.replication.log.LogFormat.Partial;
 import quillstone.replication.log.LogFormat.Whole;
 
@@ -68,6 +69,7 @@ public final class LogReader {
   private boolean broken;
   private boolean segmentIsDamaged;
   private boolean segmentHasFrame;
+  private boolean seeking;
   private boolean anyStray;
   private boolean anyFrame;
   private boolean damaged;
@@ -102,6 +104,7 @@ public final class LogReader {
   private void nextSegment() {
     segmentIsDamaged = false;
     segmentHasFrame = false;
+    seeking = false;
     if (!unread.isEmpty()) {
       read(0, CHUNK_BYTES);
     } else if (anyStray) {
@@ -127,14 +130,14 @@ public final class LogReader {
     Runnable next = null;
     while (next == null) {
       long at = offset + bytes.position();
-      switch (LogFormat.parse(bytes)) {
-        case Whole(Frame frame) when broken || segmentIsDamaged -> strays.add(frame);
-        case Whole(Frame frame) when !goesOn(frame) -> {
+      switch (seeking ? LogFormat.seek(bytes) : LogFormat.parse(bytes)) {
+        case Whole(Frame frame, _) when broken || segmentIsDamaged -> strays.add(frame);
+        case Whole(Frame frame, boolean sealed) when !goesOn(frame, sealed) -> {
           LOG.warn("the log has lost what came before {}", unread.getFirst().name());
           broken = true;
           strays.add(frame);
         }
-        case Whole(Frame frame) -> frames.add(adopt(frame));
+        case Whole(Frame frame, _) -> frames.add(adopt(frame));
         case Partial(int neededBytes) when !lastChunk ->
             next = () -> read(at, Math.max(neededBytes, CHUNK_BYTES));
         case Partial _ -> next = this::segmentEnded;
@@ -142,16 +145,26 @@ public final class LogReader {
           noteDamage(at);
           bytes.position(bytes.position() + skipped);
         }
+        case NoHeader _ -> {
+          noteDamage(at);
+          seeking = true;
+          bytes.position(bytes.position() + 1);
+        }
       }
     }
     anyStray |= !strays.isEmpty();
     replay.accept(frames, strays, next);
   }
 
-  private boolean goesOn(Frame frame) {
-    return anyFrame
-        ? frame.previous().equals(end)
-        : beginning == null || !beginning.isBefore(frame.previous());
+  private boolean goesOn(Frame frame, boolean sealed) {
+    if (anyFrame) {
+      return frame.previous().equals(end);
+    }
+    if (beginning == null) {
+      // A release that seals its frames records the beginning first, so that record is lost.
+      return !sealed || frame.previous().equals(LogPosition.START);
+    }
+    return !beginning.isBefore(frame.previous());
   }
 
   private void noteDamage(long at) {

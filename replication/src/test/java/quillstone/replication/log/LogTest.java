@@ -1,5 +1,6 @@
 package quillstone.replication.log;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,6 +19,8 @@ import quillstone.model.document.Key;
 import quillstone.model.document.Version;
 import quillstone.model.freshness.LogPosition;
 import quillstone.model.runtime.Disk;
+import quillstone.model.wire.Codec;
+import quillstone.model.wire.WireWriter;
 import quillstone.replication.log.LogReader.Opened;
 import quillstone.testkit.world.Boot;
 import quillstone.testkit.world.Delay;
@@ -33,13 +36,39 @@ class LogTest {
   private final List<Long> saved = new ArrayList<>();
 
   private static Frame frame(long offset, int bodyBytes) {
-    var change = new Change(new Key(0, "d"), Version.NONE, new byte[bodyBytes]);
+    return frame(offset, "d", bodyBytes);
+  }
+
+  private static Frame frame(long offset, String id, int bodyBytes) {
+    var change = new Change(new Key(0, id), Version.NONE, new byte[bodyBytes]);
     return new Frame(
         offset == 1 ? LogPosition.START : new LogPosition(1, offset - 1),
         new LogPosition(1, offset),
         Knowledge.NONE,
         ShardSet.EMPTY,
         List.of(new Frame.Batch(ShardSet.of(0), List.of(change))));
+  }
+
+  /** As b975c48 and f9b1651 wrote it. */
+  private static byte[] unsealed(Frame frame) {
+    var out = new WireWriter();
+    out.number(LogFormat.VERSION);
+    Codec.of(Frame.class).write(out, frame);
+    byte[] payload = out.toByteArray();
+    var bytes = ByteBuffer.allocate(LogFormat.HEADER_BYTES + payload.length);
+    bytes.putInt(payload.length).putInt(checksum(payload, 0, payload.length));
+    return bytes.putInt(checksum(bytes.array(), 0, 8)).put(payload).array();
+  }
+
+  /** An id whose UTF-8 is a whole frame, with both its checksums. */
+  private static String idThatIsAFrame() {
+    for (int i = 0; ; i++) {
+      byte[] bytes = unsealed(frame(60, "forged" + i, 0));
+      String id = new String(bytes, UTF_8);
+      if (Arrays.equals(id.getBytes(UTF_8), bytes)) {
+        return id;
+      }
+    }
   }
 
   private Opened open() {
@@ -164,7 +193,7 @@ class LogTest {
 
   @Test
   void aLogOfAnEarlierReleaseIsHeldToTheBeginningThatItHadAtItsFirstStart() {
-    append(5, LogFormat.encode(frame(7, 10)));
+    append(5, unsealed(frame(7, 10)));
     Opened first = open();
     assertThat(first.damaged()).isFalse();
     write(first.writer(), frame(8, 10));
@@ -184,6 +213,35 @@ class LogTest {
 
     assertThat(open().end()).isEqualTo(new LogPosition(1, 1));
     assertThat(saved).containsExactly(4L, 5L, 6L);
+  }
+
+  @Test
+  void anIdThatLooksLikeAFrameIsNotTakenForOneBehindADamagedHeader() {
+    byte[] host = LogFormat.encode(frame(2, idThatIsAFrame(), 10));
+    host[3] ^= 1;
+    append(1, LogFormat.encode(frame(1, 10)));
+    append(1, host);
+    append(1, LogFormat.encode(frame(3, 10)));
+
+    assertThat(open().damaged()).isTrue();
+    assertThat(saved).containsExactly(3L);
+  }
+
+  @Test
+  void aFileThatIsLostTogetherWithTheRecordOfTheBeginningIsMissed() {
+    LogWriter writer = open().writer();
+    write(writer, frame(1, 10));
+    writer.roll();
+    write(writer, frame(2, 10));
+
+    for (Disk.FileInfo file : world.await(disk.list())) {
+      if (!file.name().equals(LogFormat.segmentName(2))) {
+        world.await(disk.delete(file.name()));
+      }
+    }
+
+    assertThat(open().end()).isEqualTo(LogPosition.START);
+    assertThat(saved).containsExactly(2L);
   }
 
   @Test
