@@ -128,6 +128,19 @@ public final class IndexFolder {
     };
   }
 
+  /**
+   * Makes later reads of a file show what the device has. After a failed fsync Linux keeps pages in
+   * memory that it will never write, and later fsyncs succeed.
+   */
+  public void forgetUnwritten(String name) {
+    try {
+      IOUtils.fsync(path.resolve(name), false);
+    } catch (IOException _) {
+      // Those pages are dropped too. Any that still wait to be written stay, for the next fsync.
+    }
+    PageAdvice.evict(path.resolve(name));
+  }
+
   /** Reads all of a file, and so fails if any of it cannot be read. */
   public void readThrough(String name) throws IOException {
     try (var in = Files.newInputStream(path.resolve(name))) {

@@ -42,7 +42,9 @@ public final class BadSectors {
         new IndexFolder(path, DiskGate.OPEN, () -> Disk.Space.of(Files.getFileStore(path)));
     // One that a crash left has documents' text, and no erasure would remove it.
     folder.delete(COPY);
-    for (String name : folder.list()) {
+    for (String name : folder.list().stream().filter(file -> file.endsWith(".log")).toList()) {
+      // The last process may have been killed before it could cut off a frame whose fsync failed.
+      folder.forgetUnwritten(name);
       try {
         folder.readThrough(name);
       } catch (IOException _) {

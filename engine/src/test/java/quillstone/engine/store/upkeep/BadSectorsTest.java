@@ -2,11 +2,14 @@ package quillstone.engine.store.upkeep;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -15,6 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.engine.fault.Fault.Call;
 import quillstone.engine.fault.FaultyDisk;
+import quillstone.engine.store.disk.IndexFolder;
+import quillstone.model.runtime.DiskGate;
 
 class BadSectorsTest {
   private static final Duration AGE = Duration.ofMillis(30);
@@ -72,6 +77,43 @@ class BadSectorsTest {
         .isInstanceOf(IOException.class);
 
     assertOnlyTheContentIsThere();
+  }
+
+  @Test
+  void whatIsNoPartOfTheLogIsLeftAlone() throws IOException {
+    Path foreign = Files.createDirectory(real.resolve("lost+found"));
+
+    BadSectors.zeroIn(real, AGE);
+
+    Files.delete(foreign);
+    assertOnlyTheContentIsThere();
+  }
+
+  /** Pages that a failed fsync has left in memory look like any others that were written. */
+  @Test
+  void theLogIsReadFromTheDeviceAndNotFromWhatAKilledProcessLeftInMemory() throws IOException {
+    var folder = new IndexFolder(real, DiskGate.OPEN, IndexFolder.deviceOf(real));
+    folder.forgetUnwritten(NAME);
+    assumeFalse(isInMemory(folder), "this file system drops no pages");
+    folder.readThrough(NAME);
+    var inMemory = new ArrayList<Boolean>();
+    disk.inject(
+        (call, file, _, _) -> {
+          if (call == Call.READ && file.equals(NAME) && inMemory.isEmpty()) {
+            inMemory.add(isInMemory(folder));
+          }
+        });
+
+    BadSectors.zeroIn(disk.mount(real), AGE);
+
+    assertThat(inMemory).containsExactly(false);
+    assertOnlyTheContentIsThere();
+  }
+
+  private static boolean isInMemory(IndexFolder folder) throws IOException {
+    try (var arena = Arena.ofConfined()) {
+      return folder.map(NAME, arena).isLoaded();
+    }
   }
 
   private static boolean isBad(Call call, String file, long from, long to) {
