@@ -32,4 +32,4 @@ The script filled that node's disk without waiting for the copy to end, and a mo
 It now waits for that request, and holds it back instead of dropping it. Its assertions and seed are the same, and it still fails under the mutant `erased-in-another-view`.
 
 A tester who had not written that change, a model, checked it and found it as strict: the mutant still breaks `ERASED_MEANS_GONE` in it.
-The same tester took up the gaps that are named above, in `bug-an-id-that-looks-like-a-log-frame-is-replayed-as-one.md`, `bug-a-log-file-lost-with-its-marker-goes-unnoticed.md` and `bug-a-restart-believes-a-frame-whose-fsync-failed.md`.
+The same tester took up the gaps that are named above, in `bug-an-id-that-looks-like-a-log-frame-is-replayed-as-one.md`, `bug-a-log-file-lost-with-its-marker-goes-unnoticed.md`, `bug-a-log-file-lost-before-the-upgrade-goes-unnoticed.md` and `bug-a-restart-believes-a-frame-whose-fsync-failed.md`.

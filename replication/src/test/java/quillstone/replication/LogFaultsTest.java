@@ -14,6 +14,7 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +23,7 @@ import quillstone.model.document.Action;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.model.runtime.Disk;
+import quillstone.replication.log.EarlierLogs;
 import quillstone.testkit.world.Delay;
 
 /**
@@ -121,6 +123,27 @@ class LogFaultsTest {
 
   @Test
   void aReplicaThatHasLostItsOlderFileDoesNotUndoATakedown() {
+    loseTheOlderFile(_ -> {});
+  }
+
+  @Test
+  void norDoesOneThatLostItUnderAnEarlierRelease() {
+    loseTheOlderFile(
+        trio -> {
+          Disk disk = trio.machine(A).start().disk();
+          for (Disk.FileInfo file : trio.world.await(disk.list())) {
+            if (file.name().startsWith("0.beginning.")) {
+              trio.world.await(disk.delete(file.name()));
+            } else if (file.name().endsWith(".log")) {
+              byte[] bytes = trio.world.await(disk.read(file.name(), 0, (int) file.bytes()));
+              trio.world.await(disk.replace(file.name(), EarlierLogs.unsealed(bytes)));
+            }
+          }
+          trio.machine(A).crash();
+        });
+  }
+
+  private static void loseTheOlderFile(Consumer<Trio> whileDown) {
     for (int attempt = 0; attempt < 4; attempt++) {
       var trio = new Trio();
       trio.mustWrite(put("filing", "sealed"));
@@ -135,6 +158,7 @@ class LogFaultsTest {
       trio.world.await(trio.machine(A).boot().disk().truncate(older.replace("log/", ""), 0));
       assertThat(segments(trio)).hasSize(2);
       trio.machine(A).crash();
+      whileDown.accept(trio);
 
       trio.start(A);
       trio.awaitServing(A);

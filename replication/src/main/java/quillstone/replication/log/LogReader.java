@@ -47,8 +47,14 @@ public final class LogReader {
    * @param knowledge none if the log ends before its {@link Fence}
    * @param damaged whether more than a torn tail was dropped, so that the index may hold changes
    *     that the log no longer does
+   * @param ofEarlierRelease whether a release that could lose a file unnoticed wrote any of it
    */
-  public record Opened(LogWriter writer, LogPosition end, Knowledge knowledge, boolean damaged) {}
+  public record Opened(
+      LogWriter writer,
+      LogPosition end,
+      Knowledge knowledge,
+      boolean damaged,
+      boolean ofEarlierRelease) {}
 
   private final Loop loop;
   private final Disk disk;
@@ -73,6 +79,7 @@ public final class LogReader {
   private boolean anyStray;
   private boolean anyFrame;
   private boolean damaged;
+  private boolean anyUnsealed;
   private long lastNumber;
 
   private LogReader(Loop loop, Disk disk, Replay replay, Consumer<Opened> onOpened) {
@@ -137,7 +144,10 @@ public final class LogReader {
           broken = true;
           strays.add(frame);
         }
-        case Whole(Frame frame, _) -> frames.add(adopt(frame));
+        case Whole(Frame frame, boolean sealed) -> {
+          anyUnsealed |= !sealed;
+          frames.add(adopt(frame));
+        }
         case Partial(int neededBytes) when !lastChunk ->
             next = () -> read(at, Math.max(neededBytes, CHUNK_BYTES));
         case Partial _ -> next = this::segmentEnded;
@@ -226,6 +236,7 @@ public final class LogReader {
     var writer = new LogWriter(loop, disk, kept, lastNumber + 1);
     boolean outdated = end.isBefore(fence);
     onOpened.accept(
-        new Opened(writer, end, outdated ? Knowledge.NONE : knowledge, damaged || outdated));
+        new Opened(
+            writer, end, outdated ? Knowledge.NONE : knowledge, damaged || outdated, anyUnsealed));
   }
 }

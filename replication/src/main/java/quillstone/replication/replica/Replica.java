@@ -190,6 +190,10 @@ public final class Replica implements Prover {
     if (!booted.diskIsOld()) {
       holdings.learn(opened.knowledge().vouchedAt(local.self, opened.end()));
     }
+    // Its cursors may vouch for a lost file. They stay, or marked replicas could wait for ever.
+    if (opened.ofEarlierRelease()) {
+      holdings.losePlaces();
+    }
     // A blank seat's recovery may have been cut short just after it took a peer's files. And
     // peers that compared a shard after its rebuild have not seen what the replay revived.
     boolean suspect = booted.diskIsOld() || opened.damaged();

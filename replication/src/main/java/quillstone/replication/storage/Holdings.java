@@ -87,6 +87,11 @@ public final class Holdings {
     places = places.raised(peer, shards.intersect(held), position);
   }
 
+  /** Has every shard compared whole with a peer's, whatever the cursors say. */
+  public void losePlaces() {
+    places = Cursors.NONE;
+  }
+
   public void losePlace(NodeId peer, ShardSet shards) {
     places = places.without(shards, peer::equals);
   }

@@ -3,13 +3,14 @@ package quillstone.replication.log;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static quillstone.replication.log.EarlierLogs.checksum;
+import static quillstone.replication.log.EarlierLogs.unsealed;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,8 +20,6 @@ import quillstone.model.document.Key;
 import quillstone.model.document.Version;
 import quillstone.model.freshness.LogPosition;
 import quillstone.model.runtime.Disk;
-import quillstone.model.wire.Codec;
-import quillstone.model.wire.WireWriter;
 import quillstone.replication.log.LogReader.Opened;
 import quillstone.testkit.world.Boot;
 import quillstone.testkit.world.Delay;
@@ -47,17 +46,6 @@ class LogTest {
         Knowledge.NONE,
         ShardSet.EMPTY,
         List.of(new Frame.Batch(ShardSet.of(0), List.of(change))));
-  }
-
-  /** As b975c48 and f9b1651 wrote it. */
-  private static byte[] unsealed(Frame frame) {
-    var out = new WireWriter();
-    out.number(LogFormat.VERSION);
-    Codec.of(Frame.class).write(out, frame);
-    byte[] payload = out.toByteArray();
-    var bytes = ByteBuffer.allocate(LogFormat.HEADER_BYTES + payload.length);
-    bytes.putInt(payload.length).putInt(checksum(payload, 0, payload.length));
-    return bytes.putInt(checksum(bytes.array(), 0, 8)).put(payload).array();
   }
 
   /** An id whose UTF-8 is a whole frame, with both its checksums. */
@@ -296,11 +284,5 @@ class LogTest {
 
     assertThatThrownBy(this::open).hasMessageContaining("format version 2");
     assertThat(world.await(disk.list())).hasSize(1);
-  }
-
-  private static int checksum(byte[] bytes, int from, int to) {
-    var crc = new CRC32C();
-    crc.update(bytes, from, to - from);
-    return (int) crc.getValue();
   }
 }
