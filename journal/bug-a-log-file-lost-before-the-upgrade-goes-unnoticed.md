@@ -13,4 +13,4 @@ Dropping the cursors too was weighed: by reading, three marked replicas that are
 
 **Cost.** The first start after an upgrade compares the ids and versions of all the node's shards with a peer's.
 
-**Test.** `LogFaultsTest.norDoesOneThatLostItUnderAnEarlierRelease`.
+**Tests.** `LogFaultsTest.norDoesOneThatLostItUnderAnEarlierRelease`. `norWhileItsOnlyPeerHasMissedTheTakedownToo` shows what is left, as a known bug.

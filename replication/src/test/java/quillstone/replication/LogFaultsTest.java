@@ -24,6 +24,7 @@ import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.model.runtime.Disk;
 import quillstone.replication.log.EarlierLogs;
+import quillstone.testkit.KnownBug;
 import quillstone.testkit.world.Delay;
 
 /**
@@ -128,19 +129,46 @@ class LogFaultsTest {
 
   @Test
   void norDoesOneThatLostItUnderAnEarlierRelease() {
-    loseTheOlderFile(
-        trio -> {
-          Disk disk = trio.machine(A).start().disk();
-          for (Disk.FileInfo file : trio.world.await(disk.list())) {
-            if (file.name().startsWith("0.beginning.")) {
-              trio.world.await(disk.delete(file.name()));
-            } else if (file.name().endsWith(".log")) {
-              byte[] bytes = trio.world.await(disk.read(file.name(), 0, (int) file.bytes()));
-              trio.world.await(disk.replace(file.name(), EarlierLogs.unsealed(bytes)));
-            }
-          }
-          trio.machine(A).crash();
-        });
+    loseTheOlderFile(LogFaultsTest::rewriteLogAsEarlierRelease);
+  }
+
+  @Test
+  @KnownBug("a-log-file-lost-before-the-upgrade-goes-unnoticed")
+  void norWhileItsOnlyPeerHasMissedTheTakedownToo() {
+    // A crash keeps a random part of what the index had not committed.
+    for (int attempt = 0; attempt < 8; attempt++) {
+      var trio = new Trio();
+      trio.mustWrite(put("filing", "sealed"));
+      trio.world.runFor(70 * SECONDS);
+      trio.machine(C).crash();
+      trio.mustWrite(takedown("filing"));
+      trio.mustWrite(Trio.puts("d", 20 + attempt));
+      trio.world.runFor(6 * SECONDS);
+      restartAndEmptyTheOlderFile(trio);
+      rewriteLogAsEarlierRelease(trio);
+      trio.machine(B).crash();
+
+      trio.start(A, C);
+      trio.world.runFor(20 * SECONDS);
+
+      boolean serves = !trio.replica(A).status().serving().isEmpty();
+      assertThat(serves && trio.heldBy(A, "filing").action() == Action.PUT)
+          .as("a serves the filing")
+          .isFalse();
+    }
+  }
+
+  private static void rewriteLogAsEarlierRelease(Trio trio) {
+    Disk disk = trio.machine(A).start().disk();
+    for (Disk.FileInfo file : trio.world.await(disk.list())) {
+      if (file.name().startsWith("0.beginning.")) {
+        trio.world.await(disk.delete(file.name()));
+      } else if (file.name().endsWith(".log")) {
+        byte[] bytes = trio.world.await(disk.read(file.name(), 0, (int) file.bytes()));
+        trio.world.await(disk.replace(file.name(), EarlierLogs.unsealed(bytes)));
+      }
+    }
+    trio.machine(A).crash();
   }
 
   private static void loseTheOlderFile(Consumer<Trio> whileDown) {
@@ -151,13 +179,7 @@ class LogFaultsTest {
       trio.mustWrite(takedown("filing"));
       trio.mustWrite(Trio.puts("d", 20 + attempt));
       trio.world.runFor(6 * SECONDS);
-      trio.machine(A).crash();
-      String older = segments(trio).getFirst();
-      trio.start(A);
-      trio.awaitServing(A);
-      trio.world.await(trio.machine(A).boot().disk().truncate(older.replace("log/", ""), 0));
-      assertThat(segments(trio)).hasSize(2);
-      trio.machine(A).crash();
+      restartAndEmptyTheOlderFile(trio);
       whileDown.accept(trio);
 
       trio.start(A);
@@ -184,6 +206,17 @@ class LogFaultsTest {
     trio.world.runFor(60 * SECONDS);
     trio.await("c has caught up", () -> trio.documentsOn(C) == 30);
     assertThat(trio.measured("quillstone.replica.lookup.bytes")).isZero();
+  }
+
+  /** Leaves a down. */
+  private static void restartAndEmptyTheOlderFile(Trio trio) {
+    trio.machine(A).crash();
+    String older = segments(trio).getFirst();
+    trio.start(A);
+    trio.awaitServing(A);
+    trio.world.await(trio.machine(A).boot().disk().truncate(older.replace("log/", ""), 0));
+    assertThat(segments(trio)).hasSize(2);
+    trio.machine(A).crash();
   }
 
   private static List<String> segments(Trio trio) {
