@@ -398,6 +398,31 @@ class ExactAnswersTest {
   }
 
   @Test
+  void aLaterPageIsCompleteThoughOneOfItsHitsKeepsChanging() {
+    var cluster = new SearchCluster(1, 6, 40);
+    List<Change> documents = ofFallingScore(40, 100);
+    cluster.write(documents);
+    Change edited = documents.get(55);
+
+    var answer = cluster.start(Search.top(WRIT.query(), 60, Fetch.SOURCE).shownFrom(50));
+    for (int edit = 1; !answer.isDone(); edit++) {
+      Fabric.Rule textRound = cluster.world.fabric().hold(ExactAnswersTest::readsText);
+      assertThat(
+              cluster.world.runUntil(() -> answer.isDone() || textRound.count() > 0, 250 * MILLIS))
+          .isTrue();
+      var version = new Version(false, 0, new Stamp(1, 2, edit));
+      cluster.write(List.of(new Change(edited.key(), version, edited.body())));
+      textRound.lift();
+    }
+
+    var found = (Answer.Found) cluster.world.await(answer);
+    assertThat(found.coverage().partial()).isFalse();
+    assertThat(found.ranked().hits().subList(50, 60))
+        .extracting(Hit::source)
+        .containsExactlyElementsOf(documents.subList(50, 60).stream().map(Change::body).toList());
+  }
+
+  @Test
   void aLeafThatIsLateWithTheTextOfALaterPageCostsOnlyItsOwnHits() {
     var cluster = new SearchCluster(1, 30, 40);
     List<Change> documents = ofFallingScore(40, 100);

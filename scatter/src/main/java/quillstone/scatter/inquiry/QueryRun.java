@@ -55,6 +55,9 @@ final class QueryRun {
    */
   private static final int MAX_PAGE_BACKUPS = 8;
 
+  /** After so many, some hit keeps changing, and only a ranking with text can outrun that. */
+  private static final int PATIENT_PAGE_BACKUPS = 2;
+
   private final Context context;
   private final Search search;
   private final int hash;
@@ -174,8 +177,15 @@ final class QueryRun {
   private void rankPlainly(ShardSet over) {
     if (!Objects.equals(over, rankedPlainly)) {
       rankedPlainly = over;
-      Round round = open(task(search, ScoreFloor.NONE), over, ended -> offer(ended.exact()));
+      Round round = open(task(search, ScoreFloor.NONE), over, ended -> offerPlain(ended.exact()));
       context.dispatcher.submit(round.gather());
+    }
+  }
+
+  /** A later page is not refused for the text of the hits that it skips. */
+  private void offerPlain(Part part) {
+    if (!search.skipsText() || !(part.finding() instanceof Finding.Rejected)) {
+      offer(part);
     }
   }
 
@@ -202,9 +212,10 @@ final class QueryRun {
 
   /** The text of the hits before a later page could be far more than a search may carry. */
   private void backUpText(ShardSet over) {
-    if (!search.skipsText()) {
+    if (!search.skipsText() || pageBackups >= PATIENT_PAGE_BACKUPS) {
       rankPlainly(over);
-    } else if (pageBackups++ < MAX_PAGE_BACKUPS) {
+    }
+    if (search.skipsText() && pageBackups++ < MAX_PAGE_BACKUPS) {
       rankWith(context.floors.none(search), over);
     }
   }

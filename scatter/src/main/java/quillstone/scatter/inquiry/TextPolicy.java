@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Finding;
+import quillstone.model.search.Hit;
 import quillstone.model.search.Search;
 import quillstone.model.search.Statistics;
 
@@ -79,7 +80,9 @@ final class TextPolicy {
     Fetch fetch = search.fetch();
     int shown = ranked.hits().size() - search.from();
     if (fetch.source() && shown > 0) {
-      double seen = (double) ranked.textBytes() / shown;
+      double seen =
+          (double) ranked.hits().stream().skip(search.from()).mapToLong(Hit::textBytes).sum()
+              / shown;
       bytesPerHit.merge(fetch.hashCode(), seen, (old, _) -> old + (seen - old) / 8);
       if (bytesPerHit.size() > MAX_KINDS) {
         bytesPerHit.pollFirstEntry();
