@@ -3,6 +3,7 @@ package quillstone.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -108,6 +109,26 @@ class SearchApiTest {
     String header = "{'index':['archive','retired'],'ignore_unavailable':true}\n{}\n";
     assertThat(client.call("POST /_msearch?timeout=1m", header).at("/responses/0/hits/hits"))
         .hasSize(3);
+  }
+
+  @Test
+  void largeQueriesShareARoomUntilTheyAreAnswered() throws IOException {
+    String large = "{'query':{'ids':{'values':[" + "1,".repeat(60_000) + "1]}}}";
+    String many = ("{}\n" + large + "\n").repeat(16);
+    var held = new CompletableFuture<Answer>();
+    served.archive.forcedAnswer = held;
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () ->
+                client.call("POST /_msearch?timeout=500ms", many).body().contains("large queries"));
+
+    served.archive.forcedAnswer = null;
+    assertThat(client.call("POST /_search?timeout=1m", large).status()).isEqualTo(429);
+    assertThat(ids(search("{}"))).hasSize(3);
+    held.complete(new Answer.Overloaded("given up"));
+    assertThat(client.call("POST /_search?timeout=1m", large).status()).isEqualTo(200);
   }
 
   @Test

@@ -43,7 +43,9 @@ public final class SearchApi {
     this.archive = archive;
     this.defaults = defaults;
     this.parser = new SearchParser(archive.mapping());
-    this.runner = new SearchRunner(searches, archive.shardCount());
+    // Large queries get as much room as reads by id have.
+    this.runner =
+        new SearchRunner(searches, archive.shardCount(), Allowance.of(HeapShare.READ_REQUESTS));
   }
 
   public List<Route> routes() {

@@ -7,6 +7,7 @@ import java.util.function.Function;
 import quillstone.http.server.ApiException;
 import quillstone.http.server.Request;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.runtime.Allowance;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Coverage;
 import quillstone.model.search.Finding;
@@ -15,8 +16,15 @@ import quillstone.model.search.Searches;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
 
-/** Runs a search so that its response can leave within the timeout. */
-record SearchRunner(Searches searches, int shardCount) {
+/**
+ * Runs a search so that its response can leave within the timeout.
+ *
+ * @param room for the large queries that wait or run
+ */
+record SearchRunner(Searches searches, int shardCount, Allowance room) {
+  /** A lighter query needs no room, since the number of queries has a limit too. */
+  private static final long LIGHT_BYTES = 8 << 10;
+
   /**
    * The shards get all but a tenth of the timeout. Writing most responses takes microseconds: the
    * 25 ms are for a busy machine's delays in waking the threads that read the request and send it.
@@ -51,8 +59,7 @@ record SearchRunner(Searches searches, int shardCount) {
     long cutoffNanos =
         request.arrivalNanos() + timeoutNanos - margins * (timeoutNanos / MARGIN_DIVISOR);
     var answer = new CompletableFuture<Answer>();
-    var _ =
-        searches.search(search, policy.freshStatistics(), cutoffNanos).thenAccept(answer::complete);
+    var _ = start(search, policy, cutoffNanos).thenAccept(answer::complete);
     // The coordinator's loop answers at the cutoff, unless it is itself behind. The deadline holds
     // even then, with an answer that covers nothing.
     Future<?> backstop =
@@ -72,6 +79,21 @@ record SearchRunner(Searches searches, int shardCount) {
           return resultOf(done, policy, present).dueBy(dueNanos);
         },
         request.loop());
+  }
+
+  private CompletableFuture<Answer> start(
+      Search search, SearchRequest.Policy policy, long cutoffNanos) {
+    long bytes = SearchWeight.of(search);
+    if (bytes <= LIGHT_BYTES) {
+      return searches.search(search, policy.freshStatistics(), cutoffNanos);
+    }
+    if (!room.tryTake(bytes, 0)) {
+      return CompletableFuture.completedFuture(
+          new Answer.Overloaded("too many large queries are under way: send fewer at once"));
+    }
+    return CompletableFuture.completedFuture(search)
+        .thenCompose(large -> searches.search(large, policy.freshStatistics(), cutoffNanos))
+        .whenComplete((_, _) -> room.release(bytes));
   }
 
   private Answer nothing(Search search) {

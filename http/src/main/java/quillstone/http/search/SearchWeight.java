@@ -1,0 +1,59 @@
+package quillstone.http.search;
+
+import java.util.List;
+import quillstone.model.search.Fetch.Highlight;
+import quillstone.model.search.Query;
+import quillstone.model.search.Search;
+
+/**
+ * About the heap that a parsed search takes at its coordinator until it is answered. Its body is no
+ * guide to that, since a few bytes can name a thousand fields.
+ */
+final class SearchWeight {
+  /** With its statistics and its encoded form. */
+  private static final long CLAUSE_BYTES = 256;
+
+  private static final long VALUE_BYTES = 64;
+
+  /** Each field is sent with its own copy of the tags. */
+  private static final long TAG_CHAR_BYTES = 5;
+
+  private SearchWeight() {}
+
+  static long of(Search search) {
+    long bytes = of(search.query());
+    for (Highlight field : search.fetch().highlights()) {
+      bytes += VALUE_BYTES + TAG_CHAR_BYTES * (field.preTag().length() + field.postTag().length());
+    }
+    return bytes;
+  }
+
+  private static long of(Query query) {
+    return switch (query) {
+      case Query.Bool bool ->
+          of(bool.must()) + of(bool.should()) + of(bool.filter()) + of(bool.mustNot());
+      case Query.DisMax best -> of(best.clauses());
+      case Query.Boost boosted -> of(boosted.query());
+      case Query.ConstantScore constant -> of(constant.query());
+      case Query.Phrase phrase -> CLAUSE_BYTES * phrase.terms().size();
+      case Query.Terms terms -> CLAUSE_BYTES + VALUE_BYTES * terms.texts().size();
+      case Query.Ids ids -> CLAUSE_BYTES + VALUE_BYTES * ids.ids().size();
+      case Query.Term _,
+          Query.Range _,
+          Query.TermRange _,
+          Query.Wildcard _,
+          Query.Exists _,
+          Query.MatchAll _,
+          Query.MatchNone _ ->
+          CLAUSE_BYTES;
+    };
+  }
+
+  private static long of(List<Query> clauses) {
+    long bytes = 0;
+    for (Query clause : clauses) {
+      bytes += of(clause);
+    }
+    return bytes;
+  }
+}
