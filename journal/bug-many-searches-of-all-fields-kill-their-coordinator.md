@@ -8,13 +8,13 @@ for one word in all fields, and a `timeout` of 30 s. The node that got them ran 
 **Cause.** A coordinator counted the bodies of searches, and their number, but not the queries that they become.
 A search with a long timeout takes little of a place, so up to 20,000 queries of 900 clauses each could wait.
 
-**Fix, in part.** `SearchWeight` estimates the heap of a parsed search. Those of over 8 KiB share a sixteenth of the heap
-until they are answered, and any more get 429.
+**Fix.** `SearchWeight` estimates the heap of a parsed search. Those of over 8 KiB share a sixteenth of the heap
+until their request is answered, and any more get 429.
 
-**Still open.** With the fix the case passed at 1,280 MB, where the unfixed code died in one run of two.
-At 640 MB a node still ran out of heap, with the fix and without. The likely cause, from reading alone: an answered
-item of an `_msearch` gives its room back, but its result keeps the query and its statistics until the last item ends.
-No test shows this part yet.
+**What failed.** The first fix passed at 1,280 MB, where the unfixed code died in one run of two, but not at 640 MB.
+Nor did it help enough to keep the room until a whole `_msearch` had ended. Each refused search still held its query
+while its loop parsed other requests. A refusal is now a result at once, and the case passed at 640 MB, in one run.
+Only the case shows these two further steps.
 
 **Cost.** One walk of each query. An `_msearch` of hundreds of queries of hundreds of clauses may get 429 for some
 of them on a small heap. The sixteenth comes on top of the other shares of the heap.

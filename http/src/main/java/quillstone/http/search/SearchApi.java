@@ -31,6 +31,7 @@ import quillstone.model.search.Searches;
 /** {@code _search}, {@code _count} and {@code _msearch}. */
 public final class SearchApi {
   private static final int MAX_SEARCHES = 256;
+  private static final CompletableFuture<Void> NO_OTHERS = CompletableFuture.completedFuture(null);
 
   private final Archive archive;
   private final Supplier<SearchDefaults> defaults;
@@ -76,7 +77,7 @@ public final class SearchApi {
       return CompletableFuture.completedFuture(turnedAway());
     }
     Options body = Options.parse("search", request.body());
-    return run(request, parser.search(request.parameters(), body, policy), _ -> {})
+    return run(request, parser.search(request.parameters(), body, policy), NO_OTHERS, _ -> {})
         .thenApply(Result::toResponse);
   }
 
@@ -86,7 +87,9 @@ public final class SearchApi {
       return CompletableFuture.completedFuture(turnedAway());
     }
     Search search = parser.count(request.parameters(), Options.parse("count", request.body()));
-    return runner.run(request, search, policy, SearchApi::countOf).thenApply(Result::toResponse);
+    return runner
+        .run(request, search, policy, NO_OTHERS, SearchApi::countOf)
+        .thenApply(Result::toResponse);
   }
 
   /** It names the cluster's deadline, which our client then keeps for its other searches. */
@@ -116,6 +119,7 @@ public final class SearchApi {
     SearchRequest.Policy shared = policy(request, defaults.get().forSearch());
     var lines = new Lines(request.body());
     var heldBytes = new AtomicLong();
+    var ended = new CompletableFuture<Void>();
     // No search starts until every line has proved to be JSON.
     var starters = new ArrayList<Supplier<CompletableFuture<Result>>>();
     do {
@@ -124,11 +128,15 @@ public final class SearchApi {
       }
       Options header = lines.nextOptions();
       Options body = lines.nextFilledOptions();
-      starters.add(() -> searchOneOfMany(request, shared, header, body, heldBytes));
+      starters.add(() -> searchOneOfMany(request, shared, header, body, heldBytes, ended));
     } while (lines.hasMoreThanBlanks());
     List<CompletableFuture<Result>> pending = starters.stream().map(Supplier::get).toList();
     return CompletableFuture.allOf(pending.toArray(CompletableFuture<?>[]::new))
-        .whenComplete((_, _) -> waiting.release(heldBytes.get()))
+        .whenComplete(
+            (_, _) -> {
+              waiting.release(heldBytes.get());
+              ended.complete(null);
+            })
         .thenApply(
             _ -> {
               List<Result> results = pending.stream().map(CompletableFuture::join).toList();
@@ -144,7 +152,8 @@ public final class SearchApi {
       SearchRequest.Policy shared,
       Options header,
       Options body,
-      AtomicLong heldBytes) {
+      AtomicLong heldBytes,
+      CompletableFuture<Void> ended) {
     try {
       List<String> indices = header.texts("index");
       Names.requireSelected(
@@ -159,6 +168,7 @@ public final class SearchApi {
       return run(
               request,
               parser.search(request.parameters(), body, policy),
+              ended,
               finding -> hold(finding, heldBytes))
           .exceptionally(failure -> Result.failed(ApiException.of(failure)));
     } catch (RuntimeException | StackOverflowError failure) {
@@ -198,11 +208,15 @@ public final class SearchApi {
   }
 
   private CompletableFuture<Result> run(
-      Request request, SearchRequest search, Consumer<Finding> onFound) {
+      Request request,
+      SearchRequest search,
+      CompletableFuture<Void> others,
+      Consumer<Finding> onFound) {
     return runner.run(
         request,
         search.search(),
         search.policy(),
+        others,
         found -> {
           var result = SearchResult.of(archive.name(), search, found, request.arrivalNanos());
           onFound.accept(result.found().ranked());

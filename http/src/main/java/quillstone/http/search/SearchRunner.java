@@ -47,11 +47,16 @@ record SearchRunner(Searches searches, int shardCount, Allowance room) {
         && (expired || !searches.gate().admitsSearch(waitedNanos, timeoutNanos));
   }
 
-  /** Runs the search, and turns what was found into a result on the request's loop. */
+  /**
+   * Runs the search, and turns what was found into a result on the request's loop.
+   *
+   * @param others the rest of its request, for which the result waits with its query
+   */
   CompletableFuture<Result> run(
       Request request,
       Search search,
       SearchRequest.Policy policy,
+      CompletableFuture<Void> others,
       Function<Answer.Found, Result> present) {
     long timeoutNanos = policy.timeout().toNanos();
     long graceNanos = timeoutNanos / MARGIN_DIVISOR / 2;
@@ -59,7 +64,13 @@ record SearchRunner(Searches searches, int shardCount, Allowance room) {
     long cutoffNanos =
         request.arrivalNanos() + timeoutNanos - margins * (timeoutNanos / MARGIN_DIVISOR);
     var answer = new CompletableFuture<Answer>();
-    var _ = start(search, policy, cutoffNanos).thenAccept(answer::complete);
+    var _ = start(search, policy, cutoffNanos, others).thenAccept(answer::complete);
+    // A refusal must not keep its query while the loop parses other requests.
+    if (answer.getNow(null) instanceof Answer.Overloaded(String detail)) {
+      return CompletableFuture.completedFuture(
+          Result.failed(ApiException.overloaded(detail))
+              .dueBy(request.arrivalNanos() + timeoutNanos));
+    }
     // The coordinator's loop answers at the cutoff, unless it is itself behind. The deadline holds
     // even then, with an answer that covers nothing.
     Future<?> backstop =
@@ -82,7 +93,10 @@ record SearchRunner(Searches searches, int shardCount, Allowance room) {
   }
 
   private CompletableFuture<Answer> start(
-      Search search, SearchRequest.Policy policy, long cutoffNanos) {
+      Search search,
+      SearchRequest.Policy policy,
+      long cutoffNanos,
+      CompletableFuture<Void> others) {
     long bytes = SearchWeight.of(search);
     if (bytes <= LIGHT_BYTES) {
       return searches.search(search, policy.freshStatistics(), cutoffNanos);
@@ -93,7 +107,10 @@ record SearchRunner(Searches searches, int shardCount, Allowance room) {
     }
     return CompletableFuture.completedFuture(search)
         .thenCompose(large -> searches.search(large, policy.freshStatistics(), cutoffNanos))
-        .whenComplete((_, _) -> room.release(bytes));
+        .whenComplete(
+            (_, _) -> {
+              var _ = others.thenRun(() -> room.release(bytes));
+            });
   }
 
   private Answer nothing(Search search) {
