@@ -47,6 +47,7 @@ public final class SegmentFiles implements AutoCloseable {
   private final Map<String, Integer> wanted = new ConcurrentHashMap<>();
 
   private volatile boolean mayHaveStrays;
+  private volatile boolean repairing;
 
   /** The janitor removes files, so that whoever releases a segment never waits for the disk. */
   public SegmentFiles(IndexFolder folder, Mapping mapping, Executor janitor) throws IOException {
@@ -98,6 +99,14 @@ public final class SegmentFiles implements AutoCloseable {
     discard(name);
   }
 
+  /**
+   * Says whether damaged segments are kept. Meanwhile even small segments are packed, or what is
+   * stored again could take several times the room that it had, and never fit.
+   */
+  public void noteRepairing(boolean underWay) {
+    repairing = underWay;
+  }
+
   /** Maps a segment, and verifies only its directories. */
   public SegmentFile open(String name) throws IOException {
     Arena arena = Arena.ofShared();
@@ -122,6 +131,10 @@ public final class SegmentFiles implements AutoCloseable {
    * merge, whose sources are still there.
    */
   public SegmentFile write(SegmentFileWriter.Content content) throws IOException {
+    return repairing ? IndexFolder.packingTightly(() -> writeNow(content)) : writeNow(content);
+  }
+
+  private SegmentFile writeNow(SegmentFileWriter.Content content) throws IOException {
     String name = lastNumber.incrementAndGet() + ".segment";
     wanted.put(name, 1);
     SegmentFile file = null;

@@ -33,7 +33,7 @@ final class DamagedFiles {
     this.files = files;
     entries = List.copyOf(found);
     found.forEach(entry -> kept.add(entry.file()));
-    keepsAny = !kept.isEmpty();
+    noteKept();
   }
 
   static void report(Manifest.Entry entry, Exception cause) {
@@ -56,7 +56,7 @@ final class DamagedFiles {
   void add(Manifest.Entry entry) {
     files.keep(entry.file());
     kept.add(entry.file());
-    keepsAny = true;
+    noteKept();
     entries = Stream.concat(entries.stream(), Stream.of(entry)).toList();
   }
 
@@ -74,6 +74,11 @@ final class DamagedFiles {
     List<String> named = entries.stream().map(Manifest.Entry::file).toList();
     kept.stream().filter(name -> !named.contains(name)).forEach(files::letGo);
     kept.retainAll(named);
+    noteKept();
+  }
+
+  private void noteKept() {
     keepsAny = !kept.isEmpty();
+    files.noteRepairing(keepsAny);
   }
 }

@@ -1,0 +1,28 @@
+package quillstone.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quillstone.model.schema.Archive;
+import quillstone.testkit.KnownBug;
+
+/** The log is replayed only into shards that are whole or incomplete. */
+class LostManifestTest {
+  @Test
+  @KnownBug("a-manifest-lost-before-the-first-segment-costs-what-the-log-has")
+  void shardsWithNoSegmentYetStillTakeTheirLog(@TempDir Path folder) throws IOException {
+    Archive archive = new Changes(2).archive;
+    try (var node = new LoneNode(folder, archive)) {
+      node.create();
+    }
+    Files.delete(folder.resolve("manifest"));
+
+    try (var store = LoneNode.open(folder, archive)) {
+      assertThat(store.incomplete()).isEqualTo(archive.shards());
+    }
+  }
+}
