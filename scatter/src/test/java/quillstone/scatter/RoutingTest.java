@@ -176,6 +176,16 @@ class RoutingTest {
     assertThat(loss.count()).isEqualTo(2);
   }
 
+  @Test
+  @KnownBug("a-costly-query-is-hedged-though-no-replica-is-slow")
+  void aQueryThatIsSlowEverywhereIsNotHedged() {
+    cluster.searchers.values().forEach(s -> s.setLatency(Delay.fixed(200 * MILLIS)));
+
+    searchExactly(1);
+
+    assertThat(asked).hasSize(2);
+  }
+
   @ParameterizedTest(name = "{0} nodes, relays: {1}, {2} ms")
   @CsvSource({
     "3, false, 200, 120",
