@@ -6,4 +6,4 @@
 
 **Why it is not fixed.** A proxy that has not yet run sends the node just what one with a waiting client does. Waiting before each write would only move the race, since nothing bounds the proxy's delay. The manual lists this under what no server can know. External versions prevent it.
 
-**Test.** None, since no server could pass one.
+**Test.** That of [a put that a proxy holds](bug-a-put-that-a-proxy-holds-undoes-a-later-delete.md), which is the same race with a longer delay.

@@ -7,6 +7,9 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.SocketException;
 import java.time.Duration;
 import java.util.List;
@@ -107,6 +110,18 @@ class HangUpTest {
   }
 
   @Test
+  void anEmptyLineBetweenRequestsBeginsNoSilence() throws Exception {
+    try (var served = Served.ready()) {
+      served.client.call("GET /archive");
+      served.client.write("\r\n");
+      Thread.sleep(Duration.ofSeconds(10));
+
+      assertThat(served.client.call("PUT /archive/_doc/1?timeout=8s", "{}").status())
+          .isEqualTo(201);
+    }
+  }
+
+  @Test
   @KnownBug("a-clients-own-gaps-get-its-put-a-429")
   void aPutThatItsClientSendsInBurstsIsStored() throws Exception {
     try (var served = Served.ready()) {
@@ -117,6 +132,30 @@ class HangUpTest {
       }
 
       assertThat(served.client.read().status()).isEqualTo(201);
+    }
+  }
+
+  /** The proxy has the whole put when its client hangs up, and passes it on only later. */
+  @Test
+  @KnownBug("a-put-that-a-proxy-holds-undoes-a-later-delete")
+  void aPutThatAProxyHeldWhileItsClientGaveUpDoesNotUndoADelete() throws IOException {
+    try (var served = Served.ready();
+        var proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var upstream = served.connect()) {
+      served.client.call("PUT /archive/_doc/1", "{}");
+      try (var client = new Socket(proxy.getInetAddress(), proxy.getLocalPort())) {
+        client
+            .getOutputStream()
+            .write("PUT /archive/_doc/1 HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}".getBytes(UTF_8));
+      }
+      served.client.call("DELETE /archive/_doc/1");
+
+      try (var queued = proxy.accept()) {
+        upstream.write(queued.getInputStream().readAllBytes());
+      }
+      upstream.read();
+
+      assertThat(served.client.call("GET /archive/_doc/1").status()).isEqualTo(404);
     }
   }
 

@@ -2,8 +2,11 @@ package quillstone.http.server;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.ByteProcessor;
 import java.util.function.LongSupplier;
 
 /**
@@ -31,6 +34,9 @@ final class Holdups extends ChannelInboundHandlerAdapter {
   private long pausedAtReadNanos;
   private boolean waits;
 
+  /** Whether more than empty lines have come since the last request ended. */
+  private boolean hasText;
+
   Holdups(PauseWatch pauses, LongSupplier clock) {
     this.pauses = pauses;
     this.clock = clock;
@@ -55,6 +61,22 @@ final class Holdups extends ChannelInboundHandlerAdapter {
     waits = !context.channel().config().isAutoRead();
   }
 
+  /**
+   * A handler for above TLS. Some clients send an empty line after a body, which begins nothing.
+   */
+  ChannelHandler emptyLineWatch() {
+    return new ChannelInboundHandlerAdapter() {
+      @Override
+      public void channelRead(ChannelHandlerContext context, Object bytes) {
+        hasText = hasText || ((ByteBuf) bytes).forEachByte(ByteProcessor.FIND_NON_CRLF) >= 0;
+        if (!hasText) {
+          noteEnd();
+        }
+        context.fireChannelRead(bytes);
+      }
+    };
+  }
+
   void noteHandshake() {
     phase = Phase.HANDSHAKEN;
   }
@@ -65,10 +87,12 @@ final class Holdups extends ChannelInboundHandlerAdapter {
       begin(clock.getAsLong());
     }
     phase = Phase.RECEIVING;
+    hasText = true;
   }
 
   void noteEnd() {
     phase = Phase.IDLE;
+    hasText = false;
   }
 
   /** When the silence began, if every holdup came after the sender's last byte. */

@@ -183,6 +183,7 @@ public final class HttpServer implements AutoCloseable {
       channel
           .pipeline()
           .addLast(
+              holdups.emptyLineWatch(),
               new StatusLineAhead(),
               new HttpRequestDecoder(decoding),
               new HttpResponseEncoder(),
