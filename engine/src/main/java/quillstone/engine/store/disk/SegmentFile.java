@@ -40,6 +40,7 @@ public final class SegmentFile implements VersionSource {
   private final long rowsOffset;
   private final IdFilter filter;
   private final ShardSet shards;
+  private final boolean lacksSpareDictionary;
 
   /** The blocks that opening the index checked, which searches read without asking again. */
   private final BitSet alwaysUsed;
@@ -73,6 +74,7 @@ public final class SegmentFile implements VersionSource {
     index = indexBytes == 0 ? null : new MappedSegment(mapping, file.asSlice(0, indexBytes));
     // Only now, since opening it reads its dictionaries from end to end.
     PageAdvice.readOnlyWhatIsTouched(file);
+    lacksSpareDictionary = contents.dictionary().lacksSpareIn(versions);
     hugePages = new HugePages(searchedParts());
     alwaysUsed = index == null ? new BitSet() : index.section().takeUsed();
   }
@@ -98,6 +100,11 @@ public final class SegmentFile implements VersionSource {
   /** Every shard of which it has a version. */
   public ShardSet shards() {
     return shards;
+  }
+
+  /** Whether one bad block could cost all of its short sources, as in those of f9b1651. */
+  public boolean lacksSpareDictionary() {
+    return lacksSpareDictionary;
   }
 
   @Override

@@ -87,7 +87,8 @@ public final class SegmentRemains {
     long indexBytes = firstEnd >= file.byteSize() - Long.BYTES ? 0 : firstEnd;
     Section versions = Section.unchecked(file.asSlice(indexBytes));
     byte[] spare = SourceDictionary.readSpare(versions);
-    try (var dictionary = new SourceDictionary(spare)) {
+    try (var dictionary =
+        new SourceDictionary(spare.length > 0 ? spare : DictionaryFinder.find(versions))) {
       scan(versions, spare.length, dictionary);
     }
   }

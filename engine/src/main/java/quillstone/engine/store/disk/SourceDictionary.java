@@ -23,7 +23,7 @@ import quillstone.engine.io.SectionOutput;
  */
 final class SourceDictionary implements AutoCloseable {
   /** Four times as much would save 3% of the sources' disk, and miss the cache more often. */
-  private static final int BYTES = 16 << 10;
+  static final int BYTES = 16 << 10;
 
   /** Level 3 would save 6 to 9%, and take a third longer in every large merge. */
   private static final int LEVEL = 1;
@@ -98,6 +98,11 @@ final class SourceDictionary implements AutoCloseable {
     } catch (IndexOutOfBoundsException | CorruptSectionException | InternalError _) {
       return new byte[0];
     }
+  }
+
+  /** Whether it is needed, and the section has no sound second copy of it. */
+  boolean lacksSpareIn(Section section) {
+    return bytes.length > 0 && readSpare(section).length == 0;
   }
 
   byte[] unpack(byte[] packed, int length) {

@@ -1,9 +1,7 @@
 package quillstone.engine.store.disk;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import quillstone.engine.format.DocOrder;
 import quillstone.engine.io.SectionOutput;
 
@@ -16,11 +14,6 @@ import quillstone.engine.io.SectionOutput;
 final class SourceWriter {
   /** Of short sources. With less, a written document would be packed in one more merge. */
   private static final int MIN_BYTES_FOR_DICTIONARY = 16 << 20;
-
-  private static final int SAMPLE_BYTES = 256 << 10;
-
-  /** So many documents show how long the sources are. */
-  private static final int MEASURED_DOCS = 256;
 
   private static final int READ_AHEAD_BYTES = 512 << 10;
 
@@ -59,42 +52,21 @@ final class SourceWriter {
   }
 
   private byte[] train() {
-    if (order.size() == 0) {
-      return new byte[0];
-    }
-    List<StoredVersion.Content> measured = shortSources(MEASURED_DOCS);
-    double meanBytes =
-        measured.stream().mapToLong(StoredVersion.Content::bodyBytes).sum()
-            / (double) Math.min(MEASURED_DOCS, order.size());
-    double allBytes = meanBytes * order.size();
+    var sample =
+        new DictionarySample(
+            order.size(), doc -> contentOf(doc).bodyBytes(), doc -> contentOf(doc).body());
     // A merge must not need more room than its sources took, or a full disk could not be erased.
     boolean werePacked =
-        measured.stream()
+        sample
+            .measured()
+            .mapToObj(this::contentOf)
             .anyMatch(
                 each -> each instanceof VersionTable.InFile old && old.place().packedBytes() > 0);
-    if (measured.isEmpty()
-        || (allBytes < MIN_BYTES_FOR_DICTIONARY && !werePacked && !IndexFolder.packsTightly())) {
-      return new byte[0];
-    }
-    int docs = (int) (SAMPLE_BYTES / meanBytes);
-    var sample = new ArrayList<byte[]>();
-    int sampleBytes = 0;
-    for (StoredVersion.Content content : shortSources(docs)) {
-      sampleBytes += content.bodyBytes();
-      if (sampleBytes <= 2 * SAMPLE_BYTES) {
-        sample.add(content.body());
-      }
-    }
-    return SourceDictionary.train(sample);
-  }
-
-  /** The short ones among so many documents, which are spread evenly. */
-  private List<StoredVersion.Content> shortSources(int among) {
-    int docs = Math.min(among, order.size());
-    return IntStream.range(0, docs)
-        .mapToObj(i -> contentOf((int) ((long) i * order.size() / docs)))
-        .filter(content -> !BodyPlace.isLong(content.bodyBytes()))
-        .toList();
+    return sample.shortBytes() >= MIN_BYTES_FOR_DICTIONARY
+            || werePacked
+            || IndexFolder.packsTightly()
+        ? sample.train()
+        : new byte[0];
   }
 
   private StoredVersion.Content contentOf(int doc) {

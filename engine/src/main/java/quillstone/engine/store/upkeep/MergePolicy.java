@@ -31,14 +31,15 @@ record MergePolicy(
   /** The share of documents that may be superseded before their space is won back. */
   private static final double MAX_WASTE = 1.0 / 3;
 
-  /** The segments to merge next, or none. Only a merge that wins room back may borrow any. */
+  /** The segments to merge next, or none. A merge that only tidies may borrow no room. */
   List<MaskedSource> choose(List<MaskedSource> segments, MergeRoom room) {
     return ofEitherKind(
         segments,
         bySize -> {
           List<MaskedSource> chosen = room.lendsTo(limit.firstOf(expired(bySize)));
           chosen = chosen.isEmpty() ? peersThatFit(bySize, room) : chosen;
-          return chosen.isEmpty() ? room.lendsTo(limit.firstOf(wasteful(bySize))) : chosen;
+          chosen = chosen.isEmpty() ? room.lendsTo(limit.firstOf(wasteful(bySize))) : chosen;
+          return chosen.isEmpty() ? room.lendsTo(firstFragile(bySize)) : chosen;
         });
   }
 
@@ -114,6 +115,10 @@ record MergePolicy(
     return dead <= MAX_WASTE * all
         ? List.of()
         : bySize.stream().filter(masked -> 1 - masked.keptShare() > MAX_WASTE / 2).toList();
+  }
+
+  private static List<MaskedSource> firstFragile(List<MaskedSource> bySize) {
+    return bySize.stream().filter(masked -> masked.file().lacksSpareDictionary()).limit(1).toList();
   }
 
   private static long weight(MaskedSource masked) {
