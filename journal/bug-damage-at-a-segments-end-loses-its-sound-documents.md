@@ -16,7 +16,7 @@ with a second copy, which only a salvage reads. The reading of a directory that 
 if one of them leads to a sound body. Our first scanner tried each row of a run that it did not believe, which is quadratic.
 
 **Limits.** Rows are just before the end, so damage that reaches them costs their versions. A segment of `f9b1651` has no
-second dictionary until it is rewritten, and with a damaged directory gives only its long sources and tombstones.
+second dictionary, which took [a fix of its own](bug-a-damaged-directory-loses-the-short-sources-of-f9b1651.md).
 
 **Cost.** 16 KB for each segment with a dictionary. Bodies are found by their offsets, so the format's version stays.
 A salvage that misses a row tries every byte of the versions. That was not timed.

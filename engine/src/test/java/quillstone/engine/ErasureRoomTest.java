@@ -22,7 +22,6 @@ import quillstone.engine.store.SegmentStore;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Disk.Space;
 import quillstone.model.runtime.DiskGate;
-import quillstone.testkit.KnownBug;
 
 /** On a disk whose files take room, and give it back slowly, an erasure always has enough. */
 class ErasureRoomTest {
@@ -96,7 +95,6 @@ class ErasureRoomTest {
   }
 
   @Test
-  @KnownBug("a-replica-that-follows-its-peers-loses-its-room-for-erasure")
   void theRoomThatPeersWithSmallerSegmentsLeaveIsEnough() {
     flushAndTakeDownOneOfEach(4);
     long peersLeaveBytes = store.erasureBytes();

@@ -6,6 +6,7 @@ import static quillstone.replication.Trio.ALL;
 import static quillstone.replication.Trio.B;
 import static quillstone.replication.Trio.C;
 import static quillstone.replication.Trio.D;
+import static quillstone.replication.Trio.put;
 import static quillstone.replication.Trio.puts;
 import static quillstone.replication.Trio.takedown;
 import static quillstone.testkit.world.Delay.SECONDS;
@@ -91,6 +92,42 @@ class SmallDiskTest {
             Outcome.Refused.class,
             refused -> assertThat(refused.reason()).isEqualTo(Outcome.Reason.DISK_FULL));
     trio.mustWrite(takedown("d0"));
+  }
+
+  @Test
+  void aReplicaWhosePeersGoOnStopsBeforeItsRoomForErasureAndCatchesUpOnceThereIsMore() {
+    long largestSegmentBytes = 400_000;
+    trio.drive(C).setCapacity(1_000_000);
+    trio.machine(C).boot().store().setErasureBytes(2 * largestSegmentBytes);
+    trio.drive(C).fillUp(600_000);
+    trio.world.runFor(3 * SECONDS);
+
+    for (int round = 0; round < 20; round++) {
+      // The modelled index takes no disk, so this stands for what each round adds to it.
+      trio.drive(C).fillUp(600_000 - 25_000 * round);
+      trio.world.runFor(3 * SECONDS);
+      trio.mustWrite(put("d" + round, "filing"));
+    }
+    trio.mustWrite(takedown("d0"));
+    trio.world.runFor(3 * SECONDS);
+
+    // The floor is 25,000 bytes, so from round 7 on a put would leave too little for a rewrite.
+    assertThat(trio.documentsOn(C)).isBetween(1L, 7L);
+    assertThat(trio.heldBy(C, "d0").version().takenDown()).isTrue();
+    trio.drive(C).makeRoom();
+    trio.await("C catches up", () -> trio.documentsOn(C) == 20);
+  }
+
+  @Test
+  void aReplicaThatMustRecoverMayUseItsRoomForErasure() {
+    trio.machine(C).crash();
+    trio.mustWrite(puts("d", 10));
+    trio.drive(C).fillUp(8L << 30);
+
+    trio.start(C);
+    trio.machine(C).boot().store().setErasureBytes(16L << 30);
+
+    trio.await("C catches up", () -> trio.documentsOn(C) == 10);
   }
 
   private void shrinkDisks() {

@@ -75,7 +75,7 @@ final class Backfill {
   }
 
   private void take(List<Change> changes) {
-    if (!local.watermark.admits(changes)) {
+    if (!local.watermark.admitsFromPeer(changes)) {
       // A log that leaves no room for its own fold could never be trimmed.
       talk.pause(local.settings.followNanos(), () -> take(changes));
       return;

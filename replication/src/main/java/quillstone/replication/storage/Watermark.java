@@ -4,6 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.runtime.Disk;
@@ -31,6 +32,15 @@ public final class Watermark {
 
   /** A fold is slower than the log, which may grow by so many times its size before it is cut. */
   private static final int GROWTH_IN_A_TRIM = 3;
+
+  /**
+   * The shares of the room for erasure that are left by puts under way, and by catching up. Half of
+   * it is one copy of the largest segment. Catching up goes further, so that a put which only some
+   * replicas had room for can still reach the others.
+   */
+  private static final double LEFT_BY_PUTS = 3.0 / 4;
+
+  private static final double LEFT_BY_CATCHING_UP = 5.0 / 8;
 
   private record Measured(Space space, long logBytes, long erasureBytes) {
     /** On a disk with large segments, an erasure needs more than the usual reserve. */
@@ -74,9 +84,20 @@ public final class Watermark {
 
   /**
    * Whether the changes may be stored. Puts that were let in elsewhere, or earlier, may run into
-   * the reserve, but not into the last of it.
+   * the reserve, but not into the last of it, nor into what an erasure must have.
    */
   public boolean admits(List<Change> changes) {
+    return admits(changes, LEFT_BY_PUTS);
+  }
+
+  /** Likewise for what a peer has. A copy that has yet to recover is worth more than that room. */
+  public boolean admitsFromPeer(List<Change> changes) {
+    ShardSet shards = ShardSet.of(changes, change -> change.key().shard());
+    boolean recovered = holdings.knowledge().recovered().containsAll(shards);
+    return admits(changes, recovered ? LEFT_BY_CATCHING_UP : 0);
+  }
+
+  private boolean admits(List<Change> changes, double erasureShare) {
     if (measured == null) {
       return true;
     }
@@ -85,7 +106,8 @@ public final class Watermark {
       bytes += change.action() == Action.PUT ? change.body().length : 0;
     }
     Space space = measured.space;
-    boolean fits = bytes == 0 || roomAfter(bytes, measured) >= space.floorBytes();
+    long leftBytes = space.floorBytes() + (long) (erasureShare * measured.erasureBytes);
+    boolean fits = bytes == 0 || roomAfter(bytes, measured) >= leftBytes;
     if (!fits || Math.abs(log.bytes() - measured.logBytes) > space.reserveBytes() / SMALL_PART) {
       measure();
     }

@@ -3,9 +3,10 @@ package quillstone.engine.store.upkeep;
 import java.util.List;
 import quillstone.engine.format.MappedSegment;
 import quillstone.engine.store.state.MaskedSource;
+import quillstone.model.runtime.Disk.Space;
 
 /** The most that one merge may take on. */
-record MergeLimit(long heapBytes, int documents, int tombstones) {
+record MergeLimit(long heapBytes, long documentBytes, int documents, int tombstones) {
   /** An erasure must have room for a second copy of the largest segment. */
   private static final long MAX_DOCUMENT_BYTES = 6L << 30;
 
@@ -14,12 +15,21 @@ record MergeLimit(long heapBytes, int documents, int tombstones) {
 
   /** For the thread that may be busy for minutes. */
   static MergeLimit large(long mergeBytes) {
-    return new MergeLimit(mergeBytes / 8 * 7, 1 << 21, 1 << 30);
+    return new MergeLimit(mergeBytes / 8 * 7, MAX_DOCUMENT_BYTES, 1 << 21, 1 << 30);
   }
 
   /** For the thread that keeps up with flushes meanwhile. */
   static MergeLimit small(long mergeBytes) {
-    return new MergeLimit(mergeBytes / 8, 1 << 17, 1 << 20);
+    return new MergeLimit(mergeBytes / 8, MAX_DOCUMENT_BYTES, 1 << 17, 1 << 20);
+  }
+
+  /**
+   * Peers with smaller segments take puts until their disks are down to the reserve. A replica that
+   * follows them that far must still be able to rewrite what it has joined, with room to spare.
+   */
+  MergeLimit on(Space disk) {
+    long erasable = (disk.reserveBytes() - disk.floorBytes()) * 2 / 3;
+    return new MergeLimit(heapBytes, Math.min(MAX_DOCUMENT_BYTES, erasable), documents, tombstones);
   }
 
   boolean admits(List<MaskedSource> sources) {
@@ -42,7 +52,7 @@ record MergeLimit(long heapBytes, int documents, int tombstones) {
       }
     }
     return heap <= heapBytes
-        && bytes <= MAX_DOCUMENT_BYTES
+        && bytes <= documentBytes
         && documentCount <= documents
         && tombstoneCount <= tombstones;
   }

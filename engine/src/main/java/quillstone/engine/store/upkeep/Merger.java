@@ -55,7 +55,6 @@ public final class Merger implements AutoCloseable {
   private final Inspector inspector;
   private final Pace pace;
   private final long deadTextMillis;
-  private final MergeLimit limit;
   private final Workers anySize = new Workers("index-merge", 1);
   private final Workers smallOnly = new Workers("index-merge-small", 1);
   private final Counter versionsWritten;
@@ -63,6 +62,10 @@ public final class Merger implements AutoCloseable {
 
   /** The node's count of searches when each segment was first seen. */
   private final Map<SegmentFile, Long> searchesBefore = new HashMap<>();
+
+  // For the disk as it was last measured.
+  private volatile MergeLimit limit;
+  private MergeLimit smallLimit;
 
   private long claimedBytes;
   private final AtomicLong writingBytes = new AtomicLong();
@@ -83,14 +86,14 @@ public final class Merger implements AutoCloseable {
     this.pace = pace;
     deadTextMillis = settings.deadTextAge().toMillis();
     limit = MergeLimit.large(settings.mergeBytes());
+    smallLimit = MergeLimit.small(settings.mergeBytes());
     versionsWritten = meters.counter("quillstone.index.merged.rows");
-    MergeLimit small = MergeLimit.small(settings.mergeBytes());
     // One merge for each turn, so that an erasure gets the thread.
     anySize.repeat(PAUSE, () -> merge(byPolicy(fanIn()), this::urgency));
     smallOnly.repeat(
         PAUSE,
         () -> {
-          while (merge(admittedBy(small), this::urgency)) {}
+          while (merge(small(), this::urgency)) {}
         });
   }
 
@@ -147,13 +150,13 @@ public final class Merger implements AutoCloseable {
   }
 
   /** Waste and old text are left to the thread that can take any segment. */
-  private Choice admittedBy(MergeLimit small) {
+  private Choice small() {
     return (free, room) -> {
       // In a load it steps in only if the other thread is behind, or documents would be merged
       // twice.
       int fanIn = fanIn();
       int least = fanIn == MergePolicy.LOADING_FAN_IN ? fanIn + fanIn / 3 : fanIn;
-      return policy(least, small).choosePeers(free, room);
+      return policy(least, smallLimit).choosePeers(free, room);
     };
   }
 
@@ -245,6 +248,8 @@ public final class Merger implements AutoCloseable {
   }
 
   private synchronized List<MaskedSource> claim(Choice choice, Space space) throws IOException {
+    limit = limit.on(space);
+    smallLimit = smallLimit.on(space);
     try (IndexSnapshot snapshot = state.pin()) {
       List<MaskedSource> free =
           snapshot.catalog().maskedFiles().stream()
