@@ -38,9 +38,6 @@ final class ReadinessProbe {
 
   private static final long READ_NANOS = MILLISECONDS.toNanos(400);
 
-  /** Long enough for a cold node on a crowded machine. */
-  private static final long ROLL_CALL_NANOS = SECONDS.toNanos(2);
-
   /**
    * Shards that are still missing this long after the last one came are taken to be down. A data
    * node of one core warms up for 12 s.
@@ -97,7 +94,7 @@ final class ReadinessProbe {
     long grewNanos = 0;
     while (most == 0 || clock.getAsLong() - grewNanos < STRAGGLER_NANOS) {
       long sent = clock.getAsLong();
-      if (searches.callRoll(ROLL_CALL_NANOS).join() instanceof Answer.Found found) {
+      if (searches.callRoll(SearchContact.PATIENT_TRY_NANOS).join() instanceof Answer.Found found) {
         Coverage coverage = found.coverage();
         if (!coverage.partial()) {
           return;

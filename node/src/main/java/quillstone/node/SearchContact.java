@@ -32,8 +32,8 @@ final class SearchContact implements Searches {
 
   private static final long SECOND_TRY_NANOS = MILLISECONDS.toNanos(600);
 
-  /** This try outlasts a load balancer's check, so it goes on in the background. */
-  private static final long PATIENT_TRY_NANOS = SECONDS.toNanos(4);
+  /** Slower shards count as gone. It outlasts a load balancer's check, so no check waits for it. */
+  static final long PATIENT_TRY_NANOS = SECONDS.toNanos(4);
 
   private final Searches searches;
   private final LongSupplier clock;

@@ -110,6 +110,16 @@ class ReadinessProbeTest {
     assertThat(isReadyLater()).isFalse();
   }
 
+  @Test
+  void shardsThatAreQuickEnoughToKeepItReadyLetItBecomeReady() {
+    readsWork = true;
+    searchNanos = 3 * SECOND;
+
+    rehearse();
+
+    assertThat(isReadyLater()).isTrue();
+  }
+
   private boolean isReadyLater() {
     nowNanos += 10 * SECOND;
     return isReady();
@@ -126,6 +136,7 @@ class ReadinessProbeTest {
   /** A partial search takes all its time. */
   private CompletableFuture<Answer> search(Search search, boolean fresh, long deadlineNanos) {
     searched++;
+    assertThat(nowNanos / SECOND).as("seconds that it has tried for").isLessThan(400);
     boolean inTime = searchNanos <= deadlineNanos - nowNanos;
     int up = inTime ? (int) shardsUpAtSecond.applyAsLong(nowNanos / SECOND) : 0;
     nowNanos = up < SHARDS ? deadlineNanos : nowNanos + searchNanos;
