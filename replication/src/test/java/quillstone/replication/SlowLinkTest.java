@@ -102,6 +102,25 @@ class SlowLinkTest {
     assertThat(trio.controllers.unreached()).isEmpty();
   }
 
+  @Test
+  void aNewViewDoesNotMakeItForgetThem() {
+    Fabric.Rule lag = trio.world.fabric().starve(A, Protocol.Traffic.CHANGES);
+    var _ = trio.write(put("one", "x"));
+    trio.world.runFor(30 * SECONDS);
+    long view = trio.groups().getFirst().view();
+
+    trio.machine(C).crash();
+    trio.start(C);
+
+    assertThat(trio.world.runUntil(() -> !trio.controllers.unreached().contains(A), 30 * SECONDS))
+        .as("a is taken to be reached")
+        .isFalse();
+    assertThat(trio.groups().getFirst().view()).isGreaterThan(view);
+    lag.lift();
+    trio.world.runFor(2 * SECONDS);
+    assertThat(trio.controllers.unreached()).isEmpty();
+  }
+
   /** Allows some times what the documents alone would take. */
   private void awaitCopy(int bytesPerSecond, BooleanSupplier done) {
     long nanos = 6L * DOCUMENTS * 150 / bytesPerSecond * SECONDS;

@@ -17,7 +17,7 @@ import quillstone.replication.message.Scope;
 
 /**
  * Finds the replicas that this coordinator's writes do not reach. One that has left a request
- * unanswered is sent a probe until it answers or its view ends, so that health need not wait for a
+ * unanswered is sent a probe until it answers or has no seat, so that health need not wait for a
  * client's next write to learn that the link is still down, or up again.
  */
 final class LinkProbes {
@@ -57,15 +57,15 @@ final class LinkProbes {
 
   private final class Probe implements Exchanges.Listener {
     private final NodeId node;
-    private final Scope scope;
+    private final Scope missed;
     private Exchanges.@Nullable Exchange exchange;
     private Loop.Timer timer;
     private boolean silent;
 
     Probe(NodeId node, Scope scope) {
       this.node = node;
-      this.scope = scope;
-      this.timer = loop.schedule(PAUSE_NANOS, this::send);
+      this.missed = scope;
+      this.timer = loop.schedule(PAUSE_NANOS, this::begin);
     }
 
     @Override
@@ -80,17 +80,40 @@ final class LinkProbes {
 
     @Override
     public void onViewEnded() {
-      end();
+      closeExchange();
+      send();
+    }
+
+    private void begin() {
+      timer = loop.schedule(SILENCE_NANOS, this::fallSilent);
+      send();
     }
 
     private void send() {
-      if (!placement.isCurrent(scope.view(), scope.shards())) {
+      Scope scope = placement.isCurrent(missed.view(), missed.shards()) ? missed : anySeat();
+      if (scope == null) {
         end();
         return;
       }
       exchange = exchanges.open(List.of(node), scope, () -> Protocols.PROBE, this);
       openCount++;
-      timer = loop.schedule(SILENCE_NANOS, this::fallSilent);
+    }
+
+    /** A new view mends no link, and all of the node's groups share that. */
+    private @Nullable Scope anySeat() {
+      return placement.groups().list().stream()
+          .filter(group -> group.seatOf(node) != null)
+          .map(group -> new Scope(group.view(), group.shards()))
+          .findFirst()
+          .orElse(null);
+    }
+
+    private void closeExchange() {
+      if (exchange != null) {
+        exchange.close();
+        exchange = null;
+        openCount--;
+      }
     }
 
     private void fallSilent() {
@@ -100,10 +123,7 @@ final class LinkProbes {
 
     private void end() {
       timer.cancel();
-      if (exchange != null) {
-        exchange.close();
-        openCount--;
-      }
+      closeExchange();
       probes.remove(node);
       if (silent) {
         publish();
