@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.replication.Trio.A;
 import static quillstone.replication.Trio.B;
 import static quillstone.replication.Trio.C;
+import static quillstone.replication.Trio.D;
 import static quillstone.replication.Trio.put;
 import static quillstone.replication.Trio.takedown;
 import static quillstone.testkit.world.Delay.MILLIS;
@@ -21,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.Seat;
 import quillstone.control.shards.ShardCommand.AddMarks;
+import quillstone.control.shards.ShardCommand.BeginMove;
 import quillstone.control.shards.ShardCommand.MarkInView;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
@@ -214,6 +216,40 @@ class LogFaultsTest {
     trio.await(
         "no mark is left",
         () -> trio.groups().getFirst().seats().stream().allMatch(seat -> seat.mark() == null));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUpgradeInTheMiddleOfATakeoverEndsOnceTheFormerMemberRuns(boolean formerIsLate) {
+    var trio = new Trio();
+    trio.mustWrite(put("filing", "sealed"));
+    trio.machine(B).crash();
+    trio.mustWrite(takedown("filing"));
+    trio.world.runFor(6 * SECONDS);
+    trio.start(D);
+    var _ = trio.controllers.apply(new BeginMove(Trio.ALL, C, D));
+    trio.await("d has the seat", () -> trio.groups().getFirst().leaving() != null);
+    for (NodeId node : List.of(A, B, C, D)) {
+      trio.machine(node).crash();
+      rewriteLogAsEarlierRelease(trio, node);
+    }
+
+    trio.start(A, B, D);
+    if (formerIsLate) {
+      trio.world.runFor(30 * SECONDS);
+      // Only c can make up for a takedown that b missed, and that a may have lost.
+      assertThat(trio.replica(A).status().waits()).anyMatch(wait -> wait.contains("[c]"));
+    }
+    trio.start(C);
+
+    trio.awaitServing(A, B, D);
+    trio.await(
+        "all are fresh",
+        () ->
+            trio.groups().stream()
+                .flatMap(group -> group.seats().stream())
+                .allMatch(seat -> seat.mark() == null));
+    assertThat(trio.heldBy(B, "filing").action()).isEqualTo(Action.TAKEDOWN);
   }
 
   private static void rewriteLogAsEarlierRelease(Trio trio, NodeId node) {
