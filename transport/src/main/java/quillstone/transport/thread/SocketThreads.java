@@ -3,6 +3,7 @@ package quillstone.transport.thread;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -16,13 +17,24 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Netty's event loops, on epoll where there is one. Nothing that runs on them may block. */
 public final class SocketThreads implements AutoCloseable {
+  /**
+   * On epoll a loop serves at most this many sockets before it turns to its tasks and timers.
+   * Otherwise an answer that is ready would wait while thousands of new requests are read.
+   */
+  public static final int SOCKETS_PER_ROUND = 32;
+
   private static final int ACCEPT_BACKLOG = 4096;
 
   private final boolean epoll;
+
+  /** Apart from the loops, where a listener would get one turn in each pass over all sockets. */
+  private final EventLoopGroup acceptor;
+
   private final EventLoopGroup group;
 
   public SocketThreads(String name, int threads) {
@@ -32,17 +44,17 @@ public final class SocketThreads implements AutoCloseable {
   /** Without epoll they work as they do on any other system. */
   public SocketThreads(String name, int threads, boolean epoll) {
     this.epoll = epoll;
-    group =
-        new MultiThreadIoEventLoopGroup(
-            threads, new DefaultThreadFactory(name, true), handlerFactory(epoll));
+    var factory = new DefaultThreadFactory(name, true);
+    IoHandlerFactory handlers =
+        epoll
+            ? EpollIoHandler.newFactory(SOCKETS_PER_ROUND, DefaultSelectStrategyFactory.INSTANCE)
+            : NioIoHandler.newFactory();
+    group = new MultiThreadIoEventLoopGroup(threads, factory, handlers);
+    acceptor = new MultiThreadIoEventLoopGroup(1, factory, handlers);
   }
 
   static IoHandlerFactory handlerFactory() {
-    return handlerFactory(Epoll.isAvailable());
-  }
-
-  private static IoHandlerFactory handlerFactory(boolean epoll) {
-    return epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
   public EventLoopGroup group() {
@@ -52,7 +64,7 @@ public final class SocketThreads implements AutoCloseable {
   /** A server on these threads, still in need of its child handler. */
   public ServerBootstrap server() {
     return new ServerBootstrap()
-        .group(group)
+        .group(acceptor, group)
         .channel(epoll ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true)
         .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
@@ -69,9 +81,8 @@ public final class SocketThreads implements AutoCloseable {
   }
 
   /**
-   * On epoll Netty would accept one connection in each round of the loop. Clients open them by the
-   * thousand just as a busy loop's rounds grow long, so their first requests would wait for
-   * seconds.
+   * On epoll Netty would accept one connection in each round. Clients open them by the thousand
+   * just as the node gets busy.
    */
   private static RecvByteBufAllocator acceptingAll() {
     return new ServerChannelRecvByteBufAllocator()
@@ -81,6 +92,8 @@ public final class SocketThreads implements AutoCloseable {
 
   @Override
   public void close() {
-    group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+    for (EventLoopGroup each : List.of(acceptor, group)) {
+      each.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+    }
   }
 }

@@ -1,17 +1,24 @@
 package quillstone.transport.thread;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.Epoll;
+import io.netty.util.ReferenceCountUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Test;
 
@@ -59,5 +66,91 @@ class SocketThreadsTest {
     } finally {
       IOUtils.close(clients);
     }
+  }
+
+  @Test
+  void aTaskDoesNotWaitForEverySocketThatHasBytes() throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    var connected = new CountDownLatch(WAITING);
+    var reads = new AtomicInteger();
+    var readsBeforeTask = new CompletableFuture<Integer>();
+    var reader =
+        new ChannelInboundHandlerAdapter() {
+          @Override
+          public boolean isSharable() {
+            return true;
+          }
+
+          @Override
+          public void channelActive(ChannelHandlerContext context) {
+            connected.countDown();
+          }
+
+          @Override
+          public void channelRead(ChannelHandlerContext context, Object bytes) {
+            ReferenceCountUtil.release(bytes);
+            reads.incrementAndGet();
+            context.executor().execute(() -> readsBeforeTask.complete(reads.get()));
+          }
+        };
+    var clients = new ArrayList<Socket>();
+    try (var threads = new SocketThreads("test", 1)) {
+      var address = listen(threads.server().childHandler(reader));
+      while (clients.size() < WAITING) {
+        clients.add(new Socket(address.getAddress(), address.getPort()));
+      }
+      assertThat(connected.await(1, MINUTES)).isTrue();
+
+      // From the loop itself, so that it reads none before all are written.
+      var _ =
+          threads
+              .group()
+              .submit(
+                  () -> {
+                    for (Socket client : clients) {
+                      client.getOutputStream().write(1);
+                    }
+                    return null;
+                  });
+
+      assertThat(readsBeforeTask.get(1, MINUTES)).isLessThan(WAITING / 2);
+    } finally {
+      IOUtils.close(clients);
+    }
+  }
+
+  @Test
+  void aBusyLoopKeepsNoConnectionFromBeingAccepted() throws Exception {
+    var accepted = new CompletableFuture<Void>();
+    var watcher =
+        new ChannelInboundHandlerAdapter() {
+          @Override
+          public void channelRead(ChannelHandlerContext context, Object connection) {
+            ((Channel) connection).unsafe().closeForcibly();
+            accepted.complete(null);
+          }
+        };
+    try (var threads = new SocketThreads("test", 1)) {
+      var address =
+          listen(
+              threads.server().handler(watcher).childHandler(new ChannelInboundHandlerAdapter()));
+
+      var connecting =
+          threads
+              .group()
+              .submit(
+                  () -> {
+                    try (var _ = new Socket(address.getAddress(), address.getPort())) {
+                      return accepted.get(30, SECONDS);
+                    }
+                  });
+
+      assertThat(connecting).succeedsWithin(1, MINUTES);
+    }
+  }
+
+  private static InetSocketAddress listen(ServerBootstrap server) throws InterruptedException {
+    return (InetSocketAddress)
+        server.bind(InetAddress.getLoopbackAddress(), 0).sync().channel().localAddress();
   }
 }
