@@ -165,18 +165,30 @@ class SearchApiTest {
     Reply reply = client.call("GET /_search?search_type=dfs_query_then_fetch");
     long after = System.nanoTime();
 
-    long arrival = served.archive.lastDeadlineNanos - Duration.ofMillis(225).toNanos();
+    long arrival = served.archive.lastDeadlineNanos - Duration.ofMillis(200).toNanos();
     assertThat(arrival).isBetween(before, after);
     assertThat(served.archive.lastFresh).isTrue();
     assertThat(reply.at("/coverage/missing").asText()).isEqualTo("0-7");
   }
 
   @ParameterizedTest
-  @CsvSource({"45, '', 180", "240, '', 225", "45, ?timeout=1s, 900"})
+  @CsvSource({"45, '', 160", "240, '', 200", "45, ?timeout=1s, 900"})
   void aClientsLaterAttemptGetsWhatIsLeftOfTheDefault(int elapsed, String url, int shardMillis)
       throws IOException {
     long before = System.nanoTime();
     var _ = client.call("GET /_search" + url, "", "Quillstone-Elapsed-Millis: " + elapsed);
+
+    assertThat(served.archive.lastDeadlineNanos - Duration.ofMillis(shardMillis).toNanos())
+        .isBetween(before, System.nanoTime());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 80", "250, 200", "400, 350", "2000, 1800"})
+  void theMarginOutlastsACollectionWhereTheTimeoutAllows(int timeoutMillis, int shardMillis)
+      throws IOException {
+    var _ = client.call("GET /_search?timeout=1m");
+    long before = System.nanoTime();
+    var _ = client.call("POST /_search", "{\"timeout\":\"" + timeoutMillis + "ms\"}");
 
     assertThat(served.archive.lastDeadlineNanos - Duration.ofMillis(shardMillis).toNanos())
         .isBetween(before, System.nanoTime());

@@ -5,6 +5,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import quillstone.http.server.ApiException;
+import quillstone.http.server.Margin;
 import quillstone.http.server.Request;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Allowance;
@@ -26,14 +27,8 @@ record SearchRunner(Searches searches, int shardCount, Allowance room) {
   /** A lighter query needs no room, since the number of queries has a limit too. */
   private static final long LIGHT_BYTES = 8 << 10;
 
-  /**
-   * The shards get all but a tenth of the timeout. Writing most responses takes microseconds: the
-   * 25 ms are for a busy machine's delays in waking the threads that read the request and send it.
-   */
-  private static final int MARGIN_DIVISOR = 10;
-
-  /** While searches are refused the processors are full, and those delays are longer. */
-  private static final int MARGINS_IN_OVERLOAD = 3;
+  /** While searches are refused the processors are full, and the usual margin is too thin. */
+  private static final int TENTHS_KEPT_IN_OVERLOAD = 3;
 
   /** A search with less time than this is answered as partial, however long it has waited. */
   private static final long HARMLESS_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -43,7 +38,7 @@ record SearchRunner(Searches searches, int shardCount, Allowance room) {
     long timeoutNanos = policy.timeout().toNanos();
     long waitedNanos = System.nanoTime() - request.arrivalNanos();
     boolean expired =
-        waitedNanos > Math.max(timeoutNanos - timeoutNanos / MARGIN_DIVISOR, HARMLESS_NANOS);
+        waitedNanos > Math.max(timeoutNanos - Margin.nanos(timeoutNanos), HARMLESS_NANOS);
     return !request.namesTimeout()
         && (expired || !searches.gate().admitsSearch(waitedNanos, timeoutNanos));
   }
@@ -60,10 +55,11 @@ record SearchRunner(Searches searches, int shardCount, Allowance room) {
       CompletableFuture<Void> others,
       Function<Answer.Found, Result> present) {
     long timeoutNanos = policy.timeout().toNanos();
-    long graceNanos = timeoutNanos / MARGIN_DIVISOR / 2;
-    int margins = searches.gate().isRefusing() ? MARGINS_IN_OVERLOAD : 1;
-    long cutoffNanos =
-        request.arrivalNanos() + timeoutNanos - margins * (timeoutNanos / MARGIN_DIVISOR);
+    long marginNanos = Margin.nanos(timeoutNanos);
+    long graceNanos = marginNanos / 2;
+    long keptNanos =
+        searches.gate().isRefusing() ? timeoutNanos / 10 * TENTHS_KEPT_IN_OVERLOAD : marginNanos;
+    long cutoffNanos = request.arrivalNanos() + timeoutNanos - keptNanos;
     var answer = new CompletableFuture<Answer>();
     var _ = start(search, policy, cutoffNanos, others).thenAccept(answer::complete);
     // A refusal must not keep its query while the loop parses other requests.

@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
  * by then however busy they are. The channel's event loop owns all but the volatile fields.
  */
 final class Call {
-  /** The share of a timeout that is kept for sending a refusal. */
-  private static final int MARGIN_DIVISOR = 10;
-
   /** However short its timeout, a body gets this long to be parsed. */
   private static final long LEAST_PARSING_NANOS = MILLISECONDS.toNanos(20);
 
@@ -118,7 +115,7 @@ final class Call {
       return; // The handler will say what is wrong with the parameters.
     }
     setTimer(
-        fromNanos + Math.max(nanos - nanos / MARGIN_DIVISOR, LEAST_PARSING_NANOS),
+        fromNanos + Math.max(nanos - Margin.nanos(nanos), LEAST_PARSING_NANOS),
         this::refuseIfUnparsed);
   }
 

@@ -13,7 +13,7 @@ final class StallMargin {
   private static final long PERIOD_NANOS = SECONDS.toNanos(5);
 
   /** The rest of a usual timeout still has room for a survey, a ranking and a hedge of each. */
-  private static final double MOST_SHARE = 0.25;
+  private static final double MOST_SHARE = 0.2;
 
   /** No margin would absorb much of a longer stall, so it would only cost answers. */
   private static final long LONGEST_NANOS = MILLISECONDS.toNanos(150);
