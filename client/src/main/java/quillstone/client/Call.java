@@ -32,9 +32,10 @@ final class Call {
   private final @Nullable Throttle throttle;
   private final List<ConnectionPool> pools;
   private final ScheduledExecutorService timers;
-  private final long deadlineNanos;
   private final BitSet tried;
   private final List<Attempt> out = new ArrayList<>(2);
+  private long deadlineNanos;
+  private boolean timesOnlySilence;
   private int delivered;
   private boolean givenUp;
   private @Nullable Response refusal;
@@ -56,6 +57,11 @@ final class Call {
     this.pools = pools;
     this.timers = timers;
     this.deadlineNanos = System.nanoTime() + request.timeout().toNanos();
+  }
+
+  /** Has the timeout start again whenever some of the answer comes. Called before the start. */
+  void timeOnlySilence() {
+    timesOnlySilence = true;
   }
 
   void start() {
@@ -248,6 +254,13 @@ final class Call {
     @Override
     public long elapsedNanos() {
       return elapsedNanos;
+    }
+
+    @Override
+    public void heard() {
+      if (timesOnlySilence) {
+        deadlineNanos = System.nanoTime() + request.timeout().toNanos();
+      }
     }
 
     @Override

@@ -88,7 +88,20 @@ public final class Client implements AutoCloseable {
   private CompletableFuture<Response> send(
       Request request, BitSet excluded, @Nullable Throttle throttle) {
     var result = new CompletableFuture<Response>();
-    var call = new Call(request, excluded, result, router, throttle, pools, loop);
+    return start(new Call(request, excluded, result, router, throttle, pools, loop), result);
+  }
+
+  /**
+   * For a request whose answer begins early, and shows by its bytes that the cluster is at work.
+   */
+  CompletableFuture<Response> sendPatiently(Request request) {
+    var result = new CompletableFuture<Response>();
+    var call = new Call(request, new BitSet(), result, router, null, pools, loop);
+    call.timeOnlySilence();
+    return start(call, result);
+  }
+
+  private CompletableFuture<Response> start(Call call, CompletableFuture<Response> result) {
     unanswered.add(call);
     var _ = result.whenComplete((_, _) -> unanswered.remove(call));
     try {
@@ -132,9 +145,12 @@ public final class Client implements AutoCloseable {
     return send(Request.write("POST", target, body.getBytes(UTF_8)));
   }
 
-  /** Sends the lines of a {@code _bulk} request. Each action has its own status in the answer. */
+  /**
+   * Sends the lines of a {@code _bulk} request. Each action has its own status in the answer. It
+   * waits as long as the cluster works on it, and gives up after 30 s of silence.
+   */
   public CompletableFuture<Response> bulk(byte[] ndjson) {
-    return send(Request.write("POST", collectionPath + "/_bulk", ndjson));
+    return sendPatiently(Request.write("POST", collectionPath + "/_bulk", ndjson));
   }
 
   public String collection() {

@@ -246,6 +246,13 @@ final class ConnectionPool {
     }
 
     @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+      if (exchange != null) {
+        exchange.heard();
+      }
+    }
+
+    @Override
     public void channelInactive(ChannelHandlerContext context) {
       fail("the connection closed");
     }

@@ -11,6 +11,9 @@ interface Exchange {
     return 0;
   }
 
+  /** Some bytes of the answer have come. This may be called many times before a callback. */
+  default void heard() {}
+
   void answered(Response response);
 
   /** If {@code sent} is false, no byte of the request left the client. */

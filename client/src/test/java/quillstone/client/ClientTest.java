@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,42 @@ class ClientTest {
     byte[] body = ("{\"pdf\":\"" + "x".repeat(21_000_000) + "\"}").getBytes(UTF_8);
 
     assertThat(new Response(200, body).json().get("pdf").asText().length()).isEqualTo(21_000_000);
+  }
+
+  @Test
+  void aBulkOutlastsItsTimeoutWhileTheClusterSendsSpaces() throws IOException {
+    Duration timeout = Duration.ofSeconds(5);
+    HttpHandler atWork =
+        exchange -> {
+          exchange.sendResponseHeaders(200, 0);
+          long endNanos = System.nanoTime() + timeout.plusSeconds(1).toNanos();
+          while (System.nanoTime() - endNanos < 0) {
+            exchange.getResponseBody().write(' ');
+            exchange.getResponseBody().flush();
+            LockSupport.parkNanos(50_000_000);
+          }
+          exchange.getResponseBody().write(SOURCE);
+          exchange.close();
+        };
+    client = new Client(ClientOptions.of(List.of(server(atWork))));
+
+    var bulk = client.sendPatiently(Request.write("POST", "/_bulk", SOURCE).withTimeout(timeout));
+
+    assertThat(bulk.join().text()).endsWith(" {}");
+  }
+
+  @Test
+  void aBulkIsGivenUpOnceItsAnswerFallsSilent() throws IOException {
+    HttpHandler stalls =
+        exchange -> {
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write(' ');
+          exchange.getResponseBody().flush();
+        };
+    client = new Client(ClientOptions.of(List.of(server(stalls))));
+    var bulk = Request.write("POST", "/_bulk", SOURCE).withTimeout(Duration.ofSeconds(1));
+
+    assertThat(failure(client.sendPatiently(bulk))).hasMessageContaining("no answer within");
   }
 
   @Test
