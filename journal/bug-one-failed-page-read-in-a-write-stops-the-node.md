@@ -14,4 +14,4 @@ thread. The node then stops, and loses nothing. Crashes of the JVM itself have [
 
 **Cost.** None.
 
-**Test.** `ReadErrorTest.aMappedPageThatIsNotDeliveredFailsAWriteAsAnyReadErrorDoes`.
+**Test.** `ReadErrorTest.aMappedPageThatIsNotDeliveredFailsAWriteAsAnyReadErrorDoes` fails without the fix, unless the scrubber sets the file aside first. `WorkersTest` has no such race.
