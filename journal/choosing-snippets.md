@@ -42,3 +42,11 @@ We expected the table to win, since it reads the text once. But it takes a branc
 We first kept the vectors, for their speed. But until it is compiled, vector code makes an object for every operation, and the warm-up's short texts did not prevent that.
 On a node that had just started, the first page of 20 filings of 500 KB took 188 ms in one run and came back empty at the deadline in another, and the second took 155 to 158 ms.
 With longs they took 84 to 104 ms and 21 to 23 ms, and before all these changes 164 and 101 ms. The deadline counts for more, so the longs are back.
+
+## Why two snippets in 2,500 changed
+
+The two queries were not kept, so a model compared 509da8f with f9b1651 afresh, on the real documents. None of 11,281 real queries differed, nor did any of 4,522 with one snippet a hit.
+Five of 25 that join an exact phrase with a common word did, as in `"of the court" the`, on 235 hits. In each the word stood at least 49 times, past the 36 to which a clause was followed.
+
+A clause that has enough is no longer sought, but is still counted where the text is analyzed for another. A phrase has been analyzed in fewer places since, so the word's count is lower, its weight higher, and another place can win.
+All of the new snippets were the document's own text, with the word marked throughout. So this is a different choice within the rule, and nothing was changed. That the first two were of this kind is inferred.

@@ -2,6 +2,7 @@ package quillstone.system.compatibility;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -41,6 +42,8 @@ class OpenSearchComparisonTest {
   /** OpenSearch cannot round up a week's date, or an hour with AM or PM. */
   private static final Pattern REFUSED_BY_THEM =
       Pattern.compile("failed to parse date field \\[[^]]*(W37|AM)");
+
+  private static final Pattern MARK = Pattern.compile("<em>.*?</em>|\\[.*?]");
 
   @Test
   void everyDifferenceIsDeliberate(@TempDir Path folder) throws IOException {
@@ -99,7 +102,35 @@ class OpenSearchComparisonTest {
         || (ours.status() == 200 && REFUSED_BY_THEM.matcher(theirs.text()).find())) {
       return Optional.empty();
     }
-    return Differences.between(theirs, ours).stream().findFirst().map(it -> line + "\n    " + it);
+    JsonNode theirBody = theirs.json();
+    JsonNode ourBody = ours.json();
+    if (!line.contains("number_of_fragments")) {
+      keepOnlyMarksAtFullStops(theirBody.at("/hits/hits"), ourBody.at("/hits/hits"));
+    }
+    return Differences.between(
+            new Http.Reply(theirs.status(), theirBody.toString()),
+            new Http.Reply(ours.status(), ourBody.toString()))
+        .stream()
+        .findFirst()
+        .map(it -> line + "\n    " + it);
+  }
+
+  /** The two end a sentence at different full stops, but must mark the same words all the same. */
+  private static void keepOnlyMarksAtFullStops(JsonNode theirHits, JsonNode ourHits) {
+    for (int i = 0; i < ourHits.size(); i++) {
+      List<JsonNode> pair = List.of(theirHits.path(i), ourHits.path(i));
+      if (pair.stream().anyMatch(hit -> hit.at("/highlight/title").toString().contains("."))) {
+        for (JsonNode hit : pair) {
+          if (hit.path("highlight") instanceof ObjectNode fields) {
+            List<JsonNode> snippets = fields.path("title").valueStream().toList();
+            var marks = fields.putArray("title");
+            snippets.stream()
+                .flatMap(snippet -> MARK.matcher(snippet.asText()).results())
+                .forEach(mark -> marks.add(mark.group()));
+          }
+        }
+      }
+    }
   }
 
   /** See the head of the file of requests for the forms of a line. */
