@@ -8,14 +8,18 @@ import static quillstone.consensus.LiveCluster.eventually;
 
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.control.Controllers.MarksRead;
+import quillstone.control.log.Standing;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.ShardCommand;
 import quillstone.model.cluster.NodeId;
@@ -24,6 +28,8 @@ import quillstone.model.freshness.Mark;
 import quillstone.transport.fault.Fault;
 
 class LeadershipTest {
+  private static final int SETUPS = 20;
+
   private LiveCluster cluster;
 
   @BeforeEach
@@ -48,12 +54,11 @@ class LeadershipTest {
 
   @Test
   void aLeaderThatIsCutOffIsReplacedAndReadsNothingStale() {
-    NodeId old = cluster.leader();
+    NodeId old = cluster.pinLeader();
     cluster.isolate(old);
 
-    long revision = cluster.change();
+    long revision = changeUnderTheSuccessorOf(old);
 
-    assertThat(cluster.leader()).isNotEqualTo(old);
     assertThatThrownBy(cluster.node(old).client.read(TimeUnit.MILLISECONDS.toNanos(300))::join)
         .hasCauseInstanceOf(TimeoutException.class);
     cluster.heal();
@@ -61,60 +66,45 @@ class LeadershipTest {
   }
 
   @Test
-  void marksAreReadWhileALostLeadersLastEntryIsUndecided() {
-    NodeId old = cluster.leader();
-    List<NodeId> followers = cluster.followers();
-    cluster.change();
-    Group group = cluster.front().state().groups().list().getFirst();
-    var end = LogPosition.START;
-    var mark = new Mark(group.shards(), old, followers.get(0), end, followers.get(1), end);
-    var command =
-        new ShardCommand.AddMarks(List.of(new ShardCommand.MarkInView(group.view(), mark)));
-    // The followers get the entry, and their answers are lost. Nor can they elect a leader.
-    long before = cluster.node(old).standing().bound();
-    cluster.drop(
-        (from, to) ->
-            followers.contains(from)
-                && CONTROLLERS.contains(to)
-                && cluster.node(from).consensus.entryAt(before + 1) != null);
-    var _ = cluster.front().submit(command, LiveCluster.PATIENCE_NANOS);
-    eventually(
-        "they hold it",
-        () -> followers.stream().allMatch(id -> cluster.node(id).standing().bound() > before));
-    cluster.drop(
-        (from, to) -> from.equals(old) || (CONTROLLERS.contains(from) && CONTROLLERS.contains(to)));
+  void marksAreReadWhileALostLeadersLastEntryIsUndecided(@TempDir Path spare) {
+    Optional<Mark> mark = leaveAMarkUndecided();
+    for (int i = 0; mark.isEmpty() && i < SETUPS; i++) {
+      cluster.close();
+      start(spare.resolve("cluster-" + i));
+      mark = leaveAMarkUndecided();
+    }
+    assertThat(mark).as("both followers came to hold the entry").isPresent();
 
     MarksRead read = cluster.front().readMarks(LiveCluster.PATIENCE_NANOS).join();
 
-    assertThat(read.unapplied()).containsExactly(mark);
+    assertThat(read.unapplied()).containsExactly(mark.orElseThrow());
     assertThatThrownBy(cluster.front().read(TimeUnit.MILLISECONDS.toNanos(300))::join)
         .hasCauseInstanceOf(TimeoutException.class);
   }
 
   @Test
   void aLeaderThatCanSendButNotHearIsReplaced() {
-    NodeId old = cluster.leader();
+    NodeId old = cluster.pinLeader();
     cluster.drop((_, to) -> to.equals(old));
 
-    cluster.change();
-
-    assertThat(cluster.leader()).isNotEqualTo(old);
+    changeUnderTheSuccessorOf(old);
   }
 
   @Test
   void aLeaderOnAStalledDiskHandsOver() {
-    NodeId old = cluster.leader();
+    NodeId old = cluster.pinLeader();
     cluster.node(old).faults.add(new Fault.DiskStall(), 120_000);
 
-    long revision = cluster.change();
+    long revision = changeUnderTheSuccessorOf(old);
 
-    assertThat(cluster.leader()).isNotEqualTo(old);
     assertThat(cluster.revisionReadBy(old)).isGreaterThanOrEqualTo(revision);
   }
 
   @Test
   void nothingIsCommittedWhileBothFollowersDisksAreStalled() {
-    cluster.followers().forEach(id -> cluster.node(id).faults.add(new Fault.DiskStall(), 120_000));
+    LiveCluster.allBut(cluster.pinLeader())
+        .forEach(id -> cluster.node(id).faults.add(new Fault.DiskStall(), 120_000));
+    cluster.letStand(_ -> true);
 
     assertThatThrownBy(cluster.change(TimeUnit.SECONDS.toNanos(1))::join)
         .hasCauseInstanceOf(TimeoutException.class);
@@ -125,7 +115,7 @@ class LeadershipTest {
 
   @Test
   void aNodeCutOffFromTheLeaderAloneStillCommitsAndReads() {
-    NodeId leader = cluster.leader();
+    NodeId leader = cluster.pinLeader();
     cluster.drop(
         (from, to) ->
             (from.equals(leader) && to.equals(COORDINATOR))
@@ -138,7 +128,12 @@ class LeadershipTest {
 
   @Test
   void commandsGetThroughALossyNetwork() {
-    cluster.drop((_, _) -> ThreadLocalRandom.current().nextInt(10) == 0);
+    // Each link has dice of its own, so that the order of the threads does not change its losses.
+    var dice = new ConcurrentHashMap<String, Random>();
+    cluster.drop(
+        (from, to) ->
+            dice.computeIfAbsent(from + " " + to, link -> new Random(link.hashCode())).nextInt(10)
+                == 0);
 
     for (int i = 0; i < 20; i++) {
       long revision = cluster.change();
@@ -146,5 +141,50 @@ class LeadershipTest {
     }
     cluster.heal();
     eventually("all are alive", () -> cluster.waits().stream().noneMatch(w -> w.contains("away")));
+  }
+
+  /** Lets the others stand, commits a change, and returns its revision. */
+  private long changeUnderTheSuccessorOf(NodeId old) {
+    long term = cluster.node(old).standing().term();
+    cluster.letStand(_ -> true);
+    long revision = cluster.change();
+    assertThat(LiveCluster.allBut(old))
+        .as("an election came before the commit")
+        .anyMatch(id -> cluster.node(id).standing().term() > term);
+    eventually("another leads", () -> !cluster.leader().equals(old));
+    return revision;
+  }
+
+  /** Empty if the machine stalled the leader, and it stepped down before it had sent the entry. */
+  private Optional<Mark> leaveAMarkUndecided() {
+    NodeId old = cluster.pinLeader();
+    List<NodeId> followers = LiveCluster.allBut(old);
+    cluster.change();
+    Group group = cluster.front().state().groups().list().getFirst();
+    var end = LogPosition.START;
+    var mark = new Mark(group.shards(), old, followers.get(0), end, followers.get(1), end);
+    var command =
+        new ShardCommand.AddMarks(List.of(new ShardCommand.MarkInView(group.view(), mark)));
+    // The followers get the entry, and their answers are lost. Nor can anyone be elected.
+    cluster.letStand(_ -> false);
+    Standing before = cluster.node(old).standing();
+    if (before.rank() != Standing.Rank.LEADER) {
+      return Optional.empty();
+    }
+    cluster.drop(
+        (from, to) ->
+            followers.contains(from)
+                && CONTROLLERS.contains(to)
+                && cluster.node(from).consensus.entryAt(before.bound() + 1) != null);
+    var _ = cluster.front().submit(command, LiveCluster.PATIENCE_NANOS);
+    BooleanSupplier held =
+        () ->
+            followers.stream().allMatch(id -> cluster.node(id).standing().bound() > before.bound());
+    eventually(
+        "they hold it, or never will",
+        () -> held.getAsBoolean() || cluster.node(old).standing().rank() != Standing.Rank.LEADER);
+    cluster.drop(
+        (from, to) -> from.equals(old) || (CONTROLLERS.contains(from) && CONTROLLERS.contains(to)));
+    return held.getAsBoolean() ? Optional.of(mark) : Optional.empty();
   }
 }

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -65,6 +66,7 @@ final class LiveCluster implements AutoCloseable {
   private volatile BiPredicate<NodeId, NodeId> drops = (_, _) -> false;
 
   private volatile Predicate<NodeId> dropsAppendsFrom = _ -> false;
+  private volatile Predicate<NodeId> mayStand = _ -> true;
 
   /** One process. */
   final class Node implements Network {
@@ -115,8 +117,8 @@ final class LiveCluster implements AutoCloseable {
         Node peer = running.get(to);
         Receiver<byte[]> receiver = peer == null ? null : peer.receivers.get(protocol.id());
         if (message instanceof Calls.Call call
-            && call.method() == Calls.Method.APPEND
-            && dropsAppendsFrom.test(id)) {
+            && ((call.method() == Calls.Method.APPEND && dropsAppendsFrom.test(id))
+                || (call.method() == Calls.Method.VOTE && !mayStand.test(id)))) {
           return;
         }
         if (receiver != null && running.containsKey(id) && (to.equals(id) || !drops.test(id, to))) {
@@ -196,6 +198,11 @@ final class LiveCluster implements AutoCloseable {
     dropsAppendsFrom = sender;
   }
 
+  /** Drops the other controllers' requests for votes. */
+  void letStand(Predicate<NodeId> candidates) {
+    mayStand = candidates;
+  }
+
   void isolate(NodeId node) {
     drop((from, to) -> from.equals(node) || to.equals(node));
   }
@@ -232,8 +239,30 @@ final class LiveCluster implements AutoCloseable {
     return found.getLast();
   }
 
+  /**
+   * The leader, which no other can replace until {@link #letStand} is called. On a busy machine one
+   * late heartbeat is enough for an election, and a test's fault would then strike a follower.
+   */
+  NodeId pinLeader() {
+    var pinned = new AtomicReference<NodeId>();
+    eventually(
+        "a leader whose term is everyone's",
+        () -> {
+          letStand(_ -> true);
+          pinned.set(leader());
+          letStand(pinned.get()::equals);
+          Standing own = node(pinned.get()).standing();
+          return own.rank() == Standing.Rank.LEADER
+              && CONTROLLERS.stream().allMatch(id -> node(id).standing().term() == own.term());
+        });
+    return pinned.get();
+  }
+
   List<NodeId> followers() {
-    NodeId leader = leader();
+    return allBut(leader());
+  }
+
+  static List<NodeId> allBut(NodeId leader) {
     return CONTROLLERS.stream().filter(id -> !id.equals(leader)).toList();
   }
 
