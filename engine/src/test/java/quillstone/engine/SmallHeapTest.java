@@ -39,6 +39,14 @@ class SmallHeapTest {
     assertAllEndWell();
   }
 
+  @Test
+  void aMergeFitsThoughItFindsFarMorePairsThanItsSourcesHad()
+      throws IOException, InterruptedException {
+    HiddenPairs.write(folder.resolve("PAIRS-unread"));
+    runs.add(start(HiddenPairs.class, "-Xmx32m", "PAIRS", false));
+    assertAllEndWell();
+  }
+
   @AfterEach
   void stop() {
     runs.forEach(run -> run.process.destroyForcibly().onExit().join());
@@ -52,13 +60,17 @@ class SmallHeapTest {
   }
 
   private Run start(Class<?> program, Enum<?> shape, boolean read) throws IOException {
+    return start(program, "-Xmx128m", shape.name(), read);
+  }
+
+  private Run start(Class<?> program, String heap, String shape, boolean read) throws IOException {
     Path index = folder.resolve(shape + (read ? "-read" : "-unread"));
     Path log = Path.of(index + ".log");
     var command =
         new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "@" + Path.of(System.getProperty("quillstone.home"), "bin", "node.options"),
-            "-Xmx128m",
+            heap,
             "-XX:ActiveProcessorCount=2",
             "-XX:TieredStopAtLevel=1", // Compiling would be most of the test's time.
             "--enable-native-access=ALL-UNNAMED",
@@ -66,7 +78,7 @@ class SmallHeapTest {
             System.getProperty("java.class.path"),
             program.getName(),
             index.toString(),
-            shape.name(),
+            shape,
             Boolean.toString(read));
     return new Run(command.redirectErrorStream(true).redirectOutput(log.toFile()).start(), log);
   }

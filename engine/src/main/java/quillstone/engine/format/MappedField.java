@@ -64,7 +64,7 @@ final class MappedField implements FieldIndex {
     long values = type == Mapping.Type.TEXT ? 0 : column.start(documents);
     return 48L * documents
         + terms.writerBytes()
-        + 5 * pairs.postingCount()
+        + PairWriter.POSTING_BYTES * pairs.postingCount()
         + (type.isTextual() ? 4 : 32) * values;
   }
 

@@ -11,12 +11,16 @@ import org.jspecify.annotations.Nullable;
 import quillstone.engine.segment.FieldIndex;
 import quillstone.engine.segment.ImpactScale;
 import quillstone.engine.segment.ListPostings;
+import quillstone.model.runtime.HeapShare;
 
 /**
  * Chooses a field's commonest terms, and writes postings for each pair of them that stand side by
  * side. Without those, a phrase such as "of the" would read positions in nearly every document.
  */
 final class PairWriter {
+  /** The heap that a posting takes until it is written, in a list that grows by halves. */
+  static final int POSTING_BYTES = 5;
+
   /** These many words are about half of English text, so a quarter of its pairs are of them. */
   private static final int MAX_COMMON_TERMS = 127;
 
@@ -26,6 +30,12 @@ final class PairWriter {
 
   /** Long documents that are alike have millions of terms that could be common. */
   private static final int MAX_CANDIDATES = 4096;
+
+  /**
+   * The postings that fit the heap of a merge. One is planned by those of its sources, but may find
+   * many times as many if its common terms are not theirs.
+   */
+  private static final long MAX_POSTINGS = HeapShare.MERGES.bytes() / POSTING_BYTES;
 
   private record Candidate(BytesRef term, long occurrences) {}
 
@@ -68,19 +78,13 @@ final class PairWriter {
   DictionaryWriter write(PostingsWriter out, DataOutput directory) throws IOException {
     keepCommonest();
     List<BytesRef> common = candidates.stream().map(Candidate::term).toList();
-    commonCount = common.size();
+    while (!invert(common)) {
+      common = common.subList(0, common.size() / 2);
+    }
     directory.writeVInt(commonCount);
     for (BytesRef term : common) {
       directory.writeVInt(term.length);
       directory.writeBytes(term.bytes, term.offset, term.length);
-    }
-    frequencies = new int[commonCount * commonCount];
-    seenPairs = new int[frequencies.length + 1];
-    sizes = new int[frequencies.length];
-    lists = new int[frequencies.length][];
-    Arrays.fill(lists, new int[0]);
-    if (commonCount > 0) {
-      invert(common);
     }
     var dictionary = new DictionaryWriter();
     for (int pair = 0; pair < lists.length; pair++) {
@@ -100,11 +104,21 @@ final class PairWriter {
     candidates.subList(Math.min(candidates.size(), MAX_COMMON_TERMS), candidates.size()).clear();
   }
 
-  /** It takes the documents in their new order, so that each list comes out sorted. */
-  private void invert(List<BytesRef> common) {
+  /**
+   * Says whether the pairs fit. It takes the documents in their new order, so that each list comes
+   * out sorted.
+   */
+  private boolean invert(List<BytesRef> common) {
+    commonCount = common.size();
+    frequencies = new int[commonCount * commonCount];
+    seenPairs = new int[frequencies.length + 1];
+    sizes = new int[frequencies.length];
+    lists = new int[frequencies.length][];
+    Arrays.fill(lists, new int[0]);
+    long postings = 0;
     var scratch = new PairFinder.Scratch();
     var finders = new PairFinder[sources.length];
-    for (int doc = 0; doc < order.size(); doc++) {
+    for (int doc = 0; commonCount > 0 && doc < order.size(); doc++) {
       int source = order.source(doc);
       FieldIndex field = sources[source];
       if (field != null) {
@@ -113,9 +127,15 @@ final class PairWriter {
               PairFinder.of(field, order.segments().get(source).size(), common, scratch);
         }
         int count = finders[source].find(order.oldDoc(doc));
-        addPostings(doc, Byte.toUnsignedInt(norms[doc]), countPairs(scratch.pairs, count));
+        int different = countPairs(scratch.pairs, count);
+        postings += different;
+        if (postings > MAX_POSTINGS) {
+          return false;
+        }
+        addPostings(doc, Byte.toUnsignedInt(norms[doc]), different);
       }
     }
+    return true;
   }
 
   /** Returns how many different ones there are. */
