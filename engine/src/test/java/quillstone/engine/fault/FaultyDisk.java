@@ -9,6 +9,7 @@ import java.nio.file.CopyOption;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileStore;
 import java.nio.file.FileSystem;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.OpenOption;
@@ -33,6 +34,7 @@ public final class FaultyDisk extends FileSystemProvider {
   private final FaultyPaths paths = new FaultyPaths(this);
   private final DurableImage durable = new DurableImage();
   private Fault fault = Fault.NONE;
+  private volatile String lostInode = "";
 
   /** The path by which the folder is reached through this disk. */
   public Path mount(Path folder) {
@@ -43,13 +45,25 @@ public final class FaultyDisk extends FileSystemProvider {
     fault = next;
   }
 
+  /** The name is still listed, but every call that looks it up fails. */
+  public void loseInodeOf(String name) {
+    lostInode = name;
+  }
+
   /** Fills another folder with what a power cut could leave now. */
   public synchronized void copyAfterPowerCut(Path folder, Random random) throws IOException {
     durable.writeTo(Files.createDirectories(folder), random);
   }
 
   synchronized void before(Call call, Path file, long from, long to) throws IOException {
+    lookUp(file);
     fault.before(call, nameOf(file), from, to);
+  }
+
+  private void lookUp(Path file) throws IOException {
+    if (nameOf(file).equals(lostInode)) {
+      throw new FileSystemException(file.toString(), null, "Input/output error");
+    }
   }
 
   synchronized void sync(Path real) throws IOException {
@@ -125,6 +139,7 @@ public final class FaultyDisk extends FileSystemProvider {
   @Override
   public <A extends BasicFileAttributes> A readAttributes(
       Path path, Class<A> type, LinkOption... options) throws IOException {
+    lookUp(path);
     return Files.readAttributes(FaultyPaths.unwrap(path), type, options);
   }
 

@@ -6,8 +6,10 @@ import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -166,11 +168,26 @@ public final class IndexFolder {
     }
   }
 
+  /** Whether it is a segment that cannot even be looked up, which takes no file handle. */
+  public boolean lacksInode(String name) {
+    try {
+      var _ = Files.size(path.resolve(name));
+      return false;
+    } catch (NoSuchFileException | AccessDeniedException _) {
+      return false;
+    } catch (IOException _) {
+      return SegmentFiles.isSegment(name);
+    }
+  }
+
   /** Whether there are segments, and the device delivers neither end of any. */
   public boolean failsEverySegment() {
     try {
       List<String> segments = list().stream().filter(SegmentFiles::isSegment).toList();
       for (String name : segments) {
+        if (lacksInode(name)) {
+          continue;
+        }
         Path file = path.resolve(name);
         try (var reader = new UncachedReader(file, MemorySegment.NULL)) {
           if (reader.readDirect(0, 1) != null

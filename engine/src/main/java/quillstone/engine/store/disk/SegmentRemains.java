@@ -44,6 +44,9 @@ public final class SegmentRemains {
   /** Gives each sound version that counts, by the entry's shards and mask. */
   public static Found read(IndexFolder folder, Manifest.Entry entry, IOConsumer<Change> action)
       throws IOException {
+    if (folder.lacksInode(entry.file())) {
+      return Found.SOME;
+    }
     try (var arena = Arena.ofConfined()) {
       return new SegmentRemains(entry, action).read(folder.map(entry.file(), arena));
     } catch (NoSuchFileException _) {

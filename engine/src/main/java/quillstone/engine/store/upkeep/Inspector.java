@@ -57,7 +57,7 @@ public final class Inspector implements AutoCloseable {
         committer.lose(file, e);
         throw e;
       } catch (IOException e) {
-        var spot = new Spot(from, to, new ReadFailure(folder, patience));
+        var spot = new Spot(from, to, new ReadFailure(folder, file.name(), patience));
         if (unreadable.putIfAbsent(file, spot) == null) {
           LOG.warn("{} is unreadable for now: {}", file.name(), RedactedFailure.describe(e));
         }

@@ -23,7 +23,7 @@ public record PatientReader(IndexFolder folder, Duration badSectorAge) {
    * @throws IOException if the fault is not the file's
    */
   public <T extends @Nullable Object> T read(String name, IOSupplier<T> read) throws IOException {
-    var failure = new ReadFailure(folder, badSectorAge);
+    var failure = new ReadFailure(folder, name, badSectorAge);
     for (boolean first = true; ; first = false) {
       try {
         return readOnce(name, read);

@@ -27,12 +27,14 @@ final class ReadFailure {
   private static final int DOUBT = 20;
 
   private final IndexFolder folder;
+  private final String name;
   private final long patienceNanos;
   private long sinceNanos;
   private int tries;
 
-  ReadFailure(IndexFolder folder, Duration patience) {
+  ReadFailure(IndexFolder folder, String name, Duration patience) {
     this.folder = folder;
+    this.name = name;
     patienceNanos = patience.toNanos();
   }
 
@@ -45,7 +47,7 @@ final class ReadFailure {
   Verdict again(IOException failure) {
     boolean unopened =
         failure instanceof FileSystemException && !(failure instanceof NoSuchFileException);
-    if (unopened || !folder.passesProbe()) {
+    if ((unopened && !folder.lacksInode(name)) || !folder.passesProbe()) {
       tries = 0;
       return Verdict.NOT_THE_FILE;
     }
