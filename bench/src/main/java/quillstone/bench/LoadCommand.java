@@ -43,7 +43,8 @@ final class LoadCommand extends ReportingCommand {
     CorpusOptions.Described described = corpus.fromOptions();
     LedgerFile.Contents contents = described.header().contents();
     Share share = driver.share();
-    try (Target target = cluster.connect(Set.of())) {
+    try (var _ = LedgerFile.lockForLoad(corpus.ledgerFile(cluster));
+        Target target = cluster.connect(Set.of())) {
       long startNanos = System.nanoTime();
       var loader = new Loader(target, described.corpus(), contents.documents(), share, batch);
       if (resume != null) {

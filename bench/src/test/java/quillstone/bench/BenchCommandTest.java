@@ -137,6 +137,8 @@ class BenchCommandTest {
   void aLedgerThatIsInUseIsRefused() throws IOException {
     try (var _ = LedgerFile.lock(dir.resolve("0.ledger"))) {
       assertThat(drive(SHORT_RUN).output()).contains("another driver is using");
+      assertThat(drive("load --docs 300 --resume 300").output())
+          .contains("another driver is using");
     }
     assertThat(drive(SHORT_RUN).exitCode()).isZero();
   }

@@ -2,6 +2,7 @@ package quillstone.bench.check;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -69,10 +70,19 @@ public final class LedgerFile {
 
   /** Keeps other drivers off the ledger, since each would take the other's writes for lies. */
   public static Closeable lock(Path file) throws IOException {
+    return lock(file, /* shared= */ false);
+  }
+
+  /** The same, but for those that load other shares of the corpus, and write the same ledger. */
+  public static Closeable lockForLoad(Path file) throws IOException {
+    return lock(file, /* shared= */ true);
+  }
+
+  private static Closeable lock(Path file, boolean shared) throws IOException {
     var channel =
-        FileChannel.open(file.resolveSibling(file.getFileName() + ".lock"), CREATE, WRITE);
+        FileChannel.open(file.resolveSibling(file.getFileName() + ".lock"), CREATE, READ, WRITE);
     try {
-      if (channel.tryLock() != null) {
+      if (channel.tryLock(0, Long.MAX_VALUE, shared) != null) {
         return channel;
       }
     } catch (OverlappingFileLockException _) {
