@@ -177,6 +177,16 @@ class SearchBoxTest {
   }
 
   @Test
+  void theLimitCountsWhatWasTyped() throws IOException {
+    String atTheLimit = "habeas" + ".".repeat(32_000 - 6);
+    String past = "{'query':{'search_box':{'query':" + quoted(atTheLimit + ".") + "}}}";
+
+    assertThat(found(atTheLimit)).containsExactly("h");
+    assertThat(served.client.call("POST /archive/_search", past).body())
+        .contains("at most 32000 characters");
+  }
+
+  @Test
   void noPunctuationIsRefused() throws IOException {
     List<String> pieces =
         List.of(

@@ -68,6 +68,15 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   }
 
   static quillstone.model.search.Query fromClause(Context context, Options options) {
+    String given = QueryLimits.checkedText(options.required("query"), "(");
+    return fromText(
+        context,
+        options,
+        options.flag("escape", false) ? escape(given) : CurlyQuotes.straighten(given));
+  }
+
+  /** The caller has held the text to its limits, as it was before any escaping. */
+  static quillstone.model.search.Query fromText(Context context, Options options, String text) {
     List<String> specs = options.texts("fields");
     String defaultField = options.text("default_field");
     if (defaultField != null && !specs.isEmpty()) {
@@ -78,8 +87,6 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     var _ = options.flag("allow_leading_wildcard", false);
     var _ = options.node("max_determinized_states");
     var _ = options.choice("enable_position_increments", "true");
-    String given = options.required("query");
-    String text = options.flag("escape", false) ? escape(given) : CurlyQuotes.straighten(given);
     String field = defaultField == null && specs.isEmpty() ? "*" : defaultField;
     return withMinimum(
         WordMode.parse(
@@ -89,7 +96,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
 
   static quillstone.model.search.Query fromUrl(Context context, Parameters url) {
     return new QueryString(context, url.text("df", "*"), List.of(), url, WordMode.STANDARD)
-        .read(CurlyQuotes.straighten(url.required("q")));
+        .read(CurlyQuotes.straighten(QueryLimits.checkedText(url.required("q"), "(")));
   }
 
   /** Here alone, OpenSearch looks inside boosts for the clauses that the minimum counts. */
@@ -102,9 +109,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
 
   private quillstone.model.search.Query read(String text) {
     try {
-      return text.isBlank()
-          ? Queries.NONE
-          : QueryLimits.checkedParse(parse(QueryLimits.checkedText(text, "(")));
+      return text.isBlank() ? Queries.NONE : QueryLimits.checkedParse(parse(text));
     } catch (ParseException | IllegalArgumentException e) {
       if (e.getCause() instanceof IndexSearcher.TooManyClauses tooMany) {
         throw tooMany;

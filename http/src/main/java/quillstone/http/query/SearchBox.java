@@ -84,15 +84,15 @@ final class SearchBox {
   static Query fromClause(Context context, Options options) {
     String typed = QueryLimits.checkedText(options.required("query"), "(");
     var box = new SearchBox(CurlyQuotes.straighten(typed));
+    String text = box.queryString();
     var clause =
         JsonNodeFactory.instance
             .objectNode()
-            .put("query", box.queryString())
             .put("type", box.namesField ? "best_fields" : "most_fields")
             .put("default_operator", "and")
             .put("words_in_any_field", true);
     clause.putArray("fields").add("*");
-    return QueryString.fromClause(context, Options.of("search_box", clause));
+    return QueryString.fromText(context, Options.of("search_box", clause), text);
   }
 
   private String queryString() {
