@@ -1,13 +1,17 @@
 package quillstone.cli.records;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -175,9 +179,26 @@ public final class RestoreCommand implements Callable<Integer> {
         Locale.ROOT, "%,d takedowns from the %s are in place.%n", receipts.size(), source);
   }
 
+  /** By their paths, since f9b1651 nested a field even in a disabled object. */
+  private static Map<String, JsonNode> fieldsOf(JsonNode mapping) {
+    var fields = new HashMap<String, JsonNode>();
+    addFields(mapping.path("mappings"), "", fields);
+    return fields;
+  }
+
+  private static void addFields(JsonNode object, String prefix, Map<String, JsonNode> fields) {
+    for (var property : object.path("properties").properties()) {
+      String path = prefix + property.getKey();
+      if (property.getValue().has("type")) {
+        fields.put(path, property.getValue().<ObjectNode>deepCopy().without("properties"));
+      }
+      addFields(property.getValue(), path + ".", fields);
+    }
+  }
+
   private void requireFit(Session session, BackupFolder folder, Manifest manifest)
       throws IOException, InterruptedException {
-    if (!session.mapping().path("mappings").equals(manifest.mapping().path("mappings"))) {
+    if (!fieldsOf(session.mapping()).equals(fieldsOf(manifest.mapping()))) {
       throw new IOException(
           "this cluster has other fields than the backup: create it with --mapping "
               + folder.mapping());

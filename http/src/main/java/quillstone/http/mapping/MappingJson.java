@@ -1,12 +1,15 @@
 package quillstone.http.mapping;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import quillstone.http.input.Options;
 import quillstone.http.server.ApiException;
 import quillstone.model.schema.Mapping;
@@ -52,8 +55,11 @@ public final class MappingJson {
   /** The object with the properties, which {@link #parse} reads back. */
   static byte[] format(Mapping mapping) {
     ObjectNode root = JsonNodeFactory.instance.objectNode().put("dynamic", "false");
+    Set<String> paths = mapping.fields().stream().map(Field::path).collect(toSet());
+    var leaves = new HashSet<>(paths);
+    leaves.addAll(mapping.disabled());
     for (Field field : mapping.fields()) {
-      ObjectNode node = property(root, field.path());
+      ObjectNode node = property(root, field.path(), leaves);
       if (!field.name().equals(field.path())) {
         String subField = field.name().substring(field.path().length() + 1);
         node = node.withObjectProperty("fields").withObjectProperty(subField);
@@ -67,7 +73,9 @@ public final class MappingJson {
       }
     }
     for (String path : mapping.disabled()) {
-      property(root, path).put("type", "object").put("enabled", false);
+      if (!paths.contains(path)) {
+        property(root, path, leaves).put("type", "object").put("enabled", false);
+      }
     }
     return root.toString().getBytes(UTF_8);
   }
@@ -87,12 +95,17 @@ public final class MappingJson {
     return root;
   }
 
-  private static ObjectNode property(ObjectNode root, String path) {
+  /** A field or a disabled object has no properties, so what is under one gets a dotted name. */
+  private static ObjectNode property(ObjectNode root, String path, Set<String> leaves) {
     ObjectNode node = root;
-    for (String part : path.split("\\.", -1)) {
-      node = node.withObjectProperty("properties").withObjectProperty(part);
+    int start = 0;
+    for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
+      if (!leaves.contains(path.substring(0, dot))) {
+        node = node.withObjectProperty("properties").withObjectProperty(path.substring(start, dot));
+        start = dot + 1;
+      }
     }
-    return node;
+    return node.withObjectProperty("properties").withObjectProperty(path.substring(start));
   }
 
   /** The settings by their dotted names, which may or may not start with {@code index}. */

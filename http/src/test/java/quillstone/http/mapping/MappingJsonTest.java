@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Analysis;
 import quillstone.model.schema.Mapping.Field;
@@ -32,6 +33,22 @@ class MappingJsonTest {
             new Field("body.raw", "body", Mapping.Type.KEYWORD, Analysis.STANDARD, 9),
             Field.of("court.fee", Mapping.Type.DOUBLE))
         .isEqualTo(MappingJson.parse(MappingJson.format(mapping)).fields());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'meta':{'enabled':false},'meta.x':{'type':'keyword'}",
+        "'a.b':{'enabled':false},'a.b.c.d':{'type':'text'},'a.b.e':{'enabled':false}",
+        "'a':{'type':'text'},'a.b':{'enabled':false}"
+      })
+  void readsBackAPathThatIsDisabledAndHasFields(String properties) {
+    Mapping mapping = parse("{'properties':{" + properties + "}}");
+
+    Mapping read = MappingJson.parse(MappingJson.format(mapping));
+
+    assertThat(read.fields()).isEqualTo(mapping.fields());
+    assertThat(read.disabled()).containsExactlyInAnyOrderElementsOf(mapping.disabled());
   }
 
   @Test
