@@ -63,7 +63,7 @@ abstract class SoloCluster {
     world.fabric().setThroughCodecs(true);
     Boot boot = world.machine(CONTROLLER).start();
     log = new SoloLog(boot.loop());
-    var founding = new Founding(new Archive("archive", shards, Mapping.DEFAULT), dataNodes);
+    var founding = founding(new Archive("archive", shards, Mapping.DEFAULT), dataNodes);
     Controller.start(
         boot.loop(),
         boot.network(),
@@ -72,6 +72,10 @@ abstract class SoloCluster {
         founding,
         SETTINGS,
         new SimpleMeterRegistry());
+  }
+
+  Founding founding(Archive archive, int dataNodes) {
+    return new Founding(archive, dataNodes);
   }
 
   ControlClient restartAt(Member member, int featureVersion) {
