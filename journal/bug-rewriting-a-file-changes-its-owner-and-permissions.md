@@ -6,7 +6,7 @@ Case: `rewriting-a-file-changes-its-owner-and-permissions`. Found by an earlier 
 
 **Cause.** A new file took the old one's name, with the caller's owner and umask.
 
-**Fix.** `OperatorFiles.replace` starts from a copy with the old file's attributes. Keeping only the mode would have been worse: a node that cannot read its list keeps the revoked key. So the command fails if it cannot keep the owner and group of a file that not all may read. A new lock file gets the owner of the file that it guards.
+**Fix.** `OperatorFiles.replace` starts from a copy with the old file's attributes. Keeping only the mode would have been worse: a node that cannot read its list keeps the revoked key. So the command fails if it cannot keep the owner and group of a file that not all may read. That was [too strict](bug-owner-cannot-revoke-a-key-if-the-list-has-roots-group.md) at first.
 
 **Cost.** The old file is copied once, since Java carries an access list over in no other way.
 

@@ -56,7 +56,7 @@ public final class Keyring {
       addKey(scope.name().toLowerCase(Locale.ROOT), scope);
     }
     Authority.Identity authority = Authority.create().own();
-    writeSecret(authorityKey(), authority.keyPem());
+    OperatorFiles.replaceSecret(authorityKey(), authority.keyPem());
     OperatorFiles.replace(authorityCertificate(), authority.certificatePem());
   }
 
@@ -65,7 +65,7 @@ public final class Keyring {
     Authority.Identity identity =
         Authority.read(authorityCertificate(), authorityKey()).issue(node, host);
     Path own = privateFolder(nodeFolder(node));
-    writeSecret(own.resolve(NodeCredentials.KEY), identity.keyPem());
+    OperatorFiles.replaceSecret(own.resolve(NodeCredentials.KEY), identity.keyPem());
     OperatorFiles.replace(own.resolve(NodeCredentials.CERTIFICATE), identity.certificatePem());
     OperatorFiles.replace(
         own.resolve(NodeCredentials.AUTHORITY), Files.readAllBytes(authorityCertificate()));
@@ -79,7 +79,7 @@ public final class Keyring {
       throw new IllegalArgumentException("there is already a key called " + name);
     }
     String secret = ApiKeys.newSecret();
-    writeSecret(keyFile(name), (secret + "\n").getBytes(StandardCharsets.US_ASCII));
+    OperatorFiles.replaceSecret(keyFile(name), (secret + "\n").getBytes(StandardCharsets.US_ASCII));
     publish(keys.with(name, scope, secret));
   }
 
@@ -155,13 +155,5 @@ public final class Keyring {
   private static Path privateFolder(Path path) throws IOException {
     return Files.createDirectories(
         path, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-  }
-
-  /** A new file is private from its first moment. */
-  private static void writeSecret(Path file, byte[] secret) throws IOException {
-    OperatorFiles.replace(
-        file,
-        secret,
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
   }
 }

@@ -130,7 +130,7 @@ class CommandLineTest {
     Path said = scratch.resolve("said");
     String export = "\"$0\" receipts --dir \"$1\" --out \"$2\" >\"$3\" 2>&1";
     CompletableFuture<Program.Result> older;
-    try (var _ = new LockFile(scratch.resolve(".list.ndjson.lock"), list)) {
+    try (var _ = new LockFile(scratch.resolve(".list.ndjson.lock"))) {
       older =
           CompletableFuture.supplyAsync(
               () ->
@@ -153,6 +153,18 @@ class CommandLineTest {
 
     assertThat(older.join().exitCode()).isEqualTo(1);
     assertThat(list).content().contains("newer");
+  }
+
+  @Test
+  void searchExcludesTheWordV() {
+    api.post("/archive/_doc/henry5?timeout=30s", "{\"title\":\"Henry V\"}");
+    api.post("/archive/_doc/henry6?timeout=30s", "{\"title\":\"Henry VI\"}");
+
+    assertThat(
+            quillstone("search", "--dir", cluster.folder(), "henry", "--timeout=10s", "-V")
+                .expectSuccess())
+        .contains("henry6")
+        .doesNotContain("henry5");
   }
 
   @Test

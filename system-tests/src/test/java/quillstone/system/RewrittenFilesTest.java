@@ -70,7 +70,8 @@ class RewrittenFilesTest {
       assertThat(list).content().contains("as_of");
       assertThat(beside).hasContent("another list");
       assertThat(access(list)).isEqualTo(before);
-      assertThat(Files.getOwner(folder.resolve(".list.lock"))).isEqualTo(Files.getOwner(list));
+      assertThat(Files.getPosixFilePermissions(folder.resolve(".list.lock")))
+          .isEqualTo(PosixFilePermissions.fromString("rw-r--r--"));
     }
   }
 

@@ -18,6 +18,7 @@ import picocli.CommandLine.IParameterConsumer;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quillstone.cli.text.Terminal;
@@ -32,11 +33,17 @@ import quillstone.client.Response;
 public final class SearchCommand implements Callable<Integer> {
   private static final int PARTIAL = 3;
 
-  /** Lets {@code -word} stand among the words. */
+  /** Lets {@code -word} stand among the words, even {@code -V}. */
   static final class MinusWords implements IModelTransformer {
     @Override
     public CommandSpec transform(CommandSpec spec) {
       spec.parser().unmatchedOptionsArePositionalParams(true);
+      spec.remove(spec.findOption("-V"));
+      spec.addOption(
+          OptionSpec.builder("--version")
+              .versionHelp(true)
+              .description("Print version information and exit.")
+              .build());
       return spec;
     }
   }

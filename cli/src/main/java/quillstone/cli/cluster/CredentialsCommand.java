@@ -55,7 +55,7 @@ public final class CredentialsCommand implements Callable<Integer> {
       throw new IOException("there are no credentials in " + out);
     }
     keyring.createIfAbsent();
-    try (var _ = new LockFile(out.resolve(".lock"), keyring.authorityCertificate())) {
+    try (var _ = new LockFile(out.resolve(".lock"))) {
       if (!revoked.isEmpty()) {
         keyring.revokeKeys(revoked);
       }

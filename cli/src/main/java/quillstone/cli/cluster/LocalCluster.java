@@ -29,7 +29,7 @@ final class LocalCluster implements AutoCloseable {
 
   static LocalCluster open(Path folder) throws IOException {
     var _ = ClusterFile.read(folder); // Leaves no lock file where there is no cluster.
-    var lock = new LockFile(folder.resolve("cluster.lock"), ClusterFile.in(folder));
+    var lock = new LockFile(folder.resolve("cluster.lock"));
     return new LocalCluster(folder.toRealPath(), lock, ClusterFile.read(folder));
   }
 

@@ -95,9 +95,9 @@ public final class ReceiptsCommand implements Callable<Integer> {
 
   private void save(InputStream list, Set<String> ids, Path out) throws IOException {
     Path file = file(out);
-    try (var _ = new LockFile(file.resolveSibling("." + file.getFileName() + ".lock"), file)) {
+    try (var _ = new LockFile(file.resolveSibling("." + file.getFileName() + ".lock"))) {
       requireNothingLost(out, ids);
-      OperatorFiles.replace(out, list);
+      OperatorFiles.replaceShared(out, list);
     }
     System.out.printf(Locale.ROOT, "%,d receipts are in %s.%n", ids.size(), out);
   }

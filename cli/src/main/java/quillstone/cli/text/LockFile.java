@@ -1,52 +1,83 @@
 package quillstone.cli.text;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributeView;
-import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.util.IOUtils;
 
-/** Makes commands take turns at a file that each reads and then replaces. */
+/**
+ * Makes commands take turns at a file that each reads and then replaces, whoever runs them.
+ *
+ * <p>A lock file that another user has made can only be shared. A command then shares it, and goes
+ * on to {@code NAME.1}, and so on until it comes to one that it can have alone. Any two commands
+ * thus meet at a file that one of them has alone.
+ */
 public final class LockFile implements AutoCloseable {
-  private final FileChannel channel;
+  private final List<FileChannel> channels = new ArrayList<>();
 
-  /**
-   * Waits for the lock. The file stays, empty, since removing it would let two commands in.
-   *
-   * @param guarded the file that is replaced, which need not exist
-   */
-  public LockFile(Path file, Path guarded) throws IOException {
-    boolean isNew = Files.notExists(file, NOFOLLOW_LINKS);
-    channel = FileChannel.open(file, CREATE, WRITE);
-    if (isNew) {
-      giveToOwnerOf(guarded, file);
-    }
-    if (channel.tryLock() == null) {
-      System.err.println("Waiting for another command that holds " + file + ".");
-      channel.lock();
+  /** Waits for the lock. The files stay, empty, since removing one would let two commands in. */
+  public LockFile(Path first) throws IOException {
+    try {
+      Path file = first;
+      while (!takeAlone(file)) {
+        take(file, FileChannel.open(file, READ), /* shared= */ true);
+        file = first.resolveSibling(first.getFileName() + "." + channels.size());
+      }
+    } catch (IOException e) {
+      IOUtils.closeWhileHandlingException(channels);
+      throw e;
     }
   }
 
-  /** A lock that root has made would otherwise shut out the user who usually runs the command. */
-  private static void giveToOwnerOf(Path guarded, Path file) throws IOException {
+  /** Gives false if this user may not write the file. */
+  private boolean takeAlone(Path file) throws IOException {
+    createIfAbsent(file);
+    FileChannel channel;
     try {
-      var theirs = Files.readAttributes(guarded, PosixFileAttributes.class);
-      var ours = Files.getFileAttributeView(file, PosixFileAttributeView.class, NOFOLLOW_LINKS);
-      ours.setGroup(theirs.group());
-      ours.setOwner(theirs.owner());
+      channel = FileChannel.open(file, WRITE);
+    } catch (AccessDeniedException _) {
+      return false;
+    }
+    take(file, channel, /* shared= */ false);
+    return true;
+  }
+
+  private void take(Path file, FileChannel channel, boolean shared) throws IOException {
+    channels.add(channel);
+    if (channel.tryLock(0, Long.MAX_VALUE, shared) == null) {
+      System.err.println("Waiting for another command that holds " + file + ".");
+      channel.lock(0, Long.MAX_VALUE, shared);
+    }
+  }
+
+  private static void createIfAbsent(Path file) throws IOException {
+    try {
+      Files.createFile(file);
+    } catch (FileAlreadyExistsException _) {
+      return;
+    }
+    try {
+      Files.getFileAttributeView(file, PosixFileAttributeView.class, NOFOLLOW_LINKS)
+          .setPermissions(PosixFilePermissions.fromString("rw-r--r--"));
     } catch (FileSystemException _) {
-      // There is no such file yet, or this user cannot give files away.
+      // A share may give all its files one mode.
     }
   }
 
   @Override
   public void close() throws IOException {
-    channel.close();
+    IOUtils.close(channels);
   }
 }
