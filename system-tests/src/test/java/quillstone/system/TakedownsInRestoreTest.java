@@ -1,12 +1,16 @@
 package quillstone.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.STRING;
 import static quillstone.system.harness.Program.quillstone;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -80,6 +84,63 @@ class TakedownsInRestoreTest {
     try (var next = restoring("next", backup.resolve("mapping.json"))) {
       run(next, "restore", backup, "--takedowns", latest, "--list-of-successor").expectSuccess();
       assertThat(next.http("n1").match("filing", "20s").ids()).containsExactly("kept");
+    }
+  }
+
+  @Test
+  void receiptsThatAreGivenToARestoringClusterStayTheOriginalOnes() throws IOException {
+    String own =
+        """
+        {"_id":"before","time":"2020-02-03T04:05:06Z","reason":"Order 7","by":"clerk","erased":null}
+        """;
+    String notReceipts =
+        """
+        {"_id":"during","time":"2020-02-03T04:05:06Z","reason":"Order 8","by":"Judge"}
+        absent
+        """;
+    Path file =
+        Files.writeString(folder.resolve("own"), own + notReceipts + Files.readString(list));
+    try (var next = restoring("next", backup.resolve("mapping.json"))) {
+      assertThat(run(next, "takedown", "--file", file).expectSuccess()).contains("5 taken down");
+      run(next, "restore", backup, "--takedowns", list).expectSuccess();
+
+      assertThat(receipts(run(next, "receipts").expectSuccess()))
+          .hasSize(5)
+          .containsAll(receipts(own + Files.readString(list)))
+          .filteredOn(receipt -> receipt.contains("Order 8"))
+          .singleElement(STRING)
+          .doesNotContain("2020-02-03", "Judge");
+      assertThat(next.http("n1").match("filing", "20s").ids()).containsExactly("kept");
+    }
+  }
+
+  /** Each without its time of erasure, which starts afresh. */
+  private static List<String> receipts(String list) {
+    return list.lines()
+        .filter(line -> line.contains("\"_id\""))
+        .map(line -> line.substring(0, line.lastIndexOf(",\"erased\"")))
+        .toList();
+  }
+
+  @Test
+  void aBackupThatNamesNoClusterRefusesTheListOfItsDrill() throws IOException {
+    Path old = Files.createDirectory(folder.resolve("old"));
+    try (var files = Files.list(backup)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, old.resolve(file.getFileName()));
+      }
+    }
+    var manifest = (ObjectNode) new ObjectMapper().readTree(old.resolve("backup.json").toFile());
+    manifest.put("format", 1).remove("origin");
+    Files.writeString(old.resolve("backup.json"), manifest.toString());
+    Path ofDrill = folder.resolve("drill.ndjson");
+    try (var drill = restoring("drill", backup.resolve("mapping.json"))) {
+      run(drill, "restore", old, "--takedowns", list).expectSuccess();
+      run(drill, "receipts", "--out", ofDrill).expectSuccess();
+    }
+    try (var next = restoring("next", backup.resolve("mapping.json"))) {
+      expectFailure(run(next, "restore", old, "--takedowns", ofDrill), "If it was a drill");
+      run(next, "restore", old, "--takedowns", ofDrill, "--list-of-successor").expectSuccess();
     }
   }
 

@@ -10,10 +10,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.cli.text.TextLines;
 import quillstone.cli.text.TextLines.BadLineException;
+import quillstone.http.document.Receipt;
 import quillstone.http.input.Names;
+import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Json;
 
 /**
@@ -46,8 +49,14 @@ final class IdList {
    *
    * @param reason null if the line gives none
    * @param doubt why the id may not be what was meant, or null
+   * @param receipt null unless the line is an exported receipt
    */
-  record Entry(String id, @Nullable String reason, @Nullable String doubt, String place) {}
+  record Entry(
+      String id,
+      @Nullable String reason,
+      @Nullable String doubt,
+      @Nullable Receipt receipt,
+      String place) {}
 
   private final String collection;
   private final BiConsumer<String, String> onUnusable;
@@ -103,7 +112,7 @@ final class IdList {
             .map(Doubt::what)
             .findFirst()
             .orElse(null);
-    entries.add(new Entry(checked(id), null, doubt, place));
+    entries.add(new Entry(checked(id), null, doubt, null, place));
   }
 
   private void addObject(JsonNode fields, String place) throws IOException {
@@ -124,7 +133,20 @@ final class IdList {
     if (fields.hasNonNull("reason") && !fields.get("reason").isTextual()) {
       throw new BadLineException("its reason is not text: put it in quotes");
     }
-    entries.add(new Entry(id, fields.path("reason").textValue(), null, place));
+    entries.add(new Entry(id, fields.path("reason").textValue(), null, receiptIn(fields), place));
+  }
+
+  /** A docket may have a time and an author of its own, but not all that a receipt has. */
+  private static @Nullable Receipt receiptIn(JsonNode fields) throws IOException {
+    if (!fields.has("erased")
+        || !Stream.of("time", "reason", "by").map(fields::path).allMatch(JsonNode::isTextual)) {
+      return null;
+    }
+    try {
+      return Receipt.parse(JSON.writeValueAsBytes(fields));
+    } catch (InvalidValueException _) {
+      return null; // It still names an id.
+    }
   }
 
   private static String checked(@Nullable String id) throws BadLineException {

@@ -102,10 +102,14 @@ final class ReceiptList {
       Path file, TakedownList.Seal seal, Manifest backup, boolean ofSuccessor) throws IOException {
     Origin ofList = seal.origin();
     Origin ofBackup = backup.origin();
-    if (ofList == null || ofBackup == null || ofList.cluster().equals(ofBackup.cluster())) {
+    // The first release recorded no restores, so a cluster that has one gave none of its backups.
+    if (ofList == null
+        || (ofBackup == null
+            ? ofList.restoredFrom().isEmpty()
+            : ofList.cluster().equals(ofBackup.cluster()))) {
       return;
     }
-    if (!ofList.lineage().contains(ofBackup.cluster())) {
+    if (ofBackup != null && !ofList.lineage().contains(ofBackup.cluster())) {
       throw new IOException(
           Terminal.safe(
               "%s is of cluster %s, which is neither the backup's cluster %s nor restored from it"
@@ -114,8 +118,13 @@ final class ReceiptList {
     if (!ofSuccessor) {
       throw new IOException(
           Terminal.safe(
-              "%s is of cluster %s, which was restored from the backup's cluster %s and knows of no takedown made there afterwards. If it was a drill, use the list of the backup's cluster. If it took that cluster's place, add --list-of-successor"
-                  .formatted(file, ofList.cluster(), ofBackup.cluster())));
+              "%s is of cluster %s, which was restored from %s and knows of no takedown made there afterwards. If it was a drill, use the list of the backup's cluster. If it took that cluster's place, add --list-of-successor"
+                  .formatted(
+                      file,
+                      ofList.cluster(),
+                      ofBackup == null
+                          ? "another"
+                          : "the backup's cluster " + ofBackup.cluster())));
     }
   }
 }

@@ -121,7 +121,6 @@ final class Session implements AutoCloseable {
    */
   Set<Integer> beginRestore(Manifest backup, @Nullable Instant listAsOf, boolean takedownsInPlace)
       throws IOException, InterruptedException {
-    List<String> lineage = backup.origin() == null ? List.of() : backup.origin().lineage();
     String target =
         client.collectionPath()
             + "/_restore?backup="
@@ -133,7 +132,7 @@ final class Session implements AutoCloseable {
             + "&takedowns_in_place="
             + takedownsInPlace
             + "&restored_from="
-            + Request.escape(String.join(",", lineage));
+            + Request.escape(String.join(",", backup.lineage()));
     var finished = new HashSet<Integer>();
     insist(Request.write("PUT", target, new byte[0]))
         .json()
@@ -154,8 +153,13 @@ final class Session implements AutoCloseable {
   }
 
   private int restore(String place, Bundle bundle) throws IOException, InterruptedException {
+    return insist(bundleRequest(client, place, bundle)).json().path("taken_down").asInt();
+  }
+
+  /** A bundle of takedowns alone needs no place. */
+  static Request bundleRequest(Client client, String place, Bundle bundle) {
     String target = client.collectionPath() + "/_restore?timeout=20s" + place;
-    return insist(Request.write("POST", target, bundle.encode())).json().path("taken_down").asInt();
+    return Request.write("POST", target, bundle.encode());
   }
 
   void endRestore() throws IOException, InterruptedException {

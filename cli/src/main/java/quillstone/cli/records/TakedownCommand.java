@@ -57,8 +57,10 @@ public final class TakedownCommand implements Callable<Integer> {
       } else {
         list.addFile(file);
       }
+      boolean hasReceipts = list.entries().stream().anyMatch(entry -> entry.receipt() != null);
+      boolean restoring = (hasReceipts || !includeAbsent) && isRestoring(client);
       new TakedownRun(client, tally, reason, file == null)
-          .takeDown(list.entries(), includeAbsent || isRestoring(client));
+          .takeDown(list.entries(), includeAbsent, restoring);
     } finally {
       if (file != null) {
         System.out.println(tally.summary());

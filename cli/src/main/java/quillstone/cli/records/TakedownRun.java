@@ -1,5 +1,6 @@
 package quillstone.cli.records;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Gatherers.windowFixed;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import quillstone.cli.client.BulkSender;
 import quillstone.cli.client.Connection;
 import quillstone.cli.client.Lanes;
@@ -20,6 +22,9 @@ import quillstone.cli.text.Terminal;
 import quillstone.client.Client;
 import quillstone.client.NoAnswerException;
 import quillstone.client.Response;
+import quillstone.http.document.Receipt;
+import quillstone.model.document.Write;
+import quillstone.records.backup.Bundle;
 
 /**
  * Takes down a list of ids, and accounts for each. A round tries every open id once, so a shard
@@ -29,14 +34,16 @@ final class TakedownRun {
   /** One id. The calling thread owns it, but for the time that a lane does. */
   private static final class Item {
     final Entry entry;
+    final @Nullable Receipt original;
     boolean toSend;
     boolean seenLive;
     boolean mayBeStored;
     boolean accountedFor;
     String trouble = "it was not tried";
 
-    Item(Entry entry, boolean toSend) {
+    Item(Entry entry, @Nullable Receipt original, boolean toSend) {
       this.entry = entry;
+      this.original = original;
       this.toSend = toSend;
     }
   }
@@ -59,12 +66,22 @@ final class TakedownRun {
     this.singly = singly;
   }
 
-  /** Returns once each entry is in the tally. */
-  void takeDown(List<Entry> entries, boolean includeAbsent)
+  /**
+   * Returns once each entry is in the tally.
+   *
+   * @param restoring whether the cluster is being restored. It then gets exported receipts as they
+   *     are, since a new one would stand in place of the one that the restore brings.
+   */
+  void takeDown(List<Entry> entries, boolean includeAbsent, boolean restoring)
       throws IOException, InterruptedException {
     List<Item> open =
         entries.stream()
-            .map(each -> new Item(each, includeAbsent && each.doubt() == null))
+            .map(
+                each ->
+                    new Item(
+                        each,
+                        restoring ? each.receipt() : null,
+                        (includeAbsent || restoring) && each.doubt() == null))
             .toList();
     var patience = new Patience();
     try {
@@ -133,7 +150,43 @@ final class TakedownRun {
   }
 
   private void send(List<Item> items) {
-    if (isSilent()) {
+    restore(items.stream().filter(item -> item.original != null).toList());
+    sendAnew(items.stream().filter(item -> item.original == null).toList());
+  }
+
+  private void restore(List<Item> items) {
+    if (items.isEmpty() || isSilent()) {
+      return;
+    }
+    List<Write> takedowns =
+        items.stream()
+            .map(item -> requireNonNull(item.original).takedown(item.entry.id()))
+            .toList();
+    Response response;
+    JsonNode body;
+    try {
+      response = client.send(Session.bundleRequest(client, "", new Bundle(takedowns, true))).join();
+      body = response.json();
+    } catch (CompletionException | UncheckedIOException e) {
+      writeUnanswered(items, e);
+      return;
+    }
+    answeredNanos = System.nanoTime();
+    String trouble =
+        response.status() == 403
+            ? "a cluster that is being restored keeps its receipt, which takes an admin key"
+            : Connection.reason(response.status(), body);
+    for (Item item : items) {
+      if (response.ok()) {
+        done(item, "is taken down.");
+      } else {
+        failed(item, response.status(), trouble);
+      }
+    }
+  }
+
+  private void sendAnew(List<Item> items) {
+    if (items.isEmpty() || isSilent()) {
       return;
     }
     Entry first = items.getFirst().entry;
@@ -148,9 +201,7 @@ final class TakedownRun {
               .join();
       body = response.json();
     } catch (CompletionException | UncheckedIOException e) {
-      boolean sent = !(e.getCause() instanceof NoAnswerException silence) || silence.sent();
-      items.forEach(item -> item.mayBeStored |= sent);
-      unanswered(items, e);
+      writeUnanswered(items, e);
       return;
     }
     answeredNanos = System.nanoTime();
@@ -175,13 +226,23 @@ final class TakedownRun {
       }
       return;
     }
-    item.trouble = Connection.reason(status, answer);
+    failed(item, status, Connection.reason(status, answer));
+  }
+
+  private void failed(Item item, int status, String trouble) {
+    item.trouble = trouble;
     // Only a 4xx or a 503 says that nothing was written. A proxy's 502 or 504 does not.
     boolean refused = status / 100 == 4 || status == 503;
     item.mayBeStored |= !refused;
     if (refused && !Patience.isPassing(status)) {
       giveUp(item);
     }
+  }
+
+  private void writeUnanswered(List<Item> items, RuntimeException failure) {
+    boolean sent = !(failure.getCause() instanceof NoAnswerException silence) || silence.sent();
+    items.forEach(item -> item.mayBeStored |= sent);
+    unanswered(items, failure);
   }
 
   /** What is not JSON is a proxy's page, and no answer of the cluster's. */

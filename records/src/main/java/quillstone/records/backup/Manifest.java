@@ -35,6 +35,11 @@ public record Manifest(
         .toString();
   }
 
+  /** What a cluster that is restored from it descends from, even if that has no name. */
+  public List<String> lineage() {
+    return origin == null ? List.of("unknown") : origin.lineage();
+  }
+
   public long total(ToLongFunction<Part> count) {
     return parts.stream().mapToLong(count).sum();
   }
