@@ -13,6 +13,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.AfterAll;
@@ -102,6 +103,60 @@ class SecurityTest {
   }
 
   @Test
+  void aListThatCannotBeReadLeavesNoOldKeyInForce() throws IOException {
+    Path list = credentials.resolve("nodes/n1/api-keys.json");
+    byte[] whole = Files.readAllBytes(list);
+    try {
+      Files.write(list, Arrays.copyOf(whole, whole.length / 2));
+      await().atMost(PATIENCE).until(() -> statusOfHealth() == 503);
+    } finally {
+      Files.write(list, whole);
+    }
+    await().atMost(PATIENCE).until(() -> statusOfHealth() == 200);
+  }
+
+  private static int statusOfHealth() throws IOException {
+    try (var client = client(key("read"))) {
+      return client.send(Request.read("/_cluster/health")).join().status();
+    }
+  }
+
+  private static Client client(String key) throws IOException {
+    var options = ClientOptions.of(List.of(URI.create(cluster.http("n1").url())));
+    return new Client(options.withCredentials(credentials.resolve("ca.pem"), null).withApiKey(key));
+  }
+
+  @Test
+  void onlyAnAdministratorBringsInReceipts(@TempDir Path scratch) throws IOException {
+    Path file =
+        Files.writeString(
+            scratch.resolve("list"),
+            """
+            {"_id":"a","time":"2020-02-03T04:05:06Z","reason":"","by":"clerk","erased":null}
+            b
+            """);
+    try (var next =
+        new RunningCluster(
+            scratch.resolve("c"), 3, 1, "--secure", "--restoring", "--heap", "512m")) {
+      Path keys = next.folder().resolve("credentials");
+      var result =
+          quillstone(
+              "takedown",
+              "--file",
+              file,
+              "--url",
+              next.http("n1").url(),
+              "--ca",
+              keys.resolve("ca.pem"),
+              "--api-key-file",
+              keys.resolve("keys/takedown.key"));
+
+      assertThat(result.output()).contains("[a] was left", "admin key", "1 taken down");
+      assertThat(result.exitCode()).isEqualTo(1);
+    }
+  }
+
+  @Test
   void aKeyFileMayComeFromAWindowsEditor(@TempDir Path scratch) throws IOException {
     Path file = Files.writeString(scratch.resolve("key"), "\uFEFF" + key("read") + "\r\n");
 
@@ -179,9 +234,7 @@ class SecurityTest {
 
   /** The statuses of a search, a put, a takedown and an administrator's request. */
   private static List<Integer> statuses(String key) throws IOException {
-    var options = ClientOptions.of(List.of(URI.create(cluster.http("n1").url())));
-    try (var client =
-        new Client(options.withCredentials(credentials.resolve("ca.pem"), null).withApiKey(key))) {
+    try (var client = client(key)) {
       return List.of(
           client.search("{}").join().status(),
           client.put("kept", "{}".getBytes(UTF_8)).join().status(),
