@@ -1,6 +1,6 @@
 # A backup's mapping was refused if a disabled object had a field
 
-A lead of the fixer of the commands, a model, shown by the next one, a model, with the test below.
+A lead of the fixer of the commands, a model, shown by the next one, a model, with the test below. The operator's tester, a model, found it too: `backups-mapping-is-refused-if-a-disabled-object-has-an-indexed-field`.
 
 **How it showed.** With `"meta": {"enabled": false}` beside `"meta.x"`, the mapping that a node gives, and a backup keeps, could not be read back: `[meta] does not support [properties]`.
 

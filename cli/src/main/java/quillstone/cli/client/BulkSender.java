@@ -17,9 +17,9 @@ import quillstone.client.Response;
 /** Sends puts in bulks, several at once, and repeats those that the cluster could not take. */
 public final class BulkSender implements AutoCloseable {
   public static final int BULK_ACTIONS = 1_000;
+  public static final int TOO_LARGE = 413;
 
   private static final int TAKEN_DOWN = 410;
-  private static final int TOO_LARGE = 413;
 
   /** A node that is full of other bulks leaves this one unread, and its timeout has not begun. */
   private static final Duration LONGEST_WAIT = Duration.ofMinutes(5);
@@ -40,6 +40,12 @@ public final class BulkSender implements AutoCloseable {
     return Request.write(
             "POST", client.collectionPath() + "/_bulk?timeout=20s", lines.getBytes(UTF_8))
         .withTimeout(LONGEST_WAIT);
+  }
+
+  /** What to send in place of a bulk that is too large, perhaps for a proxy. */
+  public static <T> List<List<T>> halves(List<T> items) {
+    int middle = items.size() / 2;
+    return List.of(items.subList(0, middle), items.subList(middle, items.size()));
   }
 
   /** Queues an action's lines. The place names it in a message. */
@@ -83,8 +89,15 @@ public final class BulkSender implements AutoCloseable {
     if (Patience.isPassing(response.status())) {
       return items;
     }
-    if (response.status() == TOO_LARGE && items.size() == 1) {
-      // A long line is a bulk of its own, and a proxy's refusal of it is not JSON.
+    if (response.status() == TOO_LARGE && items.size() > 1) {
+      var again = new ArrayList<Item>();
+      for (List<Item> half : halves(items)) {
+        again.addAll(attempt(half));
+      }
+      return again;
+    }
+    if (response.status() == TOO_LARGE) {
+      // A proxy's refusal is not JSON.
       tally.failed(
           items.getFirst().place,
           "it is more than the node, or a proxy before it, takes in one request (status 413)");

@@ -60,10 +60,15 @@ public final class Lanes<T> implements AutoCloseable {
   /** Delivers the rest, and waits for every batch. */
   @Override
   public void close() throws IOException {
-    if (lanes.stream().noneMatch(lane -> lane.sending.isCompletedExceptionally())) {
-      for (Lane lane : lanes) {
-        flush(lane);
+    try {
+      if (lanes.stream().noneMatch(lane -> lane.sending.isCompletedExceptionally())) {
+        for (Lane lane : lanes) {
+          flush(lane);
+        }
       }
+    } finally {
+      // The other lanes' answers count even if one has failed.
+      lanes.forEach(lane -> lane.sending.exceptionally(_ -> null).join());
     }
     for (Lane lane : lanes) {
       await(lane);

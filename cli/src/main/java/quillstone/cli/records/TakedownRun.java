@@ -48,12 +48,36 @@ final class TakedownRun {
     }
   }
 
+  /**
+   * A run of requests without an answer. It starts at the first failure, since one request may hang
+   * for long at one coordinator while the others would answer.
+   */
+  private static final class Silence {
+    private @Nullable Long sinceNanos;
+    private boolean lasted;
+
+    synchronized void answered() {
+      sinceNanos = null;
+      lasted = false;
+    }
+
+    synchronized void unanswered() {
+      long now = System.nanoTime();
+      sinceNanos = requireNonNullElse(sinceNanos, now);
+      lasted = now - sinceNanos > Patience.LIMIT.toNanos();
+    }
+
+    /** Then each further request of a long list would only wait out its time. */
+    synchronized boolean hasLasted() {
+      return lasted;
+    }
+  }
+
   private final Client client;
   private final Tally tally;
   private final String reason;
   private final boolean singly;
-  private volatile long answeredNanos = System.nanoTime();
-  private volatile long unansweredNanos = answeredNanos;
+  private final Silence silence = new Silence();
 
   /**
    * @param reason for the entries that have none
@@ -85,14 +109,15 @@ final class TakedownRun {
             .toList();
     var patience = new Patience();
     try {
-      while (true) {
+      for (boolean first = true; ; first = false) {
         round(open);
         int before = open.size();
         open = open.stream().filter(item -> !item.accountedFor).toList();
         if (open.isEmpty()) {
           return;
         }
-        if (open.size() < before) {
+        // The first try may have taken all the time at a coordinator that hangs.
+        if (first || open.size() < before) {
           patience.progressed();
         }
         patience.pause("the cluster has taken no more of the ids");
@@ -116,7 +141,7 @@ final class TakedownRun {
   }
 
   private void lookUp(List<Item> items) {
-    if (items.isEmpty() || isSilent()) {
+    if (items.isEmpty() || silence.hasLasted()) {
       return;
     }
     try {
@@ -124,7 +149,7 @@ final class TakedownRun {
           new IdLookup(client)
               .states(items.stream().map(item -> item.entry.id()).toList())
               .iterator();
-      answeredNanos = System.nanoTime();
+      silence.answered();
       for (Item item : items) {
         switch (states.next()) {
           case LIVE -> {
@@ -155,7 +180,7 @@ final class TakedownRun {
   }
 
   private void restore(List<Item> items) {
-    if (items.isEmpty() || isSilent()) {
+    if (items.isEmpty() || silence.hasLasted()) {
       return;
     }
     List<Write> takedowns =
@@ -166,12 +191,16 @@ final class TakedownRun {
     JsonNode body;
     try {
       response = client.send(Session.bundleRequest(client, "", new Bundle(takedowns, true))).join();
+      if (response.status() == BulkSender.TOO_LARGE && items.size() > 1) {
+        BulkSender.halves(items).forEach(this::restore);
+        return;
+      }
       body = response.json();
     } catch (CompletionException | UncheckedIOException e) {
       writeUnanswered(items, e);
       return;
     }
-    answeredNanos = System.nanoTime();
+    silence.answered();
     String trouble =
         response.status() == 403
             ? "a cluster that is being restored keeps its receipt, which takes an admin key"
@@ -186,7 +215,7 @@ final class TakedownRun {
   }
 
   private void sendAnew(List<Item> items) {
-    if (items.isEmpty() || isSilent()) {
+    if (items.isEmpty() || silence.hasLasted()) {
       return;
     }
     Entry first = items.getFirst().entry;
@@ -199,12 +228,16 @@ final class TakedownRun {
                   : client.send(
                       BulkSender.bulk(client, items.stream().map(this::action).collect(joining()))))
               .join();
+      if (response.status() == BulkSender.TOO_LARGE && items.size() > 1) {
+        BulkSender.halves(items).forEach(this::sendAnew);
+        return;
+      }
       body = response.json();
     } catch (CompletionException | UncheckedIOException e) {
       writeUnanswered(items, e);
       return;
     }
-    answeredNanos = System.nanoTime();
+    silence.answered();
     for (int i = 0; i < items.size(); i++) {
       if (singly || !response.ok()) {
         settle(items.get(i), response.status(), body);
@@ -240,24 +273,19 @@ final class TakedownRun {
   }
 
   private void writeUnanswered(List<Item> items, RuntimeException failure) {
-    boolean sent = !(failure.getCause() instanceof NoAnswerException silence) || silence.sent();
+    boolean sent = !(failure.getCause() instanceof NoAnswerException none) || none.sent();
     items.forEach(item -> item.mayBeStored |= sent);
     unanswered(items, failure);
   }
 
   /** What is not JSON is a proxy's page, and no answer of the cluster's. */
   private void unanswered(List<Item> items, RuntimeException failure) {
-    unansweredNanos = System.nanoTime();
+    silence.unanswered();
     String trouble =
-        failure.getCause() instanceof NoAnswerException silence
-            ? "no answer: " + silence.getMessage()
+        failure.getCause() instanceof NoAnswerException none
+            ? "no answer: " + none.getMessage()
             : String.valueOf(failure.getMessage());
     items.forEach(item -> item.trouble = trouble);
-  }
-
-  /** Then each further request of a long list would only wait out its time. */
-  private boolean isSilent() {
-    return unansweredNanos - answeredNanos > Patience.LIMIT.toNanos();
   }
 
   private void done(Item item, String outcome) {
