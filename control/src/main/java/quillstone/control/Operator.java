@@ -155,7 +155,9 @@ public record Operator(ControlClient client, Requester requester) {
       return completedFuture(own);
     }
     boolean guarded = state.featureVersion() >= FeatureVersion.GUARDED_COMMANDS;
-    var trust = new ShardCommand.Trust(own, node, guarded ? state.groups().revision() : 0);
+    boolean remembered = state.featureVersion() >= FeatureVersion.REMEMBERED_OVERRIDES;
+    var trust =
+        new ShardCommand.Trust(own, node, guarded ? state.groups().revision() : 0, remembered);
     return client
         .orderOnce(new Command.OnShards(trust), requester, PATIENCE_NANOS)
         .thenApply(receipt -> trusted(trust, accepted(receipt)));

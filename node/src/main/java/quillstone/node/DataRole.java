@@ -82,7 +82,7 @@ final class DataRole {
             () -> replica.status().serving(),
             eraseWithin,
             metrics);
-    controllers.reportProblemsFrom(eraser::problems);
+    controllers.reportProblemsFrom(() -> eraser.problems(replica.keepsDamagedFiles()));
     Purger.start(loop, network.self(), controllers, copies, eraseWithin);
   }
 }

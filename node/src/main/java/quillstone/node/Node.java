@@ -66,12 +66,9 @@ public final class Node {
       DataRole.start(machine, control, archive, config.eraseWithin(), warmUp);
     } else {
       NodeId self = config.self().id();
-      Purger.start(
-          machine.newLoop("purges"),
-          self,
-          control,
-          new RetiredData(self, machine.folder(), control),
-          config.eraseWithin());
+      var retired = new RetiredData(self, machine.folder(), control);
+      control.reportProblemsFrom(retired::problems);
+      Purger.start(machine.newLoop("purges"), self, control, retired, config.eraseWithin());
     }
     if (config.self().has(Role.RELAY)) {
       // Until it listens, queries are routed around a cold relay.

@@ -7,9 +7,12 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
 import quillstone.control.Controllers;
+import quillstone.control.shards.Groups;
+import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.DurableFiles;
@@ -18,14 +21,42 @@ import quillstone.records.erasure.Purger;
 /** The index and the log that a node without the data role may have kept from when it had it. */
 record RetiredData(NodeId self, DataFolder folder, Controllers controllers)
     implements Purger.Leftovers {
-  /** They go together, and so only once every replica has been rebuilt elsewhere. */
+  private static final long READ_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /**
+   * They go together, and so only once every replica has been rebuilt elsewhere. The state at hand
+   * may be from before the node last had the role, so the controllers are asked.
+   */
   @Override
   public CompletableFuture<ShardSet> purge(ShardSet shards) {
-    if (controllers.state().groups().list().stream().anyMatch(group -> group.concerns(self))) {
-      return CompletableFuture.completedFuture(ShardSet.EMPTY);
-    }
-    return CompletableFuture.runAsync(this::remove, Thread::startVirtualThread)
-        .thenApply(_ -> shards);
+    return controllers
+        .read(READ_NANOS)
+        .thenApplyAsync(
+            state -> {
+              if (isNeededBy(state.groups())) {
+                return ShardSet.EMPTY;
+              }
+              remove();
+              return shards;
+            },
+            Thread::startVirtualThread);
+  }
+
+  /** Any thread may call it. */
+  List<HealthProblem> problems() {
+    ShardSet leftOut = controllers.state().groups().leftOutAt(self);
+    return leftOut.isEmpty()
+        ? List.of()
+        : List.of(
+            HealthProblem.yellow(
+                ("%s and %s may have writes of shards %s that an override left out. Start this node"
+                        + " with the data role and drain it, or empty those folders")
+                    .formatted(folder.index(), folder.log(), leftOut)));
+  }
+
+  private boolean isNeededBy(Groups groups) {
+    return groups.list().stream().anyMatch(group -> group.concerns(self))
+        || (!groups.leftOutAt(self).isEmpty() && mayExistIn(folder));
   }
 
   /** Whether any of it is there. A folder that cannot be listed may hold anything. */

@@ -88,6 +88,6 @@ public final class Stage implements Controllers {
   private static Group group(long view, Group.@Nullable Move move) {
     List<Seat> seats =
         REPLICAS.stream().map(n -> new Seat(new NodeId(n), 1, Seat.Status.SERVING, null)).toList();
-    return new Group(SHARDS, view, seats, move, null, false);
+    return new Group(SHARDS, view, seats, move, null, false, List.of());
   }
 }

@@ -77,6 +77,22 @@ class KeptLogTest {
   }
 
   @Test
+  void norDoesANodeThatWasDownDuringIt() {
+    restartWithUnreadableLogs(A, B, C);
+    trio.world.runFor(30 * SECONDS);
+    trio.machine(C).crash();
+    trio.controllers.apply(new ShardCommand.Trust(Trio.ALL, A, 0, true));
+    trio.awaitServing(A, B);
+    trio.start(C);
+    trio.awaitServing(C);
+
+    trio.world.runFor(60 * SECONDS);
+
+    assertThat(trio.replica(C).status().alarms()).singleElement().asString().contains(".log.");
+    assertThat(keptOn(C)).isNotEmpty();
+  }
+
+  @Test
   void anOperatorCanGiveTheFileUpByDeletingIt() {
     overrideDuringTheErrors();
     CompletableFuture<Void> erased = erase(A);
@@ -171,7 +187,7 @@ class KeptLogTest {
   private void trust(NodeId node) {
     long revision = trio.controllers.state().groups().revision();
     trio.world.await(
-        trio.controllers.submit(new ShardCommand.Trust(Trio.ALL, node, revision), SECONDS));
+        trio.controllers.submit(new ShardCommand.Trust(Trio.ALL, node, revision, true), SECONDS));
     trio.awaitServing(A, B, C);
   }
 

@@ -5,6 +5,7 @@ import static quillstone.replication.Trio.A;
 import static quillstone.replication.Trio.ALL;
 import static quillstone.replication.Trio.B;
 import static quillstone.replication.Trio.C;
+import static quillstone.replication.Trio.D;
 import static quillstone.testkit.world.Delay.SECONDS;
 
 import java.lang.reflect.InvocationHandler;
@@ -114,25 +115,45 @@ class PassingDamageTest {
     damage.values().forEach(Damage::strike);
     assertNoneServes();
 
-    trio.controllers.apply(new ShardCommand.Trust(ALL, A, 0));
+    trio.controllers.apply(new ShardCommand.Trust(ALL, A, 0, true));
     trio.awaitServing(A, B, C);
 
     assertThat(damage.values()).allMatch(each -> each.letGo.isEmpty());
   }
 
   @Test
-  @KnownBug("node-that-misses-an-override-deletes-its-unreadable-files")
   void soDoesTheStoreOfANodeThatWasDown() {
     damage.values().forEach(Damage::strike);
     assertNoneServes();
     trio.machine(C).crash();
 
-    trio.controllers.apply(new ShardCommand.Trust(ALL, A, 0));
+    trio.controllers.apply(new ShardCommand.Trust(ALL, A, 0, true));
     trio.awaitServing(A, B);
     start(C);
     trio.awaitServing(A, B, C);
 
     assertThat(damage.get(C).letGo).isEqualTo(ShardSet.EMPTY);
+  }
+
+  @Test
+  void aNodeThatIsDrainedAfterAnOverrideKeepsItsFileUntilItCanBeRead() {
+    damage.values().forEach(Damage::strike);
+    assertNoneServes();
+    trio.controllers.apply(new ShardCommand.Trust(ALL, A, 0, true));
+    trio.awaitServing(A, B, C);
+
+    trio.stores = store -> store;
+    trio.start(D);
+    trio.controllers.apply(new ShardCommand.BeginMove(ALL, C, D));
+    trio.awaitServing(D);
+    trio.world.runFor(20 * SECONDS);
+    ShardStore drained = trio.machine(C).boot().store();
+    assertThat(drained.shards()).isEqualTo(ALL);
+    assertThat(damage.get(C).letGo).isEqualTo(ShardSet.EMPTY);
+
+    damage.get(C).pass();
+
+    trio.await("c has dropped its shards", () -> drained.shards().isEmpty());
   }
 
   @Test
@@ -212,6 +233,9 @@ class PassingDamageTest {
         }
         case "incomplete" -> {
           return store.shards().intersect(incomplete);
+        }
+        case "withDamagedFiles" -> {
+          return failing ? ALL : incomplete;
         }
         case "undiminished" -> {
           return failing ? ShardSet.EMPTY : store.shards().minus(incomplete);

@@ -114,7 +114,7 @@ class RestartTest {
     trio.world.runFor(10 * SECONDS);
     assertThat(trio.fresh(B)).as("its reports show that b's disk is old").isEmpty();
 
-    trio.controllers.apply(new ShardCommand.Trust(ALL, B, 0));
+    trio.controllers.apply(new ShardCommand.Trust(ALL, B, 0, true));
 
     trio.awaitServing(B, C);
     assertThat(trio.documentsOn(C)).isEqualTo(50);

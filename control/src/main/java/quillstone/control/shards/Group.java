@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.wire.Added;
 
 /**
  * Shards that share their members, view and marks.
@@ -17,6 +19,8 @@ import quillstone.model.cluster.ShardSet;
  *
  * @param seats three, in order of name
  * @param overridden whether the operator has given up on a lost majority, until a new one serves
+ * @param leftOut the nodes that held these shards at an override, in order of name. Each may have
+ *     the last copies of writes, seat or no seat, until the members have taken all that it has
  */
 public record Group(
     ShardSet shards,
@@ -24,7 +28,8 @@ public record Group(
     List<Seat> seats,
     @Nullable Move move,
     @Nullable Handover leaving,
-    boolean overridden) {
+    boolean overridden,
+    @Added(1) List<NodeId> leftOut) {
   public static final int REPLICAS = 3;
   public static final int MAJORITY = 2;
 
@@ -36,6 +41,7 @@ public record Group(
 
   public Group {
     seats = seats.stream().sorted(Comparator.comparing(Seat::node)).toList();
+    leftOut = leftOut.stream().distinct().sorted().toList();
     if (seats.stream().map(Seat::node).distinct().count() != REPLICAS) {
       throw new IllegalArgumentException("a shard needs three different nodes, not " + seats);
     }
@@ -81,6 +87,11 @@ public record Group(
     return nodes;
   }
 
+  /** Its {@link #holders}, and any other nodes that are left out. */
+  public List<NodeId> involved() {
+    return Stream.concat(holders().stream(), leftOut.stream()).distinct().toList();
+  }
+
   /** Its shards if the node's seat serves, and otherwise none. */
   public ShardSet servedBy(NodeId node) {
     Seat seat = seatOf(node);
@@ -96,23 +107,28 @@ public record Group(
   Group about(ShardSet wanted) {
     ShardSet rest = shards.minus(wanted);
     List<Seat> narrowed = seats.stream().map(seat -> seat.withoutMarksOn(rest)).toList();
-    return new Group(shards.intersect(wanted), view, narrowed, move, leaving, overridden);
+    return new Group(shards.intersect(wanted), view, narrowed, move, leaving, overridden, leftOut);
   }
 
-  Group inView(long newView) {
-    return new Group(shards, newView, seats, move, leaving, overridden);
+  public Group inView(long newView) {
+    return new Group(shards, newView, seats, move, leaving, overridden, leftOut);
   }
 
   Group with(@Nullable Move newMove, @Nullable Handover newLeaving) {
-    return new Group(shards, view, seats, newMove, newLeaving, overridden);
+    return new Group(shards, view, seats, newMove, newLeaving, overridden, leftOut);
   }
 
   Group withOverride(boolean on) {
-    return new Group(shards, view, seats, move, leaving, on);
+    return new Group(shards, view, seats, move, leaving, on, leftOut);
+  }
+
+  Group withLeftOut(List<NodeId> nodes) {
+    return new Group(shards, view, seats, move, leaving, overridden, nodes);
   }
 
   Group withSeats(UnaryOperator<Seat> edit) {
-    return new Group(shards, view, seats.stream().map(edit).toList(), move, leaving, overridden);
+    return new Group(
+        shards, view, seats.stream().map(edit).toList(), move, leaving, overridden, leftOut);
   }
 
   Group withSeat(NodeId node, UnaryOperator<Seat> edit) {

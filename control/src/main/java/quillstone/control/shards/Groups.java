@@ -51,6 +51,12 @@ public record Groups(long revision, List<Group> list) {
     return holders;
   }
 
+  /** The shards in which the node is {@link Group#leftOut}. */
+  public ShardSet leftOutAt(NodeId node) {
+    return ShardSet.unionOf(
+        list.stream().filter(group -> group.leftOut().contains(node)).toList(), Group::shards);
+  }
+
   public List<Mark> marks() {
     return list.stream()
         .flatMap(group -> group.seats().stream())

@@ -72,9 +72,15 @@ public sealed interface ShardCommand {
    *
    * @param revision that the operator saw, or 0 for any. A majority is lost only with a new view,
    *     so a group in a later one may be in another fault, and is left alone
+   * @param remembered whether the holders become {@link Group#leftOut}
    */
   @Tag(-6084)
-  record Trust(ShardSet shards, NodeId node, @Added(1) long revision) implements ShardCommand {}
+  record Trust(ShardSet shards, NodeId node, @Added(1) long revision, @Added(2) boolean remembered)
+      implements ShardCommand {}
+
+  /** In this view the members have taken all that a node which an override left out has. */
+  @Tag(5)
+  record Pooled(NodeId node, long view, ShardSet shards) implements ShardCommand {}
 
   /** Begins the record of {@link FormerHolders}, unless that is kept already. */
   @Tag(1)

@@ -91,6 +91,6 @@ public record ShardLedger(
   private static Group newGroup(Copyset copyset) {
     List<Seat> seats =
         copyset.nodes().stream().map(node -> new Seat(node, 0, Seat.Status.NEW, null)).toList();
-    return new Group(copyset.shards(), 1, seats, null, null, false);
+    return new Group(copyset.shards(), 1, seats, null, null, false, List.of());
   }
 }

@@ -18,6 +18,7 @@ import quillstone.control.shards.ShardCommand.CancelMove;
 import quillstone.control.shards.ShardCommand.ClearMark;
 import quillstone.control.shards.ShardCommand.Lost;
 import quillstone.control.shards.ShardCommand.MarkInView;
+import quillstone.control.shards.ShardCommand.Pooled;
 import quillstone.control.shards.ShardCommand.Purged;
 import quillstone.control.shards.ShardCommand.Recovered;
 import quillstone.control.shards.ShardCommand.Report;
@@ -66,6 +67,8 @@ final class Transition {
               edit(shards, group -> group.move() != null, g -> g.with(null, g.leaving()));
           case TakeSeat take -> takeSeat(take);
           case Trust trust -> trust(trust);
+          case Pooled(NodeId node, long view, ShardSet shards) ->
+              endLeavingOut(node, shards, group -> group.view() == view);
           case TrackHolders _ -> trackHolders();
           case Purged purged -> purged(purged);
           case Suspect(NodeId node) -> suspect(node, ShardSet.EMPTY);
@@ -232,7 +235,24 @@ final class Transition {
             (trust.revision() == 0 || group.view() <= trust.revision())
                 && group.servingCount() < Group.MAJORITY
                 && group.seatOf(trust.node()) != null,
-        g -> g.inView(nextView).withSeats(restart).with(g.move(), null).withOverride(true));
+        g ->
+            g.inView(nextView)
+                .withSeats(restart)
+                .with(g.move(), null)
+                .withOverride(true)
+                .withLeftOut(trust.remembered() ? g.involved() : g.leftOut()));
+  }
+
+  private Changed endLeavingOut(NodeId node, ShardSet shards, Predicate<Group> qualifies) {
+    Changed changed =
+        edit(
+            shards,
+            qualifies.and(group -> group.leftOut().contains(node)),
+            g -> g.withLeftOut(g.leftOut().stream().filter(each -> !each.equals(node)).toList()));
+    if (!changed.shards().isEmpty()) {
+      mergeGroupsAtRest();
+    }
+    return changed;
   }
 
   private ShardOutcome trackHolders() {
@@ -251,7 +271,11 @@ final class Transition {
               purged.node(),
               new NodeLog(log.boot(), log.reported(), log.purgedAnd(purged.shards())));
     }
-    return note(ledger.formerHolders().after(purged));
+    ShardSet awaited = ledger.formerHolders().shardsOf(purged.node());
+    ShardOutcome outcome = note(ledger.formerHolders().after(purged));
+    ShardSet cleared = awaited.minus(ledger.formerHolders().shardsOf(purged.node()));
+    endLeavingOut(purged.node(), cleared, _ -> true);
+    return outcome;
   }
 
   private ShardOutcome note(FormerHolders former) {
@@ -262,14 +286,22 @@ final class Transition {
   /** Undoes the splitting that moves cause. A merged group starts a new view. */
   private void mergeGroupsAtRest() {
     var groups = new ArrayList<Group>();
-    var resting = new LinkedHashMap<List<Seat>, Group>();
+    record Likeness(List<Seat> seats, List<NodeId> leftOut) {}
+    var resting = new LinkedHashMap<Likeness, Group>();
     for (Group group : ledger.groups().list()) {
       if (group.atRest()) {
         resting.merge(
-            group.seats(),
+            new Likeness(group.seats(), group.leftOut()),
             group,
             (a, b) ->
-                new Group(a.shards().union(b.shards()), nextView, a.seats(), null, null, false));
+                new Group(
+                    a.shards().union(b.shards()),
+                    nextView,
+                    a.seats(),
+                    null,
+                    null,
+                    false,
+                    a.leftOut()));
       } else {
         groups.add(group);
       }

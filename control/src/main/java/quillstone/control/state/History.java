@@ -24,7 +24,7 @@ public final class History {
   /**
    * A group, and when it last changed.
    *
-   * @param movedAt when the nodes that it concerns last changed, which every node must hear of
+   * @param movedAt when the nodes that it involves last changed, which every node must hear of
    */
   private record Dated(Group group, long changedAt, long movedAt) {}
 
@@ -123,7 +123,7 @@ public final class History {
       if (dated.changedAt <= seen) {
         break;
       }
-      if (needsAll || dated.movedAt > seen || dated.group.concerns(node.id())) {
+      if (needsAll || dated.movedAt > seen || dated.group.involved().contains(node.id())) {
         groups.add(dated.group);
       }
     }
@@ -155,7 +155,7 @@ public final class History {
     if (groupOf[group.shards().next(0)].group == group) {
       return;
     }
-    List<NodeId> concerned = group.holders();
+    List<NodeId> concerned = group.involved();
     affected.addAll(concerned);
     long movedAt = -1;
     Dated former = null;
@@ -163,7 +163,7 @@ public final class History {
       if (groupOf[shard] != former) {
         former = groupOf[shard];
         byAge.remove(shard);
-        List<NodeId> formerly = former.group.holders();
+        List<NodeId> formerly = former.group.involved();
         affected.addAll(formerly);
         movedAt = Math.max(movedAt, formerly.equals(concerned) ? former.movedAt : position.index());
       }

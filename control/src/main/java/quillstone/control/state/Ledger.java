@@ -108,10 +108,7 @@ public record Ledger(
   /** This ledger with every view above any that the lost entries of an earlier era gave out. */
   public Ledger inEra(long era) {
     long view = era << VIEWS_PER_ERA_SHIFT;
-    List<Group> renewed =
-        groups().list().stream()
-            .map(g -> new Group(g.shards(), view, g.seats(), g.move(), g.leaving(), g.overridden()))
-            .toList();
+    List<Group> renewed = groups().list().stream().map(g -> g.inView(view)).toList();
     // Those entries may also have moved shards to nodes, so the record of holders begins anew.
     return with(new ShardLedger(new Groups(view, renewed), shards.logs(), null));
   }

@@ -136,7 +136,36 @@ class ShardLedgerTest {
   void anOverrideLeavesAServingMajorityAlone() {
     boot(C, LogPosition.START, ShardSet.EMPTY);
 
-    assertThat(apply(new Trust(ALL, C, 0))).isEqualTo(NOTHING);
+    assertThat(apply(new Trust(ALL, C, 0, true))).isEqualTo(NOTHING);
+  }
+
+  @Test
+  void aNodeThatAnOverrideLeftOutStaysSoWithoutItsSeatUntilItsDiskIsCleared() {
+    apply(new ShardCommand.TrackHolders());
+    List.of(B, C).forEach(node -> boot(node, LogPosition.START, ShardSet.EMPTY));
+    long before = view(0);
+    apply(new Trust(ALL, A, 0, true));
+    List.of(A, B).forEach(node -> apply(new Recovered(node, view(0), ALL, at(node, 2))));
+    apply(new ShardCommand.Pooled(C, before, ALL));
+    apply(new ShardCommand.Purged(C, ALL, ledger.formerHolders().serial()));
+    apply(new BeginMove(ALL, C, D));
+    apply(new TakeSeat(D, ledger.logOf(D).boot(), view(0), ALL));
+    apply(new Recovered(D, view(0), ALL, at(D, 2)));
+    assertThat(ledger.groups().leftOutAt(C)).isEqualTo(ALL);
+
+    apply(new ShardCommand.Purged(C, ALL, ledger.formerHolders().serial()));
+
+    assertThat(ledger.groups().leftOutAt(C)).isEqualTo(ShardSet.EMPTY);
+    assertThat(ledger.groups().leftOutAt(A)).isEqualTo(ALL);
+  }
+
+  @Test
+  void anOverrideThatAnEarlierBuildLoggedLeavesNobodyOut() {
+    List.of(B, C).forEach(node -> boot(node, LogPosition.START, ShardSet.EMPTY));
+
+    assertThat(apply(new Trust(ALL, A, 0, false))).isEqualTo(new Changed(ALL));
+
+    assertThat(ledger.groups().list()).allMatch(group -> group.leftOut().isEmpty());
   }
 
   private ShardOutcome apply(ShardCommand command) {

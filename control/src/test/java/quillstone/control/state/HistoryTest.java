@@ -78,7 +78,7 @@ class HistoryTest {
 
   private static List<Group> needed(List<Group> groups, Member member) {
     return groups.stream()
-        .filter(group -> member.has(Role.COORDINATOR) || group.concerns(member.id()))
+        .filter(group -> member.has(Role.COORDINATOR) || group.involved().contains(member.id()))
         .toList();
   }
 
@@ -90,7 +90,7 @@ class HistoryTest {
     NodeId member = seated.get(random.nextInt(3));
     NodeId anyNode = node(random.nextInt(NODES) + 1);
     var position = new LogPosition(1, index);
-    return switch (random.nextInt(12)) {
+    return switch (random.nextInt(14)) {
       case 0 -> new Command.Register(member(100 + random.nextInt(3), index, Role.COORDINATOR));
       case 1 -> new Command.Forget(node(100 + random.nextInt(3)));
       case 2 -> on(new ShardCommand.Boot(anyNode, Long.MAX_VALUE, LogPosition.START, some));
@@ -108,6 +108,8 @@ class HistoryTest {
         yield on(
             new ShardCommand.AddMarks(List.of(new ShardCommand.MarkInView(group.view(), mark))));
       }
+      case 12 -> on(new ShardCommand.Trust(some, member, 0, true));
+      case 13 -> on(new ShardCommand.Pooled(anyNode, group.view(), some));
       default ->
           on(new ShardCommand.Recovered(member, group.view(), group.shards(), LogPosition.START));
     };

@@ -95,10 +95,15 @@ final class Salvager implements AutoCloseable {
         });
   }
 
+  /** Any thread may call it. */
+  ShardSet withDamagedFiles() {
+    return ShardSet.unionOf(committer.damagedFiles(), Manifest.Entry::shards);
+  }
+
   /** See {@link quillstone.model.store.ShardStore#undiminished}. Any thread may call it. */
   ShardSet undiminished() {
     // In this order, since a file is given up only after its shards have become unaccounted.
-    ShardSet damaged = ShardSet.unionOf(committer.damagedFiles(), Manifest.Entry::shards);
+    ShardSet damaged = withDamagedFiles();
     return state.peek().whole().minus(damaged).minus(unaccounted);
   }
 
@@ -150,7 +155,7 @@ final class Salvager implements AutoCloseable {
     if (!damaged.isEmpty()) {
       committer.noteRecovered(shards.minus(withLastCopies())).join();
     }
-    ShardSet remaining = ShardSet.unionOf(committer.damagedFiles(), Manifest.Entry::shards);
+    ShardSet remaining = withDamagedFiles();
     overridden.updateAndGet(each -> each.intersect(remaining));
     unaccounted = unaccounted.minus(shards);
     for (Manifest.Entry entry : damaged) {

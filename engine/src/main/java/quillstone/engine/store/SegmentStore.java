@@ -172,6 +172,11 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
   }
 
   @Override
+  public ShardSet withDamagedFiles() {
+    return salvager.withDamagedFiles();
+  }
+
+  @Override
   public ShardSet undiminished() {
     return salvager.undiminished();
   }

@@ -33,6 +33,11 @@ public interface ShardStore {
     return ShardSet.EMPTY;
   }
 
+  /** The shards for which damaged files are kept. */
+  default ShardSet withDamagedFiles() {
+    return ShardSet.EMPTY;
+  }
+
   /**
    * Those of {@link #shards} that have every version that they had at the start, or when {@link
    * #noteRecovered} last named them, and all that was applied since. Any damage has been undone.

@@ -108,15 +108,21 @@ public final class Eraser {
   }
 
   /** Any thread may call it. */
-  public List<HealthProblem> problems() {
+  public List<HealthProblem> problems(boolean keepsDamagedFiles) {
     ShardSet unerased = failed.intersect(copies.store().shards());
+    boolean overdue = loop.nanos() - coveredNanos > within.toNanos();
+    if (keepsDamagedFiles && (overdue || !unerased.isEmpty())) {
+      return List.of(
+          HealthProblem.yellow(
+              "erasure waits until this node has let go of its damaged files, which may have any text"));
+    }
     if (!unerased.isEmpty()) {
       return List.of(
           HealthProblem.yellow(
               "the erasure of %d shards has failed, as it does on a full disk: see the node's log"
                   .formatted(unerased.size())));
     }
-    if (loop.nanos() - coveredNanos > within.toNanos()) {
+    if (overdue) {
       return List.of(
           HealthProblem.yellow(
               "erasure is overdue, since its passes take too long for --erase-within-seconds "

@@ -33,6 +33,7 @@ final class Duties {
   private final Consumer<ReplicaStatus> onStatus;
   private final Proofs proofs;
   private final Shelving shelving;
+  private final Pooling pooling;
   private final Map<Post, Duty> running = new LinkedHashMap<>();
   private final AtomicLong shardsBehind = new AtomicLong();
   private final AtomicLong lagNanos = new AtomicLong();
@@ -42,6 +43,7 @@ final class Duties {
     this.onStatus = onStatus;
     this.proofs = new Proofs(local, shards -> forFollowing(shards, Following::urge));
     this.shelving = new Shelving(local, this::reconcile);
+    this.pooling = new Pooling(local);
   }
 
   void start() {
@@ -152,13 +154,19 @@ final class Duties {
             waits.add("shards " + post.scope.shards() + ": " + wait);
           }
         });
+    ShardSet handingOver = local.seating().handingOver();
+    if (!handingOver.isEmpty()) {
+      waits.add(
+          "shards "
+              + handingOver
+              + ": kept since an override, until their three replicas have taken all that is here");
+    }
     ShardSet serving = local.serving();
-    ShardSet overridden =
-        ShardSet.unionOf(
-            local.seating().groups().stream().filter(Group::overridden).toList(), Group::shards);
+    ShardSet overridden = local.overridden();
     local.store.noteOverridden(overridden);
     local.keptLogs.noteOverridden(overridden);
-    local.store.noteRecovered(serving);
+    local.store.noteRecovered(local.repaired());
+    pooling.review();
     onStatus.accept(
         new ReplicaStatus(
             serving, local.seating().wanted().minus(serving), waits, alarms(), silentPeers()));

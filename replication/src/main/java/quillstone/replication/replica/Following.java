@@ -18,7 +18,10 @@ import quillstone.model.freshness.Mark;
 import quillstone.replication.log.Cursors;
 import quillstone.replication.message.Scope;
 
-/** A serving replica's duty: to follow its serving peers, and to have its marks cleared. */
+/**
+ * A serving replica's duty: to follow its serving peers, and any former member that an override
+ * left out, and to have its marks cleared.
+ */
 final class Following implements Duty {
   /** Being behind for less than this is no news. */
   private static final long NOTEWORTHY_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -49,8 +52,13 @@ final class Following implements Duty {
     group = latest;
     for (Seat seat : group.seats()) {
       if (seat.serving() && !seat.node().equals(local.self)) {
-        followers.computeIfAbsent(
-            seat.node(), peer -> new Follower(local, scope, peer, proofs, this::progressed));
+        follow(seat.node());
+      }
+    }
+    group.leftOut().stream().filter(node -> !isMember(node)).forEach(this::follow);
+    for (NodeId peer : List.copyOf(followers.keySet())) {
+      if (!isMember(peer) && !group.leftOut().contains(peer)) {
+        requireNonNull(followers.remove(peer)).close();
       }
     }
     measureLag();
@@ -97,12 +105,22 @@ final class Following implements Duty {
     return followers.entrySet().stream()
         .filter(follower -> follower.getValue().unansweredNanos() >= SILENCE_NANOS)
         .map(Map.Entry::getKey)
+        .filter(this::isMember)
         .toList();
   }
 
   /** How long it has been behind without a break. */
   long lagNanos() {
     return behind.isEmpty() ? 0 : local.loop.nanos() - behindSinceNanos;
+  }
+
+  private void follow(NodeId node) {
+    followers.computeIfAbsent(
+        node, peer -> new Follower(local, scope, peer, proofs, this::progressed));
+  }
+
+  private boolean isMember(NodeId node) {
+    return group.seatOf(node) != null;
   }
 
   private void progressed() {
@@ -155,12 +173,12 @@ final class Following implements Duty {
 
   /** Keeps cursors only on the nodes that a mark names, or could yet name. */
   private void pruneCursors() {
-    var named = new HashSet<>(group.members());
+    var named = new HashSet<>(group.involved());
     for (Seat seat : group.seats()) {
       if (seat.mark() != null) {
         named.addAll(List.of(seat.mark().first(), seat.mark().second()));
       }
     }
-    local.holdings.prune(scope.shards(), node -> !named.contains(node) && !group.concerns(node));
+    local.holdings.prune(scope.shards(), node -> !named.contains(node));
   }
 }

@@ -85,7 +85,7 @@ final class KeptLogs {
       return;
     }
     needing = needing.intersect(local.seating().wanted());
-    ShardSet served = local.serving();
+    ShardSet served = local.repaired();
     boolean mayBeLast = served.containsAll(needing) && alarms.isEmpty();
     if (local.seating().superseded() || (!mayBeLast && local.loop.nanos() - dueNanos < 0)) {
       return;

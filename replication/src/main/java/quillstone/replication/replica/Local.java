@@ -4,8 +4,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
 import java.util.function.Consumer;
 import quillstone.control.Controllers;
+import quillstone.control.shards.Group;
 import quillstone.control.shards.Groups;
 import quillstone.control.shards.ShardCommand;
 import quillstone.model.cluster.NodeId;
@@ -55,6 +57,7 @@ final class Local {
   final Imports imports;
   final KeptLogs keptLogs;
   final LostCopies lostCopies;
+  final PeerPlaces peerPlaces;
 
   private final Controllers controllers;
   private Groups seatedIn;
@@ -86,6 +89,7 @@ final class Local {
     this.imported = meters.counter("quillstone.replica.imported.shards");
     this.imports = new Imports(loop, intake);
     this.lostCopies = new LostCopies(store, holdings);
+    this.peerPlaces = new PeerPlaces(self, placement);
     this.seatedIn = placement.groups();
     this.seating = Seating.of(seatedIn, self, boot);
   }
@@ -101,6 +105,17 @@ final class Local {
   /** The shards for which this node counts in quorums and may prove itself fresh. */
   ShardSet serving() {
     return seating().serving().intersect(holdings.knowledge().recovered());
+  }
+
+  /** The shards that have got all that they will from peers. */
+  ShardSet repaired() {
+    return serving().union(seating().handingOver().intersect(holdings.held()));
+  }
+
+  /** The shards whose unreadable files may have the last copies of writes. */
+  ShardSet overridden() {
+    List<Group> groups = seating().groups().stream().filter(Group::overridden).toList();
+    return seating().leftOut().union(ShardSet.unionOf(groups, Group::shards));
   }
 
   /** How far this node has caught up with each log, its own included. */

@@ -91,6 +91,12 @@ public final class Replica implements Prover {
     return status;
   }
 
+  /** Whether any damaged file is kept, which holds up erasure. Any thread may call it. */
+  public boolean keepsDamagedFiles() {
+    return !outside.store().withDamagedFiles().isEmpty()
+        || (started.isDone() && !started.join().keptLogs.gone().isDone());
+  }
+
   @Override
   public void prove(ShardSet shards, Evidence evidence, long patienceNanos, Verdict verdict) {
     if (duties == null) {

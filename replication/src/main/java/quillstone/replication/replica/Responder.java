@@ -89,7 +89,7 @@ final class Responder {
             // Nor may a proof by this peer miss a removal that was confirmed ahead of the end.
             local.intake.after(
                 toRecover ? local.intake.ticketOfAllShown() : local.intake.ticketOfAllConfirmed(),
-                () -> follow(after));
+                () -> follow(after, toRecover));
         case Request.Scan(String afterId) ->
             scan(afterId, new Reply.Scanned(List.of(), ShardSet.EMPTY, now()));
       }
@@ -216,8 +216,11 @@ final class Responder {
       }
     }
 
-    private void follow(LogPosition after) {
+    private void follow(LogPosition after, boolean toRecover) {
       History.Page page = local.history.after(after, shards, local.settings.pageSize());
+      if (page != null && !toRecover) {
+        local.peerPlaces.note(from, call.scope(), after);
+      }
       reply(
           page == null ? new Reply.Gap() : new Reply.Followed(page.heads(), page.reached(), now()));
     }

@@ -12,6 +12,9 @@ import quillstone.model.cluster.ShardSet;
  * This node's part in the groups.
  *
  * @param groups those that concern it
+ * @param wanted the shards of those groups, and those that it must hand over
+ * @param leftOut where an override has left its copy out
+ * @param handingOver those of them that no longer concern it, and that it keeps for the members
  * @param seated where it has a seat
  * @param blank where it has a seat, and a copy on which nobody relies
  * @param superseded whether a later process has started under this node's name
@@ -19,6 +22,8 @@ import quillstone.model.cluster.ShardSet;
 record Seating(
     List<Group> groups,
     ShardSet wanted,
+    ShardSet leftOut,
+    ShardSet handingOver,
     ShardSet seated,
     ShardSet serving,
     ShardSet blank,
@@ -26,12 +31,16 @@ record Seating(
   static Seating of(Groups all, NodeId self, long boot) {
     List<Group> groups = all.list().stream().filter(group -> group.concerns(self)).toList();
     if (!seated(groups, self, seat -> seat.boot() > boot).isEmpty()) {
-      return new Seating(
-          List.of(), ShardSet.EMPTY, ShardSet.EMPTY, ShardSet.EMPTY, ShardSet.EMPTY, true);
+      ShardSet none = ShardSet.EMPTY;
+      return new Seating(List.of(), none, none, none, none, none, none, true);
     }
+    ShardSet concerning = ShardSet.unionOf(groups, Group::shards);
+    ShardSet leftOut = all.leftOutAt(self);
     return new Seating(
         groups,
-        ShardSet.unionOf(groups, Group::shards),
+        concerning.union(leftOut),
+        leftOut,
+        leftOut.minus(concerning),
         seated(groups, self, _ -> true),
         seated(groups, self, Seat::serving),
         seated(groups, self, Seat::blank),

@@ -50,7 +50,7 @@ final class Shelving {
       change(surplus, () -> local.store.drop(surplus.intersect(stored())), () -> {});
       return;
     }
-    ShardSet missing = ShardSet.EMPTY;
+    ShardSet missing = seating.handingOver().minus(held);
     for (Group group : seating.groups()) {
       // A former member is only of use for what it still has.
       boolean former = group.seatOf(local.self) == null && !group.isIncoming(local.self);

@@ -98,7 +98,7 @@ public final class ErasureWatch {
               () -> data.replica().status().serving(),
               within,
               node.meters());
-      control.reportProblemsFrom(eraser::problems);
+      control.reportProblemsFrom(() -> eraser.problems(/* keepsDamagedFiles= */ false));
       Purger.start(data.loop(), node.id(), control, copies, within);
     }
     if (node.front() != null) {
