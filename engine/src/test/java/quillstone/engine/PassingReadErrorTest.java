@@ -34,6 +34,7 @@ class PassingReadErrorTest {
     real = folder;
     node = new LoneNode(disk.mount(real), changes.archive);
     node.create();
+    recover();
     node.write(changes.puts(20, "sealed"));
     node.checkpoint();
     node.close();
@@ -66,6 +67,17 @@ class PassingReadErrorTest {
   }
 
   @Test
+  void soTheyAreIfTheNodeRestartedMeanwhile() throws IOException {
+    node.close();
+    node.create();
+    assertThat(node.store.undiminished()).isEqualTo(ShardSet.EMPTY);
+
+    endErrorsAndSalvage();
+
+    assertThat(node.store.undiminished()).isEqualTo(all);
+  }
+
+  @Test
   void shardsWhoseManifestWasLostAreNotUndiminished() throws IOException {
     endErrorsAndSalvage();
     node.close();
@@ -75,6 +87,9 @@ class PassingReadErrorTest {
 
     assertThat(node.store.shards()).isEqualTo(all);
     assertThat(node.store.undiminished()).isEqualTo(ShardSet.EMPTY);
+    node.close();
+    node.create();
+    assertThat(node.store.undiminished()).as("after a restart").isEqualTo(ShardSet.EMPTY);
   }
 
   @Test

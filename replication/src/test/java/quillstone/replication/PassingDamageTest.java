@@ -22,7 +22,7 @@ import quillstone.control.shards.ShardCommand;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.store.ShardStore;
-import quillstone.testkit.KnownBug;
+import quillstone.testkit.world.Drive;
 
 /** All three stores give their shards up for read errors, which may then pass. */
 class PassingDamageTest {
@@ -111,6 +111,24 @@ class PassingDamageTest {
   }
 
   @Test
+  void norDoesOneThatItsStoreCannotKnowToBeOld() {
+    List<Drive.Snapshot> old = NODES.stream().map(node -> trio.drive(node).snapshot()).toList();
+    trio.mustWrite(Trio.puts("d", DOCUMENTS));
+    trio.world.runFor(5 * SECONDS);
+    NODES.forEach(node -> trio.machine(node).crash());
+    NODES.forEach(node -> trio.drive(node).restore(old.get(NODES.indexOf(node))));
+    NODES.forEach(this::start);
+    assertNoneServes();
+    NODES.forEach(this::restart);
+    assertNoneServes();
+
+    damage.values().forEach(Damage::strike);
+    damage.values().forEach(Damage::pass);
+
+    assertNoneServes();
+  }
+
+  @Test
   void storesHearOfAnOverrideBeforeTheyAreToldToLetFilesGo() {
     damage.values().forEach(Damage::strike);
     assertNoneServes();
@@ -157,7 +175,6 @@ class PassingDamageTest {
   }
 
   @Test
-  @KnownBug("a-minute-of-read-errors-leaves-every-shard-waiting-for-an-override")
   void theyRecoverThoughAllRestartMeanwhile() {
     trio.mustWrite(Trio.puts("d", DOCUMENTS));
     damage.values().forEach(Damage::strike);
@@ -168,6 +185,42 @@ class PassingDamageTest {
     damage.values().forEach(Damage::pass);
 
     assertAllRecover();
+  }
+
+  @Test
+  void afterRestartsOnlyACopyThatMissedNothingIsEnough() {
+    var cut = trio.world.fabric().isolate(C);
+    trio.mustWrite(Trio.puts("d", DOCUMENTS));
+    damage.values().forEach(Damage::strike);
+    trio.world.runFor(SECONDS);
+    cut.lift();
+    NODES.forEach(this::restart);
+    damage.get(C).pass();
+    assertNoneServes();
+
+    NODES.forEach(node -> trio.machine(node).crash());
+    damage.get(A).failing = false;
+    NODES.forEach(this::start);
+
+    assertAllRecover();
+  }
+
+  @Test
+  void anOldDiskIsNotTrustedForHavingBeenWholeAtAnEarlierLoss() {
+    damage.values().forEach(Damage::strike);
+    assertNoneServes();
+    Drive.Snapshot old = trio.drive(A).snapshot();
+    damage.values().forEach(Damage::pass);
+    trio.awaitServing(A, B, C);
+    trio.mustWrite(Trio.puts("d", DOCUMENTS));
+    trio.world.runFor(5 * SECONDS);
+
+    NODES.forEach(node -> trio.machine(node).crash());
+    trio.drive(A).restore(old);
+    List.of(B, C).forEach(node -> trio.drive(node).wipe());
+    NODES.forEach(this::start);
+
+    assertNoneServes();
   }
 
   private void assertNoneServes() {
@@ -198,6 +251,7 @@ class PassingDamageTest {
   private static final class Damage {
     private Consumer<ShardSet> onLoss = _ -> {};
     private ShardSet incomplete = ShardSet.EMPTY;
+    private ShardSet createdEmpty = ShardSet.EMPTY;
     private ShardSet overridden = ShardSet.EMPTY;
     private ShardSet letGo = ShardSet.EMPTY;
     private boolean failing;
@@ -238,16 +292,18 @@ class PassingDamageTest {
           return failing ? ALL : incomplete;
         }
         case "undiminished" -> {
-          return failing ? ShardSet.EMPTY : store.shards().minus(incomplete);
+          return failing ? ShardSet.EMPTY : store.shards().minus(incomplete).minus(createdEmpty);
         }
         case "create" -> {
           var shards = (ShardSet) arguments[0];
+          createdEmpty = createdEmpty.union(shards.minus(store.shards()));
           CompletableFuture<Void> created = store.create(shards);
           return created.thenRun(() -> incomplete = incomplete.minus(shards));
         }
         case "onLoss" -> onLoss = (Consumer<ShardSet>) arguments[0];
         case "noteOverridden" -> overridden = overridden.union((ShardSet) arguments[0]);
         case "noteRecovered" -> {
+          createdEmpty = createdEmpty.minus((ShardSet) arguments[0]);
           if (failing) {
             letGo = letGo.union(((ShardSet) arguments[0]).minus(incomplete).minus(overridden));
           }

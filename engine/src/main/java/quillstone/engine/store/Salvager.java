@@ -57,18 +57,13 @@ final class Salvager implements AutoCloseable {
   /** The shards that have been overridden, and have not been noted as recovered since. */
   private final AtomicReference<ShardSet> overridden = new AtomicReference<>(ShardSet.EMPTY);
 
-  /** The shards that may lack more than their damaged files have. Only the thread changes it. */
-  private volatile ShardSet unaccounted;
-
   Salvager(
       IndexState state,
       SegmentFiles files,
       ChangeApplier applier,
       Committer committer,
-      ShardSet unaccounted,
       Duration retryPause) {
     this.state = state;
-    this.unaccounted = unaccounted;
     notes = new KeepNotes(files.folder());
     this.files = files;
     this.applier = applier;
@@ -79,7 +74,6 @@ final class Salvager implements AutoCloseable {
   CompletableFuture<Void> create(ShardSet shards) {
     return thread.run(
         () -> {
-          unaccounted = unaccounted.union(shards.minus(state.peek().held()));
           List<Manifest.Entry> damaged = committer.borrowDamaged(shards).join();
           int done = 0;
           try {
@@ -104,7 +98,7 @@ final class Salvager implements AutoCloseable {
   ShardSet undiminished() {
     // In this order, since a file is given up only after its shards have become unaccounted.
     ShardSet damaged = withDamagedFiles();
-    return state.peek().whole().minus(damaged).minus(unaccounted);
+    return state.peek().whole().minus(damaged).minus(committer.unaccounted());
   }
 
   void noteOverridden(ShardSet shards) {
@@ -114,7 +108,7 @@ final class Salvager implements AutoCloseable {
   }
 
   void noteRecovered(ShardSet shards) {
-    if (unaccounted.intersects(shards)
+    if (committer.unaccounted().intersects(shards)
         || !damagedFilesOf(shards.minus(withLastCopies())).isEmpty()) {
       thread.start(() -> letDamagedFilesGo(shards));
     }
@@ -152,12 +146,11 @@ final class Salvager implements AutoCloseable {
         }
       }
     }
-    if (!damaged.isEmpty()) {
-      committer.noteRecovered(shards.minus(withLastCopies())).join();
+    if (!damaged.isEmpty() || committer.unaccounted().intersects(shards)) {
+      committer.noteRecovered(shards, withLastCopies()).join();
     }
     ShardSet remaining = withDamagedFiles();
     overridden.updateAndGet(each -> each.intersect(remaining));
-    unaccounted = unaccounted.minus(shards);
     for (Manifest.Entry entry : damaged) {
       removeNoteIfGone(entry.file());
     }
@@ -204,10 +197,7 @@ final class Salvager implements AutoCloseable {
         "Salvaged {} versions of shards {} from {}", batch.total, entry.shards(), entry.file());
     if (found == Found.ALL
         || (found == Found.ALL_THAT_PASSED && isSpentAndInTheWay(entry.file()))) {
-      if (found != Found.ALL) {
-        unaccounted = unaccounted.union(entry.shards());
-      }
-      committer.forgetDamaged(entry).join();
+      committer.forgetDamaged(entry, found == Found.ALL).join();
       removeNoteIfGone(entry.file());
     }
   }

@@ -108,16 +108,18 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
     }
     janitor.repeat(REMOVAL_PAUSE, files::retryRemovals);
     upkeep =
-        Upkeep.start(archive, state, files, loaded.damaged(), unindexed, pace, settings, meters);
-    applier = new ChangeApplier(state, preparer, pace, settings);
-    salvager =
-        new Salvager(
+        Upkeep.start(
+            archive,
             state,
             files,
-            applier,
-            upkeep.committer(),
+            loaded.damaged(),
             loaded.unaccounted(),
-            settings.badSectorAge());
+            unindexed,
+            pace,
+            settings,
+            meters);
+    applier = new ChangeApplier(state, preparer, pace, settings);
+    salvager = new Salvager(state, files, applier, upkeep.committer(), settings.badSectorAge());
     janitor.repeat(Unindexed.REVIEW_PAUSE, () -> unindexed.review(state));
     janitor.start(
         () -> {

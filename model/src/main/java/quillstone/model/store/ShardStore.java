@@ -39,8 +39,9 @@ public interface ShardStore {
   }
 
   /**
-   * Those of {@link #shards} that have every version that they had at the start, or when {@link
-   * #noteRecovered} last named them, and all that was applied since. Any damage has been undone.
+   * Those of {@link #shards} that have every version that they had when {@link #noteRecovered} last
+   * named them, and all that was applied since, but for what a crash has left to the log. Any
+   * damage has been undone.
    */
   default ShardSet undiminished() {
     return ShardSet.EMPTY;

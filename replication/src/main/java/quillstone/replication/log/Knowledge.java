@@ -13,12 +13,27 @@ import quillstone.model.wire.Added;
  * @param recovered the shards that have recovered in this boot
  * @param doubted the cursors of a log that may have lost a file unnoticed, or null if there are
  *     none. They are shown to nobody until their shards have recovered
+ * @param lost null if there are no such copies
  */
-public record Knowledge(Cursors cursors, ShardSet recovered, @Added(1) @Nullable Cursors doubted) {
-  public static final Knowledge NONE = new Knowledge(Cursors.NONE, ShardSet.EMPTY, null);
+public record Knowledge(
+    Cursors cursors,
+    ShardSet recovered,
+    @Added(1) @Nullable Cursors doubted,
+    @Added(2) @Nullable Lost lost) {
+  public static final Knowledge NONE = new Knowledge(Cursors.NONE, ShardSet.EMPTY, null, null);
+
+  /**
+   * The copies that damage took from seats which relied on them, and that do not serve again yet.
+   *
+   * @param cursors how far they had caught up
+   */
+  public record Lost(ShardSet shards, Cursors cursors) {
+    public static final Lost NONE = new Lost(ShardSet.EMPTY, Cursors.NONE);
+  }
 
   public Knowledge {
     doubted = Cursors.NONE.equals(doubted) ? null : doubted;
+    lost = Lost.NONE.equals(lost) ? null : lost;
   }
 
   /**
@@ -32,7 +47,15 @@ public record Knowledge(Cursors cursors, ShardSet recovered, @Added(1) @Nullable
   }
 
   public Knowledge with(Cursors newCursors) {
-    return new Knowledge(newCursors, recovered, doubted);
+    return new Knowledge(newCursors, recovered, doubted, lost);
+  }
+
+  public Knowledge with(Lost newLost) {
+    return new Knowledge(cursors, recovered, doubted, newLost);
+  }
+
+  public Lost losses() {
+    return lost == null ? Lost.NONE : lost;
   }
 
   public Cursors inDoubt() {
@@ -40,7 +63,7 @@ public record Knowledge(Cursors cursors, ShardSet recovered, @Added(1) @Nullable
   }
 
   public Knowledge doubting(Cursors more) {
-    return new Knowledge(cursors, recovered, inDoubt().merged(more));
+    return new Knowledge(cursors, recovered, inDoubt().merged(more), lost);
   }
 
   /** A recovery has made up for whatever was lost, so it ends the doubt. */
@@ -48,13 +71,15 @@ public record Knowledge(Cursors cursors, ShardSet recovered, @Added(1) @Nullable
     return new Knowledge(
         cursors.merged(inDoubt().about(shards)),
         recovered.union(shards),
-        inDoubt().without(shards, _ -> true));
+        inDoubt().without(shards, _ -> true),
+        lost);
   }
 
   public Knowledge without(ShardSet shards) {
     return new Knowledge(
         cursors.without(shards, _ -> true),
         recovered.minus(shards),
-        inDoubt().without(shards, _ -> true));
+        inDoubt().without(shards, _ -> true),
+        lost);
   }
 }

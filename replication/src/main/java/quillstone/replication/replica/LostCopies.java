@@ -3,22 +3,18 @@ package quillstone.replication.replica;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.store.ShardStore;
 import quillstone.replication.log.Cursors;
+import quillstone.replication.log.Knowledge.Lost;
 import quillstone.replication.storage.Holdings;
 
 /**
  * Remembers what the copies that damage took away were good for. Read errors may pass, on all three
  * replicas at once. A copy that the store then gets back whole has all that its seat acknowledged,
- * as after a restart, though the seat has become incomplete. A process knows only its own losses.
+ * as after a restart, though the seat has become incomplete. It is part of what the log knows, and
+ * so outlasts a restart on the same disk.
  */
 final class LostCopies {
   private final ShardStore store;
   private final Holdings holdings;
-
-  /** The shards whose seats could rely on them until they were lost, and do not serve again yet. */
-  private ShardSet sound = ShardSet.EMPTY;
-
-  /** How far those had caught up. */
-  private Cursors cursors = Cursors.NONE;
 
   LostCopies(ShardStore store, Holdings holdings) {
     this.store = store;
@@ -27,25 +23,28 @@ final class LostCopies {
 
   /** Notes the loss of copies whose seats were not blank, and what they vouched for until then. */
   void note(ShardSet lost, Cursors vouched) {
-    sound = sound.union(lost);
-    cursors = cursors.merged(vouched.about(lost));
+    holdings.remember(
+        new Lost(known().shards().union(lost), known().cursors().merged(vouched.about(lost))));
   }
 
   void forgetAllBut(ShardSet shards) {
-    ShardSet forgotten = sound.minus(shards);
-    if (!forgotten.isEmpty()) {
-      sound = sound.minus(forgotten);
-      cursors = cursors.without(forgotten, _ -> true);
+    if (!shards.containsAll(known().shards())) {
+      holdings.remember(
+          new Lost(known().shards().intersect(shards), known().cursors().about(shards)));
     }
   }
 
   /** The shards that are held again, with all that they had. */
   ShardSet regained() {
-    return sound.intersect(holdings.held()).intersect(store.undiminished());
+    return known().shards().intersect(holdings.held()).intersect(store.undiminished());
   }
 
   /** Gives those of the shards that are regained their cursors back, before a peer copies them. */
   void restoreCursors(ShardSet shards) {
-    holdings.recall(cursors.about(regained().intersect(shards)));
+    holdings.recall(known().cursors().about(regained().intersect(shards)));
+  }
+
+  private Lost known() {
+    return holdings.knowledge().losses();
   }
 }

@@ -70,14 +70,19 @@ final class MovingIn implements Duty {
         sources.get((scope.shards().next(0) + turn) % sources.size()),
         copied -> {
           if (copied.equals(scope.shards())) {
-            local.submit(
-                new ShardCommand.TakeSeat(local.self, local.boot, scope.view(), scope.shards()),
-                _ -> copyLater());
+            // The log may still say that a lost copy had all that an earlier seat acknowledged.
+            local.intake.recordKnowledge(this::takeSeat);
           } else {
             turn++;
             copy();
           }
         });
+  }
+
+  private void takeSeat() {
+    local.submit(
+        new ShardCommand.TakeSeat(local.self, local.boot, scope.view(), scope.shards()),
+        _ -> copyLater());
   }
 
   private void copyLater() {

@@ -25,6 +25,7 @@ import quillstone.model.store.ShardStore;
 import quillstone.replication.ReplicationSettings;
 import quillstone.replication.log.Cursors;
 import quillstone.replication.log.Frame;
+import quillstone.replication.log.Knowledge;
 import quillstone.replication.log.LogReader;
 import quillstone.replication.log.LogReader.Opened;
 import quillstone.replication.storage.History;
@@ -209,6 +210,10 @@ public final class Replica implements Prover {
     boolean suspect = booted.diskIsOld() || opened.damaged();
     if (!suspect && !opened.ofEarlierRelease()) {
       local.lostCopies.note(lostAtStart, opened.knowledge().vouchedAt(local.self, opened.end()));
+      Knowledge.Lost earlier = opened.knowledge().losses();
+      local.lostCopies.note(earlier.shards(), earlier.cursors());
+      local.lostCopies.forgetAllBut(local.seating().seated());
+      local.lostCopies.restoreCursors(holdings.held());
     }
     waitFor("writing to its log");
     local.intake.recordRebuilt(

@@ -34,6 +34,7 @@ final class Shelving {
       local.lostCopies.note(
           lastHeld.minus(held).intersect(Seating.reliedOn(local.placement.groups(), local.self)),
           ofLost.vouchedAt(local.self, local.intake.end()));
+      local.intake.recordKnowledge(() -> {});
     }
     lastHeld = held;
     Seating seating = local.seating();

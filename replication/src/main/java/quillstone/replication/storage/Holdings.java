@@ -88,6 +88,11 @@ public final class Holdings {
     return taken;
   }
 
+  /** Has the log remember these losses, in place of any others. */
+  public void remember(Knowledge.Lost losses) {
+    knowledge = knowledge.with(losses);
+  }
+
   /** Drops the cursors on nodes that no longer matter to the shards. */
   public void prune(ShardSet shards, Predicate<NodeId> gone) {
     knowledge = knowledge.with(knowledge.cursors().without(shards, gone));
@@ -137,6 +142,7 @@ public final class Holdings {
           new Knowledge(
               ofLost.cursors().merged(knowledge.cursors().about(lost)),
               ofLost.recovered().union(knowledge.recovered().intersect(lost)),
+              null,
               null);
       release(lost);
       loop.execute(onLoss);

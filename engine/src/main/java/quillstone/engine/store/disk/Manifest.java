@@ -70,13 +70,26 @@ public record Manifest(
    *
    * @param incomplete the shards that lack something, whose versions in the segments count too
    * @param files segments that are out of the index, each with the shards that may still need it
+   * @param unaccounted the shards that may lack more than those files have. Null says that of all
+   *     that are named here
    */
-  public record Damage(ShardSet incomplete, List<Entry> files) {
-    public static final Damage NONE = new Damage(ShardSet.EMPTY, List.of());
+  public record Damage(
+      ShardSet incomplete, List<Entry> files, @Added(1) @Nullable ShardSet unaccounted) {
+    public static final Damage NONE = new Damage(ShardSet.EMPTY, List.of(), ShardSet.EMPTY);
+
+    public ShardSet mayLackMore() {
+      return unaccounted != null
+          ? unaccounted
+          : incomplete.union(ShardSet.unionOf(files, Entry::shards));
+    }
   }
 
   public Manifest {
-    damage = Damage.NONE.equals(damage) ? null : damage;
+    boolean sound =
+        damage == null
+            || (damage.files().isEmpty()
+                && damage.incomplete().union(damage.mayLackMore()).isEmpty());
+    damage = sound ? null : damage;
   }
 
   /** A manifest of any version, whose checksum is right. */

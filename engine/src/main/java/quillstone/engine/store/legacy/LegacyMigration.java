@@ -105,7 +105,7 @@ public final class LegacyMigration {
         }
       }
       ShardSet lost = ShardSet.of(damaged, shard -> shard);
-      var damage = new Manifest.Damage(lost, old.entriesOf(lost));
+      var damage = new Manifest.Damage(lost, old.entriesOf(lost), lost);
       new Manifest(
               old.archive(), old.held().minus(lost), entries, damage, preparer.unindexed().list())
           .write(files.folder());

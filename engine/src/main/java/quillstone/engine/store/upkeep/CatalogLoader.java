@@ -76,7 +76,7 @@ public record CatalogLoader(Archive archive, SegmentFiles files, Duration badSec
     return new Loaded(
         Catalog.EMPTY.with(manifest.held(), intact).withIncomplete(incomplete),
         damaged,
-        known.incomplete().union(ShardSet.unionOf(known.files(), Manifest.Entry::shards)),
+        known.mayLackMore(),
         unindexed);
   }
 
@@ -148,7 +148,7 @@ public record CatalogLoader(Archive archive, SegmentFiles files, Duration badSec
         archive,
         ShardSet.EMPTY,
         List.of(),
-        new Manifest.Damage(archive.shards(), found),
+        new Manifest.Damage(archive.shards(), found, archive.shards()),
         List.of());
   }
 }

@@ -48,6 +48,9 @@ public final class Committer implements AutoCloseable {
   /** What the next manifest says. Coming and going shards edit it, and so need no flush. */
   private Catalog committed;
 
+  /** The shards that may lack more than their damaged files have. */
+  private volatile ShardSet unaccounted;
+
   private boolean written;
   private long changesAtSweep;
   private volatile Consumer<ShardSet> onLoss = _ -> {};
@@ -58,8 +61,10 @@ public final class Committer implements AutoCloseable {
       IndexState state,
       SegmentFiles files,
       List<Manifest.Entry> setAside,
+      ShardSet unaccounted,
       Unindexed unindexed,
       Duration sweepPause) {
+    this.unaccounted = unaccounted;
     this.unindexed = unindexed;
     this.archive = archive;
     this.state = state;
@@ -82,6 +87,7 @@ public final class Committer implements AutoCloseable {
           if (!damagedFilesOf(shards).stream().allMatch(entry -> known.contains(entry.file()))) {
             throw new IOException("more damage has been found in shards " + shards);
           }
+          unaccounted = unaccounted.union(shards.minus(committed.held()));
           ShardSet mended = shards.intersect(committed.incomplete());
           if (!mended.isEmpty()) {
             state.makeWhole(mended);
@@ -157,12 +163,24 @@ public final class Committer implements AutoCloseable {
         });
   }
 
-  /** Says that a commit has all that a damaged file can give to the entry's shards. */
-  public CompletableFuture<Void> forgetDamaged(Manifest.Entry salvaged) {
+  /**
+   * Says that a commit has all that a damaged file can give to the entry's shards.
+   *
+   * @param gaveAll whether that is all that it had
+   */
+  public CompletableFuture<Void> forgetDamaged(Manifest.Entry salvaged, boolean gaveAll) {
     return thread.run(
-        () ->
-            spare(
-                each -> each.file().equals(salvaged.file()) ? salvaged.shards() : ShardSet.EMPTY));
+        () -> {
+          if (!gaveAll) {
+            unaccounted = unaccounted.union(salvaged.shards());
+          }
+          spare(each -> each.file().equals(salvaged.file()) ? salvaged.shards() : ShardSet.EMPTY);
+        });
+  }
+
+  /** The shards that may lack more than their damaged files have. Any thread may call it. */
+  public ShardSet unaccounted() {
+    return unaccounted;
   }
 
   /** Each with the shards that it is kept for. Any thread may call it. */
@@ -170,10 +188,18 @@ public final class Committer implements AutoCloseable {
     return damaged.entries();
   }
 
-  /** See {@link quillstone.model.store.ShardStore#noteRecovered}. */
-  public CompletableFuture<Void> noteRecovered(ShardSet shards) {
-    // The caller may not have heard of the latest loss.
-    return thread.run(() -> spare(_ -> shards.intersect(committed.whole())));
+  /**
+   * See {@link quillstone.model.store.ShardStore#noteRecovered}.
+   *
+   * @param keeping the shards whose damaged files stay all the same
+   */
+  public CompletableFuture<Void> noteRecovered(ShardSet shards, ShardSet keeping) {
+    return thread.run(
+        () -> {
+          unaccounted = unaccounted.minus(shards);
+          // The caller may not have heard of the latest loss.
+          spare(_ -> shards.minus(keeping).intersect(committed.whole()));
+        });
   }
 
   /** Reports the shards of a damaged file as lost once more, so that it is salvaged again. */
@@ -248,7 +274,9 @@ public final class Committer implements AutoCloseable {
   private void write() throws IOException {
     if (!written) {
       var entries = committed.sources().stream().map(MaskedSource::entry).toList();
-      var damage = new Manifest.Damage(committed.incomplete(), damaged.entries());
+      var damage =
+          new Manifest.Damage(
+              committed.incomplete(), damaged.entries(), unaccounted.intersect(committed.held()));
       new Manifest(archive, committed.whole(), entries, damage, unindexed.list())
           .write(files.folder());
       written = true;

@@ -8,6 +8,7 @@ import quillstone.engine.store.disk.Manifest;
 import quillstone.engine.store.disk.SegmentFiles;
 import quillstone.engine.store.state.IndexState;
 import quillstone.engine.store.state.Unindexed;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Archive;
 
 /** All of a store's background work. */
@@ -28,11 +29,13 @@ public record Upkeep(
       IndexState state,
       SegmentFiles files,
       List<Manifest.Entry> damaged,
+      ShardSet unaccounted,
       Unindexed unindexed,
       Pace pace,
       StoreSettings settings,
       MeterRegistry meters) {
-    var committer = new Committer(archive, state, files, damaged, unindexed, SWEEP_PAUSE);
+    var committer =
+        new Committer(archive, state, files, damaged, unaccounted, unindexed, SWEEP_PAUSE);
     var inspector = new Inspector(state, files.folder(), committer, settings.badSectorAge());
     var merger = new Merger(state, files, inspector, pace, settings, meters);
     return new Upkeep(

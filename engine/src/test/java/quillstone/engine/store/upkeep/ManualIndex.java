@@ -21,6 +21,7 @@ import quillstone.engine.store.state.MaskedSource;
 import quillstone.engine.store.state.PreparedChange;
 import quillstone.engine.store.state.Rewrite;
 import quillstone.engine.store.state.Unindexed;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Key;
 import quillstone.model.document.Stamp;
@@ -45,7 +46,8 @@ final class ManualIndex implements AutoCloseable {
     files = new SegmentFiles(folder, ARCHIVE.mapping(), Runnable::run);
     state = new IndexState(ARCHIVE, Catalog.EMPTY, new BufferLimits(1 << 30, 1, () -> false));
     committer =
-        new Committer(ARCHIVE, state, files, List.of(), new Unindexed(), Duration.ofDays(1));
+        new Committer(
+            ARCHIVE, state, files, List.of(), ShardSet.EMPTY, new Unindexed(), Duration.ofDays(1));
     committer.create(ARCHIVE.shards(), List.of()).join();
   }
 
