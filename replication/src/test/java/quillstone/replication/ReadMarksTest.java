@@ -8,7 +8,8 @@ import static quillstone.replication.Trio.C;
 import static quillstone.testkit.world.Delay.SECONDS;
 
 import org.junit.jupiter.api.Test;
-import quillstone.testkit.KnownBug;
+import quillstone.model.document.Key;
+import quillstone.model.document.Outcome;
 
 /** A replica that is left alone answers queries unless it has missed a write. */
 class ReadMarksTest {
@@ -22,11 +23,36 @@ class ReadMarksTest {
   }
 
   @Test
-  @KnownBug("a-get-marks-an-absent-replica-that-missed-no-write")
   void aReplicaThatWasAwayWhileAnOldDocumentWasReadAnswersAlone() {
     leaveAloneAfter(() -> trio.get("old"));
 
     assertThat(trio.fresh(C)).isEqualTo(ALL);
+  }
+
+  @Test
+  void norIsItMarkedForARefusalThatRestsOnAnOldVersion() {
+    trio.mustWrite(Trio.takedown("sealed"));
+    leaveAloneAfter(
+        () ->
+            assertThat(trio.write(Trio.put("sealed", "text"))).isInstanceOf(Outcome.Refused.class));
+
+    assertThat(trio.fresh(C)).isEqualTo(ALL);
+  }
+
+  @Test
+  void aVersionThatItLacksStillMarksItThoughItsWriterDidNot() {
+    leaveAloneAfter(
+        () -> {
+          trio.controllers.setDown(true);
+          assertThat(trio.write(Trio.put("old", "new"))).isNotInstanceOf(Outcome.Written.class);
+          trio.world.runFor(60 * SECONDS);
+          trio.controllers.setDown(false);
+          assertThat(trio.groups().getFirst().seats()).allMatch(seat -> seat.mark() == null);
+
+          assertThat(trio.get("old").body()).asString().isEqualTo("new");
+        });
+
+    assertThat(trio.fresh(C).contains(Key.of("old", ALL.size()).shard())).isFalse();
   }
 
   private void leaveAloneAfter(Runnable whileAway) {

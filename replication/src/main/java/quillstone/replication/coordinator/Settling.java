@@ -31,12 +31,18 @@ final class Settling {
   /**
    * A version that was read, and who reported it.
    *
+   * @param everywhere whether all who answered have it, and know that the others have too
    * @param then takes that version or a later one, with its body if the operation will show it
    */
-  record Item(Operation operation, Head read, List<NodeId> holders, Consumer<Change> then) {
+  record Item(
+      Operation operation,
+      Head read,
+      List<NodeId> holders,
+      boolean everywhere,
+      Consumer<Change> then) {
     boolean isSettled(Version version) {
       return version.equals(Version.NONE)
-          || (holders.size() == Group.REPLICAS && version.equals(read.version()));
+          || ((everywhere || holders.size() == Group.REPLICAS) && version.equals(read.version()));
     }
 
     boolean needsBody() {

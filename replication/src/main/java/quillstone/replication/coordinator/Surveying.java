@@ -183,7 +183,12 @@ final class Surveying {
               .filter(reply -> reply.getValue().heads().get(i).equals(read))
               .map(Map.Entry::getKey)
               .toList();
-      items.add(new Settling.Item(operation, read, holders, c -> conclude(operation, read, c)));
+      boolean everywhere =
+          holders.size() == replies.size()
+              && replies.values().stream().allMatch(reply -> reply.isEverywhere(i));
+      items.add(
+          new Settling.Item(
+              operation, read, holders, everywhere, c -> conclude(operation, read, c)));
     }
     end();
     Settling.start(quorums, batch.scope(), items);

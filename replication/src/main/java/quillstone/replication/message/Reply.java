@@ -7,6 +7,7 @@ import quillstone.model.document.Change;
 import quillstone.model.document.Head;
 import quillstone.model.freshness.LogPosition;
 import quillstone.model.runtime.Disk.FileInfo;
+import quillstone.model.wire.Added;
 import quillstone.model.wire.Tag;
 import quillstone.replication.log.Cursors;
 
@@ -17,9 +18,16 @@ public sealed interface Reply {
    *
    * @param clock the highest of the keys' clocks before they were raised
    * @param nodeClock the highest of any key's, from which to make the next guess
+   * @param everywhere for each head, whether both peers are known to have it in this view. An
+   *     earlier build leaves it empty
    */
   @Tag(1)
-  record Surveyed(List<Head> heads, long clock, long nodeClock) implements Reply {}
+  record Surveyed(List<Head> heads, long clock, long nodeClock, @Added(1) List<Boolean> everywhere)
+      implements Reply {
+    public boolean isEverywhere(int index) {
+      return index < everywhere.size() && everywhere.get(index);
+    }
+  }
 
   /** Answers a {@link Request.Raise} or a {@link Request.Hello}. */
   @Tag(2)

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quillstone.control.shards.Group;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
@@ -116,13 +117,23 @@ final class Responder {
       } else if (mayLookUp(Lookups.shareOf(survey.intent(), survey.keys()))) {
         long before = clocks.raise(survey.keys(), survey.clock());
         Consumer<List<Head>> then =
-            heads -> reply(new Reply.Surveyed(heads, before, clocks.highest()));
+            heads -> reply(new Reply.Surveyed(heads, before, clocks.highest(), everywhere(heads)));
         if (survey.intent() == Intent.PUT) {
           local.screen.survey(survey.keys(), then, () -> decline(Obstacle.NOT_READY));
         } else {
           await(local.store.heads(survey.keys()), then);
         }
       }
+    }
+
+    /** Which of these versions, just read from the index, both peers have taken from the log. */
+    private List<Boolean> everywhere(List<Head> heads) {
+      // The shards have the same members, or the view has ended and the reply will not be sent.
+      Group group = local.placement.groups().list().get(local.placement.indexOf(shards.next(0)));
+      LogPosition reached = local.peerPlaces.reachedByAll(group, shards);
+      return heads.stream()
+          .map(head -> !reached.isBefore(local.intake.unchangedSince(head.key())))
+          .toList();
     }
 
     /** Writes are turned away at their survey if at all, while a refusal is still certain. */

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Head;
+import quillstone.model.document.Key;
 import quillstone.model.freshness.LogPosition;
 import quillstone.model.runtime.Loop;
 import quillstone.replication.Beat;
@@ -67,6 +68,7 @@ public final class Intake {
   private final Holdings holdings;
   private final History history;
   private final RecentChanges recent;
+  private final LatestChanges latest;
   private final Beat beat;
   private final long boot;
   private final long frameBytes;
@@ -101,6 +103,7 @@ public final class Intake {
     this.holdings = holdings;
     this.history = history;
     this.recent = new RecentChanges(settings.recentChanges());
+    this.latest = new LatestChanges(boot, settings.clockSlots());
     this.frameBytes = settings.batchBytes();
   }
 
@@ -197,6 +200,11 @@ public final class Intake {
     return recent.ticketOf(head.key(), head.version());
   }
 
+  /** A position after which the log has no change of the id that the index may be showing. */
+  public LogPosition unchangedSince(Key key) {
+    return latest.of(key);
+  }
+
   public long ticketOfAllTaken() {
     return lastTicket;
   }
@@ -290,6 +298,7 @@ public final class Intake {
       log.roll();
     }
     Frame frame = seal(draft);
+    latest.add(frame);
     writeBeganNanos = loop.nanos();
     log.write(
         frame,
