@@ -10,7 +10,10 @@ import static quillstone.testkit.world.Delay.SECONDS;
 
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
@@ -20,14 +23,22 @@ import quillstone.control.shards.ShardCommand;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Action;
 import quillstone.model.runtime.Disk;
+import quillstone.model.store.ShardStore;
 import quillstone.replication.replica.Replica;
+import quillstone.testkit.world.Drive;
 
 /** Logs that could not be read at a start, and were replaced by zeros. */
 class KeptLogTest {
   private static final int DOCUMENTS = 30;
 
+  private static final List<NodeId> NODES = List.of(A, B, C);
+
   private final Trio trio = new Trio();
   private LongPredicate isBadBlock = _ -> true;
+  private final Set<NodeId> mended = new HashSet<>();
+
+  /** Of each file, at the start. */
+  private int readableBytes;
 
   @BeforeEach
   void write() {
@@ -37,7 +48,72 @@ class KeptLogTest {
     }
     trio.mustWrite(takedown("filing"));
     trio.world.runFor(6 * SECONDS);
-    trio.disks = this::failing;
+    trio.stores = KeptLogTest::undamaged;
+  }
+
+  @Test
+  void logsThatCanBeReadAgainNeedNoOverrideThoughAllRestartMeanwhile() {
+    restartWithUnreadableLogs(A, B, C);
+    assertNoneServes();
+    List.of(A, B, C).forEach(node -> trio.machine(node).crash());
+    start(A, B, C);
+    assertNoneServes();
+
+    isBadBlock = _ -> false;
+
+    trio.awaitServing(A, B, C);
+    assertThat(trio.documentsOn(C)).isEqualTo(DOCUMENTS + 1);
+    assertThat(trio.get("filing").action()).isEqualTo(Action.TAKEDOWN);
+  }
+
+  @Test
+  void oneThatMissedWritesWaitsForOneThatHasThem() {
+    trio.machine(C).crash();
+    trio.mustWrite(Trio.puts("in every shard ", 100));
+    trio.mustWrite(takedown("d1"));
+    restartWithUnreadableLogs(A, B, C);
+    mended.add(C);
+    assertNoneServes();
+
+    mended.add(A);
+
+    trio.awaitServing(A, B, C);
+    assertThat(trio.heldBy(C, "d1").action()).isEqualTo(Action.TAKEDOWN);
+  }
+
+  @Test
+  void anOldLogGainsNothingByBeingReadWhole() {
+    List<Drive.Snapshot> old = NODES.stream().map(node -> trio.drive(node).snapshot()).toList();
+    trio.mustWrite(takedown("d1"));
+    trio.world.runFor(6 * SECONDS);
+    NODES.forEach(node -> trio.machine(node).crash());
+    NODES.forEach(node -> trio.drive(node).restore(old.get(NODES.indexOf(node))));
+    restartWithUnreadableLogs(A, B, C);
+
+    isBadBlock = _ -> false;
+
+    assertNoneServes();
+  }
+
+  @Test
+  void writesThatNoReportCoversAreNotGivenUpWithTheLastBlock() {
+    trio.mustWrite(put("padding", "x".repeat(8000)));
+    trio.world.runFor(6 * SECONDS);
+    long reportedBytes = NODES.stream().mapToLong(this::logBytes).max().orElseThrow();
+    trio.controllers.setDown(true);
+    trio.mustWrite(put("padding", "y".repeat(8000)));
+    trio.mustWrite(takedown("d1"));
+    long firstBad = reportedBytes / 4096 + 1;
+    isBadBlock = block -> block >= firstBad;
+    readableBytes = (int) firstBad * 4096;
+    restartWithUnreadableLogs(A, B, C);
+    trio.controllers.setDown(false);
+    assertNoneServes();
+
+    isBadBlock = _ -> false;
+
+    trio.awaitServing(A, B, C);
+    assertThat(trio.get("d1").action()).isEqualTo(Action.TAKEDOWN);
   }
 
   @Test
@@ -61,7 +137,7 @@ class KeptLogTest {
   void anOverrideDeletesNothingThatCannotBeReadYetEvenAfterARestart() {
     overrideDuringTheErrors();
     List.of(A, B, C).forEach(node -> trio.machine(node).crash());
-    trio.start(A, B, C);
+    start(A, B, C);
     trio.awaitServing(A, B, C);
     CompletableFuture<Void> erased = erase(A);
     trio.world.runFor(60 * SECONDS);
@@ -83,7 +159,7 @@ class KeptLogTest {
     trio.machine(C).crash();
     trio.controllers.apply(new ShardCommand.Trust(Trio.ALL, A, 0, true));
     trio.awaitServing(A, B);
-    trio.start(C);
+    start(C);
     trio.awaitServing(C);
 
     trio.world.runFor(60 * SECONDS);
@@ -158,21 +234,51 @@ class KeptLogTest {
         if (file.name().endsWith(".log")) {
           byte[] bytes = trio.world.await(disk.read(file.name(), 0, (int) file.bytes()));
           trio.world.await(disk.replace(file.name() + Disk.UNREADABLE, bytes));
-          trio.world.await(disk.replace(file.name(), new byte[bytes.length]));
+          trio.world.await(
+              disk.replace(
+                  file.name(), Arrays.copyOf(Arrays.copyOf(bytes, readableBytes), bytes.length)));
         }
       }
       trio.machine(node).crash();
     }
-    trio.start(nodes);
+    start(nodes);
   }
 
-  private Disk failing(Disk disk) {
+  private void start(NodeId... nodes) {
+    for (NodeId node : nodes) {
+      trio.disks = disk -> failing(node, disk);
+      trio.start(node);
+    }
+  }
+
+  private void assertNoneServes() {
+    trio.world.runFor(30 * SECONDS);
+    assertThat(NODES).allMatch(node -> trio.replica(node).status().serving().isEmpty());
+  }
+
+  private long logBytes(NodeId node) {
+    return trio.drive(node).files().stream().mapToLong(Disk.FileInfo::bytes).sum();
+  }
+
+  private static ShardStore undamaged(ShardStore store) {
+    return (ShardStore)
+        Proxy.newProxyInstance(
+            ShardStore.class.getClassLoader(),
+            new Class<?>[] {ShardStore.class},
+            (_, called, arguments) ->
+                called.getName().equals("undiminished")
+                    ? store.shards()
+                    : called.invoke(store, arguments));
+  }
+
+  private Disk failing(NodeId node, Disk disk) {
     return (Disk)
         Proxy.newProxyInstance(
             Disk.class.getClassLoader(),
             new Class<?>[] {Disk.class},
             (_, called, arguments) ->
                 called.getName().equals("read")
+                        && !mended.contains(node)
                         && fails((String) arguments[0], (long) arguments[1], (int) arguments[2])
                     ? CompletableFuture.failedFuture(new IOException("Input/output error"))
                     : called.invoke(disk, arguments));

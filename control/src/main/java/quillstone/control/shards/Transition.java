@@ -98,7 +98,7 @@ final class Transition {
     // The disk may be from before a purge, and its log need not show that.
     suspect(node, boot.intact());
     setGroups(nextView, ledger.groups().list());
-    return new Booted(nextView, diskIsOld);
+    return new Booted(nextView, diskIsOld, log.reported());
   }
 
   /** Makes the node a former holder of what it has purged or found, unless it holds that now. */

@@ -1,5 +1,6 @@
 package quillstone.replication.log;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
@@ -26,10 +27,21 @@ public record Knowledge(
    * The copies that damage took from seats which relied on them, and that do not serve again yet.
    *
    * @param cursors how far they had caught up
+   * @param unread null unless a start has lost part of the log
    */
-  public record Lost(ShardSet shards, Cursors cursors) {
-    public static final Lost NONE = new Lost(ShardSet.EMPTY, Cursors.NONE);
+  public record Lost(ShardSet shards, Cursors cursors, @Nullable Unread unread) {
+    public static final Lost NONE = new Lost(ShardSet.EMPTY, Cursors.NONE, null);
   }
+
+  /**
+   * A log that a start could not read to its end.
+   *
+   * @param shards those whose seats have neither served nor changed hands since
+   * @param reliedOn those whose seats were not blank until then
+   * @param files those that are kept of it
+   */
+  public record Unread(
+      ShardSet shards, ShardSet reliedOn, List<String> files, Pieces.Found found) {}
 
   public Knowledge {
     doubted = Cursors.NONE.equals(doubted) ? null : doubted;

@@ -5,6 +5,7 @@ import java.util.HexFormat;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
+import quillstone.model.runtime.Disk;
 import quillstone.model.wire.Codec;
 import quillstone.model.wire.WireReader;
 import quillstone.model.wire.WireWriter;
@@ -51,6 +52,11 @@ final class LogFormat {
 
   static boolean isSegment(String name) {
     return SEGMENT.matcher(name).matches();
+  }
+
+  /** Whether it is a segment that is kept since it could not all be read. */
+  static boolean isKeptSegment(String name) {
+    return SEGMENT.matcher(name).lookingAt() && name.endsWith(Disk.UNREADABLE);
   }
 
   static long segmentNumber(String name) {

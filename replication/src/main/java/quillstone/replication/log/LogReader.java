@@ -43,6 +43,7 @@ public final class LogReader {
    *     that the log no longer does
    * @param ofEarlierRelease whether a release that could lose a file unnoticed wrote any of it
    * @param unreadable the files that are kept since they could not all be read
+   * @param pieces null unless the log ends in or before such a file, which may have more of it
    */
   public record Opened(
       LogWriter writer,
@@ -50,7 +51,8 @@ public final class LogReader {
       Knowledge knowledge,
       boolean damaged,
       boolean ofEarlierRelease,
-      List<FileInfo> unreadable) {}
+      List<FileInfo> unreadable,
+      @Nullable Pieces pieces) {}
 
   private final Loop loop;
   private final Disk disk;
@@ -58,6 +60,7 @@ public final class LogReader {
   private final Consumer<Opened> onOpened;
   private final ArrayDeque<FileInfo> unread = new ArrayDeque<>();
   private final List<FileInfo> kept = new ArrayList<>();
+  private final Pieces pieces = new Pieces();
   private List<FileInfo> unreadable = List.of();
   private LogPosition end = LogPosition.START;
   private LogPosition fence = LogPosition.START;
@@ -78,6 +81,11 @@ public final class LogReader {
   private boolean anyUnsealed;
   private long lastNumber;
 
+  /** The numbers of the segment in which the log ends, and of the last unreadable one, or -1. */
+  private long endNumber = -1;
+
+  private long unreadableNumber = -1;
+
   private LogReader(Loop loop, Disk disk, Replay replay, Consumer<Opened> onOpened) {
     this.loop = loop;
     this.disk = disk;
@@ -94,6 +102,15 @@ public final class LogReader {
     fence = NamedPosition.FENCE.among(files).orElse(LogPosition.START);
     beginning = NamedPosition.BEGINNING.among(files).orElse(null);
     unreadable = files.stream().filter(file -> file.name().endsWith(Disk.UNREADABLE)).toList();
+    unreadableNumber =
+        unreadable.stream()
+            .map(FileInfo::name)
+            .filter(LogFormat::isKeptSegment)
+            .mapToLong(LogFormat::segmentNumber)
+            .max()
+            .orElse(-1);
+    pieces.require(fence);
+    pieces.add(LogPosition.START, beginning == null ? LogPosition.START : beginning);
     files.stream().filter(file -> LogFormat.isSegment(file.name())).forEach(unread::add);
     if (unread.isEmpty()) {
       nextSegment();
@@ -131,10 +148,12 @@ public final class LogReader {
 
     @Override
     protected void found(Frame frame, boolean sealed) {
+      pieces.add(name, frame, sealed);
       if (broken || segmentIsDamaged) {
         strays.add(frame);
       } else if (goesOn(frame, sealed)) {
         anyUnsealed |= !sealed;
+        endNumber = LogFormat.segmentNumber(name);
         frames.add(adopt(frame));
       } else {
         LOG.warn("the log has lost what came before {}", name);
@@ -222,7 +241,7 @@ public final class LogReader {
   }
 
   private void finish() {
-    var writer = new LogWriter(loop, disk, kept, lastNumber + 1);
+    var writer = new LogWriter(loop, disk, kept, Math.max(lastNumber, unreadableNumber) + 1);
     boolean outdated = end.isBefore(fence);
     onOpened.accept(
         new Opened(
@@ -231,6 +250,7 @@ public final class LogReader {
             outdated ? Knowledge.NONE : knowledge,
             damaged || outdated,
             anyUnsealed,
-            unreadable));
+            unreadable,
+            unreadableNumber >= Math.max(0, endNumber) ? pieces : null));
   }
 }

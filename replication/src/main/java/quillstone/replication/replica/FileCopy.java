@@ -43,7 +43,9 @@ final class FileCopy {
   static void attempt(
       Conversation talk, int shard, Consumer<Reply.Moment> onCopied, Runnable otherwise) {
     Local local = talk.local;
-    if (talk.purpose() != Purpose.MOVE && !local.seating().blank().contains(shard)) {
+    boolean relied = talk.purpose() != Purpose.MOVE && !local.seating().blank().contains(shard);
+    // A kept file of the log may give the shard changes at any time.
+    if (relied || !local.keptLogs.gone().isDone()) {
       otherwise.run();
       return;
     }

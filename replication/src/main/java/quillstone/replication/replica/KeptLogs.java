@@ -9,6 +9,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Head;
@@ -17,12 +18,16 @@ import quillstone.model.runtime.Disk.FileInfo;
 import quillstone.replication.Retry;
 import quillstone.replication.log.Frame;
 import quillstone.replication.log.FrameScan;
+import quillstone.replication.log.Knowledge.Unread;
+import quillstone.replication.log.Pieces;
 
 /**
  * The files of the log that had unreadable blocks at a start, and were replaced by copies with
  * zeros there. The peers' disks may have failed too, and all may work again. So each is read again
  * and again, and goes only after a reading that began once its shards served. What it gives is
  * taken like a peer's changes, so each id keeps its greatest version.
+ *
+ * <p>Once all of the log has been read, its copies are {@linkplain LostCopies regained}.
  *
  * <p>Shards that serve by an override have made up for nothing. The files then stay until all of
  * them has been read, or the operator has deleted them.
@@ -45,6 +50,9 @@ final class KeptLogs {
 
   /** Those with a block that the latest reading could not read. */
   private final TreeSet<String> unread = new TreeSet<>();
+
+  /** What the start and this reading have found of a log that was cut short, if any was. */
+  private @Nullable Pieces pieces;
 
   private List<String> alarms = List.of();
   private boolean reading;
@@ -76,6 +84,10 @@ final class KeptLogs {
     }
   }
 
+  List<String> names() {
+    return files.stream().map(FileInfo::name).toList();
+  }
+
   List<String> alarms() {
     return alarms;
   }
@@ -98,11 +110,17 @@ final class KeptLogs {
         disk::list,
         listed -> {
           files = listed.stream().filter(file -> file.name().endsWith(Disk.UNREADABLE)).toList();
-          read(0, needing.intersect(local.holdings.held()), whole -> ended(whole, served));
+          Unread log = local.lostCopies.unreadLog();
+          pieces = log != null && names().containsAll(log.files()) ? new Pieces(log.found()) : null;
+          ShardSet shards = needing.intersect(local.holdings.held());
+          read(0, shards, whole -> ended(whole, shards, served));
         });
   }
 
-  private void ended(boolean whole, ShardSet served) {
+  private void ended(boolean whole, ShardSet read, ShardSet served) {
+    if (whole && unread.isEmpty() && pieces != null && pieces.isWhole()) {
+      local.lostCopies.noteLogRead(read, pieces, local.self);
+    }
     alarms = overridden ? unread.stream().map(KeptLogs::alarmFor).toList() : List.of();
     if (whole && alarms.isEmpty()) {
       needing = needing.minus(served);
@@ -187,6 +205,9 @@ final class KeptLogs {
 
     @Override
     protected void found(Frame frame, boolean sealed) {
+      if (pieces != null) {
+        pieces.add(file.name(), frame, sealed);
+      }
       frame.batches().forEach(batch -> batch.changesOf(shards).forEach(found::add));
     }
 

@@ -1,9 +1,13 @@
 package quillstone.replication.replica;
 
+import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.store.ShardStore;
 import quillstone.replication.log.Cursors;
 import quillstone.replication.log.Knowledge.Lost;
+import quillstone.replication.log.Knowledge.Unread;
+import quillstone.replication.log.Pieces;
 import quillstone.replication.storage.Holdings;
 
 /**
@@ -23,15 +27,53 @@ final class LostCopies {
 
   /** Notes the loss of copies whose seats were not blank, and what they vouched for until then. */
   void note(ShardSet lost, Cursors vouched) {
+    Lost known = known();
     holdings.remember(
-        new Lost(known().shards().union(lost), known().cursors().merged(vouched.about(lost))));
+        new Lost(
+            known.shards().union(lost),
+            known.cursors().merged(vouched.about(lost)),
+            known.unread()));
+  }
+
+  /** Takes over what the last process left in a sound log. */
+  void recall(Lost earlier) {
+    note(earlier.shards(), earlier.cursors());
+    if (earlier.unread() != null) {
+      note(earlier.unread());
+    }
+  }
+
+  /** Notes a log that may yet be read whole. */
+  void note(Unread log) {
+    holdings.remember(new Lost(known().shards(), known().cursors(), log));
+  }
+
+  @Nullable Unread unreadLog() {
+    return known().unread();
+  }
+
+  /** That log has proved whole, and these shards have durably taken all of it. */
+  void noteLogRead(ShardSet shards, Pieces log, NodeId self) {
+    Unread unread = unreadLog();
+    if (unread != null) {
+      ShardSet sound =
+          shards.intersect(unread.shards()).intersect(unread.reliedOn().union(log.lost()));
+      note(sound, log.vouched(self));
+      restoreCursors(sound);
+    }
   }
 
   void forgetAllBut(ShardSet shards) {
-    if (!shards.containsAll(known().shards())) {
-      holdings.remember(
-          new Lost(known().shards().intersect(shards), known().cursors().about(shards)));
-    }
+    Lost known = known();
+    Unread log = known.unread();
+    holdings.remember(
+        new Lost(
+            known.shards().intersect(shards),
+            known.cursors().about(shards),
+            log == null || !log.shards().intersects(shards)
+                ? null
+                : new Unread(
+                    log.shards().intersect(shards), log.reliedOn(), log.files(), log.found())));
   }
 
   /** The shards that are held again, with all that they had. */

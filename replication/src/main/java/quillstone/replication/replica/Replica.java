@@ -17,6 +17,7 @@ import quillstone.control.shards.ShardOutcome;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.Evidence;
+import quillstone.model.freshness.LogPosition;
 import quillstone.model.freshness.Prover;
 import quillstone.model.runtime.Disk;
 import quillstone.model.runtime.Loop;
@@ -28,6 +29,7 @@ import quillstone.replication.log.Frame;
 import quillstone.replication.log.Knowledge;
 import quillstone.replication.log.LogReader;
 import quillstone.replication.log.LogReader.Opened;
+import quillstone.replication.log.Pieces;
 import quillstone.replication.storage.History;
 import quillstone.replication.storage.Holdings;
 
@@ -56,6 +58,9 @@ public final class Replica implements Prover {
 
   /** The shards that this start found damaged, and on which their seats relied until then. */
   private volatile ShardSet lostAtStart = ShardSet.EMPTY;
+
+  /** The shards on which their seats relied until this start. */
+  private volatile ShardSet reliedOn = ShardSet.EMPTY;
 
   private @Nullable Duties duties;
   private volatile ReplicaStatus status =
@@ -170,16 +175,18 @@ public final class Replica implements Prover {
     Loop loop = outside.loop();
     Controllers controllers = outside.controllers();
     ShardSet intact = holdings.held();
+    // What cannot be read may be the latest writes, which no report would expose as missing.
+    LogPosition end = log.pieces() == null ? log.end() : LogPosition.START;
     loop.when(
         controllers
             .read(ATTEMPT_NANOS)
             .thenCompose(
                 state -> {
                   NodeId self = outside.network().self();
-                  lostAtStart =
-                      lostAtStart.union(Seating.reliedOn(state.groups(), self).minus(intact));
+                  reliedOn = reliedOn.union(Seating.reliedOn(state.groups(), self));
+                  lostAtStart = lostAtStart.union(reliedOn.minus(intact));
                   return controllers.submit(
-                      new ShardCommand.Boot(self, state.groups().revision(), log.end(), intact),
+                      new ShardCommand.Boot(self, state.groups().revision(), end, intact),
                       ATTEMPT_NANOS);
                 }),
         receipt -> {
@@ -210,11 +217,17 @@ public final class Replica implements Prover {
     boolean suspect = booted.diskIsOld() || opened.damaged();
     if (!suspect && !opened.ofEarlierRelease()) {
       local.lostCopies.note(lostAtStart, opened.knowledge().vouchedAt(local.self, opened.end()));
-      Knowledge.Lost earlier = opened.knowledge().losses();
-      local.lostCopies.note(earlier.shards(), earlier.cursors());
-      local.lostCopies.forgetAllBut(local.seating().seated());
-      local.lostCopies.restoreCursors(holdings.held());
+      local.lostCopies.recall(opened.knowledge().losses());
     }
+    Pieces pieces = opened.pieces();
+    if (pieces != null && booted.reported() != null) {
+      pieces.require(booted.reported());
+      local.lostCopies.note(
+          new Knowledge.Unread(
+              local.seating().seated(), reliedOn, local.keptLogs.names(), pieces.found()));
+    }
+    local.lostCopies.forgetAllBut(local.seating().seated());
+    local.lostCopies.restoreCursors(holdings.held());
     waitFor("writing to its log");
     local.intake.recordRebuilt(
         suspect ? holdings.held() : local.seating().blank().union(revived),
