@@ -1,11 +1,16 @@
-# A GET marks an absent replica that has missed no write
-
-This bug is open.
+# A GET marked an absent replica that had missed no write
 
 **Found by** a tester, a model. One replica was paused while clients only read old documents. The other two were then killed. The one left had every write, and still answered no query until another was back. The answers said that they were partial.
 
-**Cause.** A GET that hears from only two replicas cannot know that the third has the version. So `Settling` stores it again and marks the third, or a later search there might show an older one. The two log it at new positions, which the third can reach only through them.
+**Cause.** A GET that heard from only two replicas could not know that the third had the version. So `Settling` stored it again and marked the third, or a later search there might show an older one. A 409 and a 410 did the same.
 
-**Why it is not fixed.** Leaving the mark out would risk a wrong answer. A cure needs the replicas to say which versions are already settled, which changes the protocol. None was tried.
+**Fix.** The replicas did know. A peer that asks for what follows a position has all that the log held there. `PeerPlaces` keeps those positions for each view, and `LatestChanges` bounds where an id last changed.
+A survey's reply now says which versions both peers have. If both replies show the version and say so, it is on all three, and nothing is stored or marked.
 
-**Test.** `ReadMarksTest.aReplicaThatWasAwayWhileAnOldDocumentWasReadAnswersAlone`, which is expected to fail.
+An earlier try had such a GET make a weaker mark, which was unsafe after a move. This one changes no mark, and a move begins a view in which nothing is known yet.
+
+**Limits.** The mark is still made where it cannot be known to be needless: for a version written in the last few seconds before the replica left, and once another member has restarted since.
+
+**Cost.** A byte for each id in a survey's reply, which earlier builds skip. 512 KB on each data node, and two updates for each logged change. None of it was timed.
+
+**Tests.** `ReadMarksTest`. The simulation catches the mutants `one-follower-settles-a-version` and `any-follower-place-settles-a-version` within 500 seeds.

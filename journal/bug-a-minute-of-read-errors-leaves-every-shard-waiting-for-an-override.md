@@ -9,13 +9,23 @@ Yet health stayed red, and every request got 503 until `override trust`.
 
 **Fix.** The store says which shards are `undiminished`: every damaged file of theirs has since given all its versions. `LostCopies` remembers whether the seat could rely on
 the copy until the loss, and its cursors. Such a replica recovers as the last restarted one does: it copies both peers and must meet every mark. Then it is the others' witness.
-That also covers errors that a start meets, and damage to the searchable index alone. No message or format changed.
+That also covers errors that a start meets, and damage to the searchable index alone.
 
 We first meant to let only one replica give up a file for read errors. But three real bad sectors would then not have been pooled before an override.
 
-**Still open.** The memory is the process's own. If all three nodes are restarted after they have given their files up, the shards still wait for an override, which loses nothing.
-A durable form needs the cursors in the log, and in the manifest whether anything else is missing. `PassingDamageTest.theyRecoverThoughAllRestartMeanwhile` shows it.
+**Restarts.** That memory was at first the process's own, so three nodes that were restarted during the errors still waited (`restarts-during-read-errors-need-an-override`).
+The log's `Knowledge` now has the lost copies and their cursors, and the manifest says which shards may lack more than their damaged files have. A log that is old or damaged passes none of it on.
 
-**Cost.** None. Recovery begins up to 30 s after the errors end, when the files are next tried.
+**Logs.** Starts that could not read their logs also waited for good (`logs-that-can-be-read-again-need-an-override`). `Pieces` records which frames the start found.
+Once the kept files fill every gap, up to the last report, the copy counts as regained, with the cursors of the whole log.
 
-**Tests.** `PassingDamageTest`, `PassingReadErrorTest`.
+**Limits.** It still takes an override, which loses nothing, if each node has a second fault too: a log with a torn or damaged end beside its unreadable segments, a second start that finds its new log unreadable,
+or a crash within the moment between a loss and its record.
+
+**A test's fake was wrong.** The store in `PassingDamageTest` called a shard undiminished though it had been created empty, which the real one never does. `aCopyThatWasNeverCompleteGainsNothingByComingBackWhole` passed only because a restart forgot everything.
+The fake now follows the real store, and `norDoesOneThatItsStoreCannotKnowToBeOld` asks the same of a store that does vouch for its shards.
+
+**Cost.** Added components in the log, the manifest and the answer to a boot. One more fsync in a move, and one more commit after a recovery. A node with a kept log file compares shards where it would have copied their files.
+Recovery begins up to 30 s after the errors end, when the files are next tried.
+
+**Tests.** `PassingDamageTest`, `PassingReadErrorTest`, `KeptLogTest`.

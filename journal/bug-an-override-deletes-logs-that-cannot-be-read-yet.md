@@ -11,7 +11,7 @@
 **Fix.** A node that sees an override of those shards keeps its files until a reading meets no bad block, and notes that in an empty `log/override.unreadable`, which outlasts a restart.
 What a reading gives goes into the log, and from there to the peers.
 
-**Limits.** As with segments, the trusted node always sees the override, and another may miss it if two replicas serve before it hears.
+The controllers [remember the override](bug-node-that-misses-an-override-deletes-its-unreadable-files.md) for a node that misses it.
 
 **Cost.** If the sectors are really bad, health stays yellow and that node erases nothing until the operator deletes the file. Health names it.
 
