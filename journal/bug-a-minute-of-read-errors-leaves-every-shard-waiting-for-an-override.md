@@ -19,8 +19,8 @@ The log's `Knowledge` now has the lost copies and their cursors, and the manifes
 **Logs.** Starts that could not read their logs also waited for good (`logs-that-can-be-read-again-need-an-override`). `Pieces` records which frames the start found.
 Once the kept files fill every gap, up to the last report, the copy counts as regained, with the cursors of the whole log.
 
-**Limits.** It still takes an override, which loses nothing, if each node has a second fault too: a log with a torn or damaged end beside its unreadable segments, a second start that finds its new log unreadable,
-or a crash within the moment between a loss and its record.
+**Still open.** It still takes an override, which loses nothing, if each node has a second fault too: a log with a torn or damaged end beside its unreadable segments, a second start that finds its new log unreadable,
+or a crash within the moment between a loss and its record. `PassingDamageTest.evenIfAPowerFailureLeftZerosAtTheEndOfEachLog` shows the first.
 
 **A test's fake was wrong.** The store in `PassingDamageTest` called a shard undiminished though it had been created empty, which the real one never does. `aCopyThatWasNeverCompleteGainsNothingByComingBackWhole` passed only because a restart forgot everything.
 The fake now follows the real store, and `norDoesOneThatItsStoreCannotKnowToBeOld` asks the same of a store that does vouch for its shards.

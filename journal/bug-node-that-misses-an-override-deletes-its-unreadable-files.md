@@ -19,6 +19,9 @@ Demanding proof before every removal, override or not, would let one bad sector 
 Health now says so, where it blamed a full disk or `--erase-within-seconds`.
 
 **Cost.** A drain waits for a kept file. A node that was replaced after an override is compared whole when it returns, and its former peers ask for it once a second until then.
-The controllers' state gains a list and a command, under feature version 2. An override given below that version, or by an earlier build, protects only the nodes that see it, and only while they keep their seats.
+The controllers' state gains a list and a command, under feature version 2.
+
+**Still open.** An override given below that version, or by an earlier build, protects only the nodes that see it, and only while they keep their seats.
+A controller of f9b1651 could not apply the command alike. `PassingDamageTest.evenWhileTheFeatureVersionIsHeldBack` shows it.
 
 **Tests.** `LeftOutTest`, `PassingDamageTest`, `KeptLogTest.norDoesANodeThatWasDownDuringIt`, `ShardLedgerTest`, `RetiredDataTest` and `EraserTest`. The simulation gives no overrides.

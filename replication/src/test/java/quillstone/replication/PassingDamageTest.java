@@ -21,7 +21,9 @@ import org.junit.jupiter.api.Test;
 import quillstone.control.shards.ShardCommand;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.runtime.Disk;
 import quillstone.model.store.ShardStore;
+import quillstone.testkit.KnownBug;
 import quillstone.testkit.world.Drive;
 
 /** All three stores give their shards up for read errors, which may then pass. */
@@ -141,11 +143,21 @@ class PassingDamageTest {
 
   @Test
   void soDoesTheStoreOfANodeThatWasDown() {
+    assertKeptByANodeThatWasDown(/* remembered= */ true);
+  }
+
+  @Test
+  @KnownBug("node-that-misses-an-override-deletes-its-unreadable-files")
+  void evenWhileTheFeatureVersionIsHeldBack() {
+    assertKeptByANodeThatWasDown(/* remembered= */ false);
+  }
+
+  private void assertKeptByANodeThatWasDown(boolean remembered) {
     damage.values().forEach(Damage::strike);
     assertNoneServes();
     trio.machine(C).crash();
 
-    trio.controllers.apply(new ShardCommand.Trust(ALL, A, 0, true));
+    trio.controllers.apply(new ShardCommand.Trust(ALL, A, 0, remembered));
     trio.awaitServing(A, B);
     start(C);
     trio.awaitServing(A, B, C);
@@ -180,6 +192,31 @@ class PassingDamageTest {
     damage.values().forEach(Damage::strike);
     assertNoneServes();
     NODES.forEach(this::restart);
+    assertNoneServes();
+
+    damage.values().forEach(Damage::pass);
+
+    assertAllRecover();
+  }
+
+  @Test
+  @KnownBug("a-minute-of-read-errors-leaves-every-shard-waiting-for-an-override")
+  void evenIfAPowerFailureLeftZerosAtTheEndOfEachLog() {
+    trio.mustWrite(Trio.puts("d", DOCUMENTS));
+    damage.values().forEach(Damage::strike);
+    assertNoneServes();
+    for (NodeId node : NODES) {
+      trio.machine(node).crash();
+      Drive drive = trio.drive(node);
+      drive.appendZeros(
+          drive.files().stream()
+              .map(Disk.FileInfo::name)
+              .filter(name -> name.endsWith(".log"))
+              .toList()
+              .getLast(),
+          100);
+    }
+    NODES.forEach(this::start);
     assertNoneServes();
 
     damage.values().forEach(Damage::pass);

@@ -10,6 +10,7 @@ import static quillstone.testkit.world.Delay.SECONDS;
 import org.junit.jupiter.api.Test;
 import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
+import quillstone.testkit.KnownBug;
 
 /** A replica that is left alone answers queries unless it has missed a write. */
 class ReadMarksTest {
@@ -27,6 +28,20 @@ class ReadMarksTest {
     leaveAloneAfter(() -> trio.get("old"));
 
     assertThat(trio.fresh(C)).isEqualTo(ALL);
+  }
+
+  @Test
+  @KnownBug("a-get-marks-an-absent-replica-that-missed-no-write")
+  void norIsItMarkedIfAnotherReplicaHasRestartedMeanwhile() {
+    leaveAloneAfter(
+        () -> {
+          trio.machine(A).kill();
+          trio.start(A);
+          trio.awaitServing(A);
+          trio.get("old");
+        });
+
+    assertThat(trio.groups().getFirst().seats()).allMatch(seat -> seat.mark() == null);
   }
 
   @Test
