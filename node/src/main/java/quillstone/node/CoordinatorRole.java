@@ -9,11 +9,14 @@ import java.util.stream.Stream;
 import quillstone.control.ControlClient;
 import quillstone.control.Operator;
 import quillstone.control.RestoreProgress;
+import quillstone.control.shards.Group;
 import quillstone.http.CollectionApi;
 import quillstone.http.search.SearchDefaults;
 import quillstone.http.server.Parameters;
 import quillstone.http.server.Route;
 import quillstone.http.status.StatusApi;
+import quillstone.model.cluster.HealthProblem;
+import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Loop;
 import quillstone.model.schema.Archive;
 import quillstone.records.api.BackupApi;
@@ -31,8 +34,21 @@ import quillstone.scatter.SearchCoordinator;
 /** Runs clients' writes and searches. Each has its own loop, so that a bulk delays no query. */
 final class CoordinatorRole {
   private static final long STATUS_NANOS = SECONDS.toNanos(5);
+  private static final int SILENT_NODES_NAMED = 3;
 
   private CoordinatorRole() {}
+
+  private static List<HealthProblem> unanswered(
+      NodeId self, List<NodeId> silent, List<Group> groups) {
+    return silent.stream()
+        .filter(node -> groups.stream().anyMatch(group -> group.seatOf(node) != null))
+        .limit(SILENT_NODES_NAMED)
+        .map(
+            node ->
+                HealthProblem.yellow(
+                    "%s does not answer the searches of %s.".formatted(node, self)))
+        .toList();
+  }
 
   static List<Route> start(
       Machine machine,
@@ -64,6 +80,9 @@ final class CoordinatorRole {
             controllers, documents, () -> controllers.status(STATUS_NANOS), InstantSource.system());
     controllers.reportProblemsFrom(
         Registrar.start(writes, network, means, eraseWithin, metrics)::problems);
+    controllers.reportProblemsFrom(
+        () ->
+            unanswered(network.self(), searches.outOfReach(), controllers.state().groups().list()));
     var contact = new SearchContact(searches, System::nanoTime);
     var readiness = new ReadinessProbe(documents, contact, System::nanoTime);
     // On one core the searches take turns with the compiler and the warm-up.

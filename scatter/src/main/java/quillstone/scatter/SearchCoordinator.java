@@ -1,8 +1,10 @@
 package quillstone.scatter;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardMap;
 import quillstone.model.freshness.EvidenceSource;
 import quillstone.model.runtime.Loop;
@@ -19,8 +21,10 @@ import quillstone.scatter.message.Level;
 /** The top of the query path. */
 public final class SearchCoordinator implements Searches {
   private final QueryBatcher batcher;
+  private final Dispatcher dispatcher;
 
-  private SearchCoordinator(QueryBatcher batcher) {
+  private SearchCoordinator(QueryBatcher batcher, Dispatcher dispatcher) {
+    this.dispatcher = dispatcher;
     this.batcher = batcher;
   }
 
@@ -35,7 +39,12 @@ public final class SearchCoordinator implements Searches {
     var dispatcher = Dispatcher.start(Level.COORDINATOR, loop, network, maps, settings, meters);
     var commonWords = new CommonWords(loop, network, maps, dispatcher, evidence, meters);
     return new SearchCoordinator(
-        new QueryBatcher(loop, dispatcher, evidence, commonWords, settings, meters));
+        new QueryBatcher(loop, dispatcher, evidence, commonWords, settings, meters), dispatcher);
+  }
+
+  /** As {@link Dispatcher#outOfReach}. It may name a node that has since lost its replicas. */
+  public List<NodeId> outOfReach() {
+    return dispatcher.outOfReach();
   }
 
   @Override

@@ -33,6 +33,7 @@ import quillstone.model.document.Write;
 import quillstone.simulation.cluster.Shape;
 import quillstone.simulation.oracle.Filing;
 import quillstone.simulation.records.ErasureWatch;
+import quillstone.testkit.KnownBug;
 import quillstone.testkit.world.Delay;
 import quillstone.testkit.world.Drive;
 import quillstone.testkit.world.Fabric;
@@ -64,6 +65,15 @@ class ErasureRulesTest {
 
     assertThat(s.world.runUntil(() -> watch.saysErased(KEY), 60 * SECONDS)).isTrue();
     s.fabric.setLoss(0);
+  }
+
+  @Test
+  void anotherCoordinatorStepsInForOneThatCannotReachAReplica() {
+    s.fabric.cut(X, C);
+    s.fabric.cut(C, X);
+    putAndTakeDown();
+
+    assertThat(s.world.runUntil(() -> watch.saysErased(KEY), MANY_PASSES)).isTrue();
   }
 
   @Test
@@ -185,6 +195,21 @@ class ErasureRulesTest {
             s.cluster.node(X).control().submit(new ShardCommand.CancelMove(SHARD), SECONDS));
 
     assertItWaits();
+  }
+
+  @Test
+  @KnownBug("a-move-to-a-node-that-reaches-no-peer-never-ends")
+  void aMoveToANodeThatReachesNoPeerIsGivenUpOrReported() {
+    for (NodeId peer : List.of(A, B, C)) {
+      s.fabric.cut(peer, D);
+      s.fabric.cut(D, peer);
+    }
+    var _ = s.beginMove(C, D);
+    putAndTakeDown();
+
+    s.world.runFor(120 * SECONDS);
+
+    assertThat(watch.saysErased(KEY) || !problems().isEmpty()).isTrue();
   }
 
   @Test

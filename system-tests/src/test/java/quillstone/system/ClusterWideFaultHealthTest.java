@@ -66,6 +66,23 @@ class ClusterWideFaultHealthTest {
   }
 
   @Test
+  void healthNamesAReplicaThatLeavesSearchesUnanswered() {
+    cluster.pause("n3");
+    try {
+      await()
+          .atMost(PATIENCE)
+          .untilAsserted(
+              () -> {
+                var _ = front.match("order", "1s");
+                assertThat(front.get("/_cluster/health").text())
+                    .contains("n3 does not answer the searches of n4");
+              });
+    } finally {
+      cluster.resume("n3");
+    }
+  }
+
+  @Test
   void aCoordinatorThatServesWritesAndPatientSearchesStaysReady() throws InterruptedException {
     inject("{\"kind\":\"slow_shards\",\"share\":1,\"delay_ms\":1500}");
     await().atMost(PATIENCE).until(() -> front.get("/archive/_doc/absent").status() == 404);

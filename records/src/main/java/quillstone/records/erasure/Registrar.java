@@ -45,7 +45,7 @@ import quillstone.model.runtime.RedactedFailure;
  * </ol>
  *
  * <p>The live coordinator with the first name does it, but two at once do no harm: the first
- * amendment stands.
+ * amendment stands. The others take turns at an extra round, in case it cannot reach a replica.
  */
 public final class Registrar {
   private static final Logger LOG = LoggerFactory.getLogger(Registrar.class);
@@ -53,6 +53,7 @@ public final class Registrar {
   private static final long WRITE_NANOS = SECONDS.toNanos(20);
   private static final long LONGEST_PAUSE_NANOS = SECONDS.toNanos(60);
   private static final int ROUNDS_PER_PERIOD = 8;
+  private static final int ROUNDS_PER_EXTRA = 4;
   private static final int RECEIPTS_PER_WRITE = 250;
 
   /**
@@ -77,6 +78,7 @@ public final class Registrar {
   private final Map<NodeId, Long> awaitedNanos = new TreeMap<>();
 
   private volatile List<HealthProblem> problems = List.of();
+  private long rounds;
 
   private Registrar(
       Loop loop, Network network, Means means, Duration within, MeterRegistry meters) {
@@ -151,18 +153,31 @@ public final class Registrar {
 
     CompletableFuture<Void> run() {
       CompletableFuture<Void> steps = done();
-      for (Group group :
-          isOnDuty() ? means.controllers.state().groups().list() : List.<Group>of()) {
+      rounds++;
+      boolean acts = isOnDuty() || hasExtraTurn();
+      for (Group group : acts ? means.controllers.state().groups().list() : List.<Group>of()) {
         steps = steps.thenComposeAsync(_ -> inspect(group, group.shards()), loop);
       }
       return steps.thenRunAsync(this::publish, loop);
     }
 
     private boolean isOnDuty() {
+      return coordinators().indexOf(self) == 0;
+    }
+
+    /** However many they are, the others together add a quarter to the rounds. */
+    private boolean hasExtraTurn() {
+      List<NodeId> all = coordinators();
+      int place = all.indexOf(self);
+      return place > 0
+          && rounds % (ROUNDS_PER_EXTRA * (all.size() - 1L)) == ROUNDS_PER_EXTRA * (place - 1L);
+    }
+
+    private List<NodeId> coordinators() {
       return status.nodes().stream()
           .filter(node -> node.alive() && node.member().has(Role.COORDINATOR))
-          .limit(1)
-          .anyMatch(node -> node.member().id().equals(self));
+          .map(node -> node.member().id())
+          .toList();
     }
 
     private CompletableFuture<Void> inspect(Group group, ShardSet shards) {
@@ -218,7 +233,7 @@ public final class Registrar {
     }
 
     private void publish() {
-      unerased.set(open);
+      unerased.set(isOnDuty() ? open : 0);
       Map<NodeId, ShardSet> former = means.controllers.state().formerHolders().byNode();
       awaitedNanos.keySet().removeIf(node -> !isOnDuty() || !former.containsKey(node));
       former.forEach(

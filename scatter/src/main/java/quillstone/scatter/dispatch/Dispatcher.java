@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -40,6 +41,7 @@ public final class Dispatcher {
   private long relayedQueueNanos;
   private Outlook outlook = Outlook.CLEAR;
   private boolean worked;
+  private volatile List<NodeId> outOfReach = List.of();
 
   private Dispatcher(
       Level level,
@@ -142,6 +144,11 @@ public final class Dispatcher {
     return outlook;
   }
 
+  /** The leaves that have left its probes unanswered for seconds. Any thread may call it. */
+  public List<NodeId> outOfReach() {
+    return outOfReach;
+  }
+
   private void start(Gather gather, boolean byRelays) {
     gather.start(loop);
     if (!gather.isOver()) {
@@ -175,10 +182,15 @@ public final class Dispatcher {
     outlook = router.outlook(awakeNanos);
     router.assign(tick, awakeNanos);
     boolean busy = router.hasWaiting();
+    var silent = new ArrayList<NodeId>();
     for (Peer peer : peers) {
       send(peer, awakeNanos);
       busy |= !peer.calls().isEmpty();
+      if (peer.isOutOfReach(awakeNanos)) {
+        silent.add(peer.node());
+      }
     }
+    outOfReach = silent;
     ticker.finish(worked, busy ? ticker.intervalNanos() : IDLE_NANOS);
     worked = false;
   }

@@ -33,6 +33,8 @@ final class Peer {
   /** Longer than the pauses that a query can hope to outwait. */
   private static final long GONE_NANOS = MILLISECONDS.toNanos(1_500);
 
+  private static final long OUT_OF_REACH_NANOS = MILLISECONDS.toNanos(4_500);
+
   /** A peer that has declined work or sat on it comes last for this long. */
   private static final long AVOID_NANOS = MILLISECONDS.toNanos(500);
 
@@ -192,6 +194,11 @@ final class Peer {
 
   boolean isSilent(long nowNanos) {
     return unanswered && nowNanos - unansweredNanos >= SILENCE_NANOS;
+  }
+
+  /** Whether it is a leaf that has been silent for so long that the operator should know. */
+  boolean isOutOfReach(long nowNanos) {
+    return level == Level.LEAF && unanswered && nowNanos - unansweredNanos >= OUT_OF_REACH_NANOS;
   }
 
   boolean isGone(long nowNanos) {
