@@ -77,7 +77,10 @@ public enum Fault {
   HANG_UPS,
   /** A setting is made and reset while a controller is paused, with the first in its socket. */
   OLD_COMMANDS,
-  /** For 20 s every fsync fails on every node. This and the next three need {@code strace}. */
+  /**
+   * Just after a bulk load, every fsync fails on every node for 20 s. This and the next three need
+   * {@code strace}.
+   */
   FAILED_FSYNCS,
   FAILED_READS,
   FAILED_WRITES,

@@ -159,10 +159,7 @@ public final class Nemesis {
       case BACKUP_AND_RESTORE ->
           new Restore(cluster, strikes, history).run(c, workload::beforeBackup);
       case STRANGER_AT_ADDRESS -> new Stranger(cluster, strikes, history).run();
-      case BULK_LOAD -> {
-        strikes.announce(List.of());
-        out.accept("  " + new BulkLoad().run(cluster.coordinators()));
-      }
+      case BULK_LOAD -> load(BulkLoad.costly());
       case RANDOM_CUTS -> randomCuts();
       case SHORT_PAUSES -> shortPauses();
       case DRAIN -> drain(c, rack, trio.getFirst());
@@ -191,7 +188,11 @@ public final class Nemesis {
       }
       case HANG_UPS -> new HangUps(cluster, strikes, history).run(c);
       case OLD_COMMANDS -> new OldCommands(cluster, strikes, history).run(leader.getFirst());
-      case FAILED_FSYNCS -> failEverywhere("fsync,fdatasync", /* onlyData= */ false);
+      case FAILED_FSYNCS -> {
+        // The usual writes fill no segment, and stop at the first failed fsync of a log.
+        load(BulkLoad.fillingSmallSegments());
+        failEverywhere("fsync,fdatasync", /* onlyData= */ false);
+      }
       case FAILED_READS -> failEverywhere("read,pread64", /* onlyData= */ true);
       case FAILED_WRITES -> failEverywhere("write,writev,pwrite64", /* onlyData= */ true);
       case FAILED_RENAMES -> failEverywhere("/^(rename|unlink)", /* onlyData= */ false);
@@ -200,6 +201,11 @@ public final class Nemesis {
         workload.overload(Pressure.COSTLY_SEARCHES);
       }
     }
+  }
+
+  private void load(BulkLoad load) {
+    strikes.announce(List.of());
+    out.accept("  " + load.run(cluster.coordinators()));
   }
 
   private void failEverywhere(String calls, boolean onlyData)
