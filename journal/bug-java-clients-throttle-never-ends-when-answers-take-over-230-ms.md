@@ -11,3 +11,5 @@ Case: `java-clients-throttle-never-ends-when-answers-take-over-230-ms`. Found by
 **Cost.** Nothing.
 
 **Test.** `CallTest.answersThatComeAfterTheirSearchesWereGivenUpEndTheThrottle`.
+
+**The case was replaced.** It made its overload with slow shards, for which an idle cluster no longer sheds load. Its slow link now gives the 429s. It still fails on f9b1651.
