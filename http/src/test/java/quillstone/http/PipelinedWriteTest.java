@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -93,6 +94,23 @@ class PipelinedWriteTest {
       served.client.write(request("POST /_asks", "") + READ);
 
       assertThat(served.client.readWhole().at("/waits").asBoolean()).isTrue();
+      assertThat(served.client.read().status()).isEqualTo(200);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"POST /archive/_takedown/2", "DELETE /archive/_doc/2"})
+  void theTimeoutOfAWriteBeginsWhenItsTurnComes(String line) throws Exception {
+    try (var served = Served.ready()) {
+      served.client.call("PUT /archive/_doc/2", "{}");
+      served.archive.survey = new CompletableFuture<>();
+      served.client.write(PUT + request(line + "?timeout=2s", ""));
+      await().until(() -> served.archive.calls.size() == 2);
+      Thread.sleep(Duration.ofSeconds(2));
+
+      served.archive.survey.complete(null);
+
+      assertThat(served.client.read().status()).isEqualTo(201);
       assertThat(served.client.read().status()).isEqualTo(200);
     }
   }

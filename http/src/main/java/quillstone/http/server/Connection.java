@@ -68,6 +68,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   /** The exchange whose body is still arriving. If it was refused, the body is thrown away. */
   private @Nullable Exchange incoming;
 
+  /** When the channel was last given an answer, and so the next request's turn came. */
+  private long turnNanos = Long.MIN_VALUE;
+
   private boolean closing;
   private boolean advancing;
   private boolean advanceAgain;
@@ -157,7 +160,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private void review() {
     long nowNanos = System.nanoTime();
     PauseWatch pauses = resources.paced(channel.eventLoop()).pauses;
-    if (pauses.heldUpSince(leastRate.lastReviewNanos(), nowNanos) != nowNanos) {
+    if (pauses.wasBehindSince(leastRate.lastReviewNanos(), nowNanos)) {
       leastRate.excuse();
     }
     boolean awaitsClient =
@@ -321,6 +324,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       return false;
     }
     unanswered.remove();
+    turnNanos = System.nanoTime();
     FullHttpResponse response = whole;
     if (first.headOnly) {
       response = response.replace(Unpooled.EMPTY_BUFFER);
@@ -350,13 +354,22 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         if (place > 0 && !mayRunAhead(exchange.route())) {
           return;
         }
-        exchange.run(new Call(exchange, arrival, channel, resources, this::advance));
+        exchange.run(
+            new Call(
+                exchange, timed(exchange.route(), arrival), channel, resources, this::advance));
       }
       if ((exchange.stage() instanceof Running && !exchange.route().isSafe())
           || ++place == Limits.PIPELINE_DEPTH) {
         return;
       }
     }
+  }
+
+  /** Writes run one at a time, so a long pipeline of them would use up its own timeouts. */
+  private Waiting timed(Route route, Waiting arrival) {
+    return route.isSafe()
+        ? arrival
+        : new Waiting(Math.max(arrival.arrivalNanos(), turnNanos), arrival.silentSinceNanos());
   }
 
   /** An answer that is made before its turn holds room until then, so it needs room to spare. */

@@ -102,6 +102,6 @@ final class Holdups extends ChannelInboundHandlerAdapter {
 
   /** It may have waited through a pause that has just ended, in a socket or in a proxy. */
   private void begin(long nowNanos) {
-    heldNanos = nowNanos - pauses.heldUpSince(nowNanos, nowNanos);
+    heldNanos = nowNanos - pauses.heldUpSince(nowNanos);
   }
 }

@@ -3,6 +3,9 @@ package quillstone.http.server;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
+
 /**
  * Notices when an event loop has not run for a while. A body that is larger than the socket's
  * buffer waits through a pause at its sender, so the kernel here dates its last byte after the
@@ -12,41 +15,56 @@ final class PauseWatch {
   static final long TICK_NANOS = MILLISECONDS.toNanos(500);
   private static final long PAUSE_NANOS = SECONDS.toNanos(1);
 
-  /** By this long after a pause, the head of every request that waited through it has been read. */
+  /** Once the loop has run this long, it has read the head of every request that a pause held. */
   private static final long CATCH_UP_NANOS = SECONDS.toNanos(2);
 
+  /** A pause, and how long the loop had run before it. */
+  private record Pause(long startNanos, long ranNanos) {}
+
+  /** Those that the loop has not caught up with, the oldest first. */
+  private final Queue<Pause> recent = new ArrayDeque<>();
+
   private long awakeNanos;
-  private long pauseStartNanos;
+  private long ranNanos;
+  private long pausedNanos;
   private long pauseEndNanos;
-  private long earlierPausesNanos;
 
   PauseWatch(long nowNanos) {
     awakeNanos = nowNanos;
-    pauseStartNanos = nowNanos - CATCH_UP_NANOS;
-    pauseEndNanos = pauseStartNanos;
+    pauseEndNanos = nowNanos - CATCH_UP_NANOS;
   }
 
   /** Call it every {@link #TICK_NANOS}. */
   void tick(long nowNanos) {
-    if (nowNanos - awakeNanos > PAUSE_NANOS) {
-      if (awakeNanos - pauseEndNanos >= CATCH_UP_NANOS) {
-        earlierPausesNanos += pauseEndNanos - pauseStartNanos;
-        pauseStartNanos = awakeNanos;
-      }
+    long passedNanos = nowNanos - awakeNanos;
+    if (passedNanos > PAUSE_NANOS) {
+      recent.add(new Pause(awakeNanos, ranNanos));
+      pausedNanos += passedNanos;
       pauseEndNanos = nowNanos;
+    } else {
+      ranNanos += passedNanos;
     }
     awakeNanos = nowNanos;
+    while (!recent.isEmpty() && ranNanos - recent.element().ranNanos >= CATCH_UP_NANOS) {
+      recent.remove();
+    }
   }
 
   /** The length of all pauses so far. */
   long pausedNanos(long nowNanos) {
     tick(nowNanos);
-    return earlierPausesNanos + pauseEndNanos - pauseStartNanos;
+    return pausedNanos;
   }
 
-  /** The start of a pause that may have held up a request whose head was read then, or else now. */
-  long heldUpSince(long headNanos, long nowNanos) {
+  /** The start of the first pause that may have held up a request that is read now, or else now. */
+  long heldUpSince(long nowNanos) {
     tick(nowNanos);
-    return headNanos - pauseEndNanos < CATCH_UP_NANOS ? pauseStartNanos : nowNanos;
+    return recent.isEmpty() ? nowNanos : recent.element().startNanos;
+  }
+
+  /** Whether the loop has been paused, or catching up, at any time since then. */
+  boolean wasBehindSince(long thenNanos, long nowNanos) {
+    tick(nowNanos);
+    return thenNanos - pauseEndNanos < CATCH_UP_NANOS;
   }
 }

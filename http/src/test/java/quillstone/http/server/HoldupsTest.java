@@ -39,6 +39,26 @@ class HoldupsTest {
   }
 
   @Test
+  void aRequestCannotHaveWaitedThroughPausesThatTheNodeHasSinceCaughtUpWith() {
+    for (int i = 0; i < 20; i++) {
+      pause(2);
+      idle(1);
+    }
+    pause(2);
+
+    assertThat(silentSecondsAfterLastRead()).isEqualTo(5);
+  }
+
+  @Test
+  void aRequestMayHaveWaitedThroughEveryPauseOfARunThatLeftNoTimeToCatchUp() {
+    for (int i = 0; i < 10; i++) {
+      pause(2);
+    }
+
+    assertThat(silentSecondsAfterLastRead()).isEqualTo(20);
+  }
+
+  @Test
   void aRequestWaitsForTheHandshakeThatWasHeldUp() {
     pause(8);
     read();
