@@ -7,12 +7,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.lucene.util.IOSupplier;
+import org.jspecify.annotations.Nullable;
 import quillstone.engine.store.copy.ShardExporter;
 import quillstone.engine.store.copy.ShardImporter;
 import quillstone.engine.store.disk.Bodies;
@@ -43,6 +45,7 @@ import quillstone.model.document.Head;
 import quillstone.model.document.Key;
 import quillstone.model.runtime.Disk.Space;
 import quillstone.model.runtime.DiskGate;
+import quillstone.model.runtime.RedactedFailure;
 import quillstone.model.schema.Archive;
 import quillstone.model.store.ShardExport;
 import quillstone.model.store.ShardImport;
@@ -71,6 +74,9 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
 
   private final Workers importer = new Workers("index-import", 1);
   private final Workers importAnalysts;
+
+  /** Why the last checkpoint failed, if it did. The log asks again until one succeeds. */
+  private volatile @Nullable String checkpointFailure;
 
   /**
    * Opens the folder as its last commit left it, or creates it. A folder of an earlier release is
@@ -273,7 +279,12 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
 
   @Override
   public CompletableFuture<Void> checkpoint() {
-    return upkeep.committer().checkpoint();
+    return upkeep
+        .committer()
+        .checkpoint()
+        .whenComplete(
+            (_, failure) ->
+                checkpointFailure = failure == null ? null : RedactedFailure.describe(failure));
   }
 
   @Override
@@ -315,6 +326,10 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
               "the disk fails to read %d of the index's files, such as %s"
                   .formatted(unreadable.size(), unreadable.getFirst())));
     }
+    Optional.ofNullable(checkpointFailure)
+        .or(upkeep.merger()::lastingFailure)
+        .map(cause -> HealthProblem.yellow("the index fails to write its files: " + cause))
+        .ifPresent(problems::add);
     problems.addAll(salvager.problems());
     return problems;
   }

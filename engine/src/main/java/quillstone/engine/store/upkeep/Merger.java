@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -59,6 +60,10 @@ public final class Merger implements AutoCloseable {
   private final Workers smallOnly = new Workers("index-merge-small", 1);
   private final Counter versionsWritten;
   private final Set<SegmentFile> claimed = new HashSet<>();
+  private final MergeFailures failures = new MergeFailures();
+
+  /** Why merges keep failing, as of the last choice of one. */
+  private volatile Optional<String> lastingFailure = Optional.empty();
 
   /** The node's count of searches when each segment was first seen. */
   private final Map<SegmentFile, Long> searchesBefore = new HashMap<>();
@@ -89,11 +94,11 @@ public final class Merger implements AutoCloseable {
     smallLimit = MergeLimit.small(settings.mergeBytes());
     versionsWritten = meters.counter("quillstone.index.merged.rows");
     // One merge for each turn, so that an erasure gets the thread.
-    anySize.repeat(PAUSE, () -> merge(byPolicy(fanIn()), this::urgency));
+    anySize.repeat(PAUSE, () -> merge(rested(byPolicy(fanIn())), this::urgency));
     smallOnly.repeat(
         PAUSE,
         () -> {
-          while (merge(small(), this::urgency)) {}
+          while (merge(rested(small()), this::urgency)) {}
         });
   }
 
@@ -133,6 +138,11 @@ public final class Merger implements AutoCloseable {
     return writingBytes.get();
   }
 
+  /** Why merges keep failing, if they do. It never blocks. */
+  public Optional<String> lastingFailure() {
+    return lastingFailure;
+  }
+
   /** Rests a while if merges are far behind. */
   void yieldToBacklog() {
     LockSupport.parkNanos(
@@ -143,6 +153,11 @@ public final class Merger implements AutoCloseable {
   public void close() {
     anySize.close();
     smallOnly.close();
+  }
+
+  private Choice rested(Choice choice) {
+    return (free, room) ->
+        choice.among(free.stream().filter(each -> !failures.isResting(each.file())).toList(), room);
   }
 
   private Choice byPolicy(int fanIn) {
@@ -177,7 +192,10 @@ public final class Merger implements AutoCloseable {
     }
     MaskedSource first = ready.getFirst();
     List<MaskedSource> alike =
-        ready.stream().filter(masked -> masked.hasIndex() == first.hasIndex()).toList();
+        ready.stream()
+            .filter(masked -> masked.hasIndex() == first.hasIndex())
+            .filter(masked -> masked.equals(first) || !failures.hasFailed(masked.file()))
+            .toList();
     List<MaskedSource> fitting = room.lendsTo(limit.firstOf(alike));
     // The estimate has a margin, so an erasure is given up only if it cannot fit.
     long lacking = MergeRoom.keptBytes(first) - room.lendableBytes();
@@ -209,9 +227,20 @@ public final class Merger implements AutoCloseable {
       install(rewrite, sources);
       versionsWritten.increment(sources.stream().mapToInt(MaskedSource::keptVersions).sum());
       return true;
+    } catch (IOException | RuntimeException | InternalError e) {
+      noteFailure(sources, e);
+      throw e;
     } finally {
       release(sources);
     }
+  }
+
+  /** If the disk fails to read some of the sources, the others can do without them. */
+  private synchronized void noteFailure(List<MaskedSource> sources, Throwable cause) {
+    List<SegmentFile> all = sources.stream().map(MaskedSource::file).toList();
+    List<String> unreadable = inspector.unreadable();
+    List<SegmentFile> blamed = all.stream().filter(f -> unreadable.contains(f.name())).toList();
+    failures.note(blamed.isEmpty() ? all : blamed, cause);
   }
 
   private void verify(List<MaskedSource> sources) throws IOException {
@@ -256,6 +285,8 @@ public final class Merger implements AutoCloseable {
               .filter(masked -> !claimed.contains(masked.file()))
               .toList();
       List<SegmentFile> all = snapshot.catalog().files();
+      failures.forgetAllBut(all);
+      lastingFailure = failures.lasting(claimed::contains);
       searchesBefore.keySet().retainAll(all);
       all.forEach(file -> searchesBefore.putIfAbsent(file, pace.searches()));
       List<MaskedSource> chosen =
