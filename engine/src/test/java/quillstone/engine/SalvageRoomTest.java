@@ -30,6 +30,7 @@ class SalvageRoomTest {
 
   @TempDir Path folder;
   private final Changes changes = new Changes(1);
+  private volatile Space space = TIGHT;
 
   @Test
   void packedSourcesAreSalvagedIntoAboutTheRoomThatTheyHad() throws IOException {
@@ -52,10 +53,34 @@ class SalvageRoomTest {
     assertThat(folderBytes()).isLessThan(packedBytes * 3 / 2);
   }
 
+  @Test
+  void aSalvageWithNoRoomFailsInsteadOfWaitingAndSucceedsOnceThereIsSome() throws IOException {
+    List<Change> puts = changes.puts(4 * DOCUMENTS, FORM);
+    FirstReleaseFolder.write(folder, changes.archive, puts);
+    open().close();
+    Files.delete(folder.resolve("manifest"));
+    space = new Space(0, TIGHT.totalBytes());
+
+    try (var store = open(/* bufferBytes= */ 8 << 20)) {
+      assertThat(store.create(changes.archive.shards()))
+          .failsWithin(Duration.ofSeconds(15))
+          .withThrowableThat()
+          .withMessageContaining("the disk is full");
+
+      space = TIGHT;
+      store.create(changes.archive.shards()).join();
+      LoneNode.assertHolds(store, puts);
+    }
+  }
+
   private SegmentStore open() throws IOException {
-    var settings = new StoreSettings(1, 1, 1, 1, 64 << 20, 64 << 20, Duration.ofDays(1));
+    return open(64 << 20);
+  }
+
+  private SegmentStore open(long bufferBytes) throws IOException {
+    var settings = new StoreSettings(1, 1, 1, 1, bufferBytes, 64 << 20, Duration.ofDays(1));
     return new SegmentStore(
-        folder, () -> TIGHT, changes.archive, DiskGate.OPEN, settings, new SimpleMeterRegistry());
+        folder, () -> space, changes.archive, DiskGate.OPEN, settings, new SimpleMeterRegistry());
   }
 
   private long folderBytes() {

@@ -11,11 +11,17 @@ import static quillstone.replication.Trio.puts;
 import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
 
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.ShardCommand.BeginMove;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.store.ShardStore;
 
 /** Replicas that change nodes. */
 class MoveTest {
@@ -41,6 +47,41 @@ class MoveTest {
     assertThat(trio.fresh(D)).isEqualTo(ALL);
     assertThat(trio.fresh(C)).isEmpty();
     assertThat(trio.machine(C).boot().store().shards()).isEmpty();
+  }
+
+  @Test
+  void aNodeThatHasNoRoomToRepairItsShardsCanBeDrained() {
+    var trio = new Trio();
+    trio.mustWrite(puts("d", 100));
+    trio.start(D);
+    trio.machine(C).crash();
+    trio.drive(C).wipe();
+    var damaged = new AtomicReference<>(ALL);
+    trio.stores = store -> unableToRepair(store, damaged);
+    trio.start(C);
+    trio.world.runFor(5 * SECONDS);
+
+    trio.controllers.apply(new BeginMove(ALL, C, D));
+
+    trio.awaitServing(D);
+    trio.await("C drops what it kept", () -> damaged.get().isEmpty());
+  }
+
+  private static ShardStore unableToRepair(ShardStore store, AtomicReference<ShardSet> damaged) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (method.getName().equals("drop")) {
+            damaged.accumulateAndGet((ShardSet) arguments[0], ShardSet::minus);
+          }
+          return switch (method.getName()) {
+            case "create" -> CompletableFuture.failedFuture(new IOException("the disk is full"));
+            case "incomplete" -> damaged.get();
+            default -> method.invoke(store, arguments);
+          };
+        };
+    return (ShardStore)
+        Proxy.newProxyInstance(
+            MoveTest.class.getClassLoader(), new Class<?>[] {ShardStore.class}, handler);
   }
 
   @Test

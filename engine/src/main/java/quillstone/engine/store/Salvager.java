@@ -234,7 +234,7 @@ final class Salvager implements AutoCloseable {
     private long total;
 
     @Override
-    public void accept(Change change) {
+    public void accept(Change change) throws IOException {
       changes.add(change);
       bytes += change.body().length;
       if (bytes >= BATCH_BYTES || changes.size() >= BATCH_CHANGES) {
@@ -242,7 +242,12 @@ final class Salvager implements AutoCloseable {
       }
     }
 
-    void apply() {
+    void apply() throws IOException {
+      Space space = files.folder().space();
+      if (space.freeBytes() - state.bufferedBytes() < space.floorBytes()) {
+        // This fails for lack of room. Full buffers would wait for it, and hold up every put.
+        committer.checkpoint().join();
+      }
       applier.applyInBulk(changes).join();
       total += changes.size();
       changes.clear();

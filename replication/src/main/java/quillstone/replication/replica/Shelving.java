@@ -42,13 +42,11 @@ final class Shelving {
     if (busy || seating.superseded()) {
       return;
     }
-    // An import puts its files in place even if the shard was found corrupt meanwhile.
-    ShardSet surplus =
-        held.union(stored()).minus(seating.wanted()).minus(local.imports.replacing());
+    ShardSet surplus = surplus();
     if (!surplus.isEmpty()) {
       local.holdings.release(surplus);
       lastHeld = local.holdings.held();
-      change(surplus, () -> local.store.drop(surplus.intersect(stored())), () -> {});
+      change(surplus, () -> drop(surplus), () -> {});
       return;
     }
     ShardSet missing = seating.handingOver().minus(held);
@@ -66,7 +64,7 @@ final class Shelving {
     }
     ShardSet created = missing.minus(local.imports.replacing());
     if (!created.isEmpty()) {
-      change(created, () -> create(created), () -> hold(created));
+      change(created, () -> tryToCreate(created), () -> hold(created));
     }
   }
 
@@ -83,6 +81,23 @@ final class Shelving {
     return local.store.shards().union(local.store.incomplete());
   }
 
+  private ShardSet surplus() {
+    // An import puts its files in place even if the shard was found corrupt meanwhile.
+    ShardSet present = local.holdings.held().union(stored());
+    return present.minus(local.seating().wanted()).minus(local.imports.replacing());
+  }
+
+  private CompletableFuture<Boolean> drop(ShardSet shards) {
+    return local.store.drop(shards.intersect(stored())).thenApply(_ -> true);
+  }
+
+  /** It gives way to a drop, since a repair may fail until that has made room or has ended it. */
+  private CompletableFuture<Boolean> tryToCreate(ShardSet shards) {
+    return surplus().isEmpty()
+        ? create(shards).thenApply(_ -> true)
+        : CompletableFuture.completedFuture(false);
+  }
+
   private CompletableFuture<Void> create(ShardSet shards) {
     return local.fence.moveTo(local.intake.end()).thenCompose(_ -> local.store.create(shards));
   }
@@ -93,18 +108,24 @@ final class Shelving {
     local.lostCopies.restoreCursors(shards);
   }
 
-  /** The log forgets the shards first, or after a crash old cursors would vouch for new files. */
-  private void change(ShardSet shards, Supplier<CompletableFuture<Void>> step, Runnable then) {
+  /**
+   * The log forgets the shards first, or after a crash old cursors would vouch for new files.
+   *
+   * @param step gives whether it made the change
+   */
+  private void change(ShardSet shards, Supplier<CompletableFuture<Boolean>> step, Runnable then) {
     busy = true;
     local.intake.recordRebuilt(
         shards,
         () ->
-            Retry.untilDone(
+            Retry.untilAnswered(
                 local.loop,
                 "creating or dropping shards " + shards,
                 step,
-                () -> {
-                  then.run();
+                made -> {
+                  if (made) {
+                    then.run();
+                  }
                   done();
                 }));
   }
