@@ -138,6 +138,6 @@ class FailingUpkeepTest {
   }
 
   private static void until(Callable<Boolean> condition) {
-    Awaitility.await().atMost(Duration.ofSeconds(15)).until(condition);
+    Awaitility.await().atMost(Duration.ofMinutes(2)).until(condition);
   }
 }

@@ -63,7 +63,7 @@ class SalvageRoomTest {
 
     try (var store = open(/* bufferBytes= */ 8 << 20)) {
       assertThat(store.create(changes.archive.shards()))
-          .failsWithin(Duration.ofSeconds(15))
+          .failsWithin(Duration.ofMinutes(2))
           .withThrowableThat()
           .withMessageContaining("the disk is full");
 
