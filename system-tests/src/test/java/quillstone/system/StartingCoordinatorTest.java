@@ -6,6 +6,7 @@ import static quillstone.system.harness.RunningCluster.PATIENCE;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.system.harness.Program;
@@ -13,6 +14,16 @@ import quillstone.system.harness.RunningCluster;
 
 /** A coordinator that holds no replica joins its cluster seconds before it takes requests. */
 class StartingCoordinatorTest {
+  @Test
+  void itHasHadItsFirstAndLongestCollectionBeforeItTakesRequests(@TempDir Path folder)
+      throws IOException {
+    try (var cluster = new RunningCluster(folder, 3, 3, "--heap", "512m")) {
+      await()
+          .atMost(Duration.ofSeconds(20))
+          .until(() -> cluster.http("n1").get("/metrics").text().contains("cause=\"System.gc()\""));
+    }
+  }
+
   @Test
   void itTakesRequestsByTheTimeThatHealthIsGreen(@TempDir Path folder) throws IOException {
     try (var cluster = new RunningCluster(folder, 4, 4, "--heap", "512m")) {

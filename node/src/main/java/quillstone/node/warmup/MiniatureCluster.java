@@ -37,7 +37,26 @@ final class MiniatureCluster implements Searches {
   /** Compiled code that has never refused is thrown away just as an overload begins. */
   private static final int SEARCHES_PER_REFUSAL = 151;
 
+  private static final Gate CLOSED =
+      new Gate() {
+        @Override
+        public boolean admitsSearch(long waitedNanos, long timeoutNanos) {
+          return false;
+        }
+
+        @Override
+        public boolean admitsPut() {
+          return false;
+        }
+
+        @Override
+        public boolean isRefusing() {
+          return true;
+        }
+      };
+
   private final Searches coordinator;
+  private volatile boolean full;
   private int searches;
 
   MiniatureCluster(Loop loop, boolean relayed, MeterRegistry meters) {
@@ -74,7 +93,12 @@ final class MiniatureCluster implements Searches {
 
   @Override
   public Gate gate() {
-    return coordinator.gate();
+    return full ? CLOSED : coordinator.gate();
+  }
+
+  /** While it is full, searches are refused before they are parsed. */
+  void setFull(boolean full) {
+    this.full = full;
   }
 
   private static List<ShardMap.Copyset> copysets() {

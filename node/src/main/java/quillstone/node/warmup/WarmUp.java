@@ -30,6 +30,10 @@ public final class WarmUp {
   /** However slow the machine, these take each kind of search out of the interpreter. */
   private static final int LEAST_ROUNDS = 30;
 
+  // Each round's flood: so many connections, each with so many searches, one after the other.
+  private static final int FLOODING_CLIENTS = 8;
+  private static final int REFUSALS_EACH = 16;
+
   private static final Archive ARCHIVE =
       new Archive("warm", MiniatureCluster.SHARDS, Mapping.DEFAULT);
 
@@ -48,6 +52,8 @@ public final class WarmUp {
     } catch (IOException e) {
       log.warn("The warm-up failed, so the first searches may be slow", e);
     }
+    // The first collection copies all that the start has built, and outlasts a search's margin.
+    System.gc();
   }
 
   static void run(boolean relayed, Duration time, MeterRegistry meters) throws IOException {
@@ -67,6 +73,11 @@ public final class WarmUp {
       for (int round = 0; round < LEAST_ROUNDS || System.nanoTime() - endNanos < 0; round++) {
         // A new word needs a survey, and its repeats find its statistics and a floor.
         exchange(host, server.port(), requests.replace("WORD", "w" + (100 + round / 2 % 900)));
+        cluster.setFull(true);
+        for (int client = 0; client < FLOODING_CLIENTS; client++) {
+          getRefused(host, server.port());
+        }
+        cluster.setFull(false);
         if (failure.isDone()) {
           throw new IOException("the query path failed", failure.join());
         }
@@ -81,6 +92,23 @@ public final class WarmUp {
       if (failed.find()) {
         throw new IOException("a request failed: " + failed.group());
       }
+    }
+  }
+
+  /**
+   * A cold node serves little, so it is flooded as soon as it is ready. Unless it accepts and
+   * refuses quickly by then, even its refusals are late.
+   */
+  private static void getRefused(String host, int port) throws IOException {
+    byte[] search = request("POST", "_search", "{\"size\":20}").getBytes(UTF_8);
+    byte[] answer = new byte[1024];
+    try (var socket = new Socket(host, port)) {
+      for (int i = 0; i < REFUSALS_EACH; i++) {
+        socket.getOutputStream().write(search);
+        var _ = socket.getInputStream().read(answer);
+      }
+      // A reset leaves no port waiting.
+      socket.setSoLinger(true, 0);
     }
   }
 

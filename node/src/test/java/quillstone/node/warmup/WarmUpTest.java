@@ -3,6 +3,7 @@ package quillstone.node.warmup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.time.Duration;
@@ -25,6 +26,9 @@ class WarmUpTest {
     assertThat(count("shards.asked", "reason", "reroute")).isPositive();
     assertThat(count("shards.asked", "by", "relay") > 0).isEqualTo(relayed);
     assertThat(meters.get("quillstone.http.requests").tag("status", "429").timers()).isNotEmpty();
+    assertThat(meters.get("quillstone.http.requests").tag("status", "429").timers().stream().mapToLong(Timer::count).sum())
+        .as("refusals, which are most of what a cold node sends")
+        .isGreaterThan(2_000);
   }
 
   private double count(String name, String tag, String value) {
