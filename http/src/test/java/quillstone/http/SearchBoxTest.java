@@ -186,6 +186,60 @@ class SearchBoxTest {
         .contains("at most 32000 characters");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          §1983 => §198* => §199*
+          `#metoo` => `#metoo*` => `#metoos1*`
+          AT&T => AT&T* => BT&T*
+          clerk@uscourts.gov => clerk@uscourts.* => judge@uscourts*
+          東京地方裁判所 => 東京* => 西京*
+          $5000 => $50* => $60*
+          Anti-trust => ANTI-TRU* => pro-tru*
+          C++ => C++* => D++*
+          court’s => court’s* => courtier*
+          running => running* => runningm*
+          """)
+  void aPrefixIsCutIntoWordsAsTheTextWas(String text, String prefix, String other)
+      throws IOException {
+    String source = "{\"title\":%1$s,\"body\":%1$s}".formatted(quoted(text));
+    assertThat(served.client.call("PUT /archive/_doc/t", source).status()).isEqualTo(201);
+
+    for (String field : List.of("", "title:", "body:")) {
+      assertThat(found(field + prefix)).as(field + prefix).containsExactly("t");
+      assertThat(found(field + other)).as(field + other).isEmpty();
+    }
+  }
+
+  @Test
+  void aKeywordsPrefixIsNotCut() throws IOException {
+    served.client.call("PUT /archive/_doc/t", "{'kind':'anti-trust'}");
+
+    assertThat(found("anti-tru*")).containsExactly("t");
+    assertThat(found("kind:anti-tru*")).containsExactly("t");
+    assertThat(found("#fil*")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "published:[2024-06-01 TO 2024-06-31]",
+        "published:>=2024/06/01",
+        "-published:<2023-02-29",
+        "published:\"last June\"",
+        "published:2024*",
+        "pages:ten"
+      })
+  void aValueThatItsNamedFieldCannotHoldIsRefused(String filter) throws IOException {
+    Reply reply = search("warden " + filter);
+
+    assertThat(reply.status()).isEqualTo(400);
+    assertThat(reply.body()).contains("cannot query field");
+  }
+
   @Test
   void noPunctuationIsRefused() throws IOException {
     List<String> pieces =
@@ -199,9 +253,13 @@ class SearchBoxTest {
     }
   }
 
-  private List<String> found(String words) throws IOException {
+  private Reply search(String words) throws IOException {
     String body = "{'query':{'search_box':{'query':" + quoted(words) + "}}}";
-    Reply reply = served.client.call("POST /archive/_search?timeout=1m", body);
+    return served.client.call("POST /archive/_search?timeout=1m", body);
+  }
+
+  private List<String> found(String words) throws IOException {
+    Reply reply = search(words);
     assertThat(reply.status()).as(reply.body()).isEqualTo(200);
     return reply.at("/hits/hits").findValuesAsText("_id").stream()
         .sorted((a, b) -> "hmpnt".indexOf(a) - "hmpnt".indexOf(b))

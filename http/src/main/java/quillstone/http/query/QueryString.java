@@ -33,6 +33,10 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   private final Context context;
   private final Fields defaultFields;
   private final WordMode mode;
+
+  /** Whether it comes from a {@link SearchBox}, whose user has no options to set. */
+  private final boolean typed;
+
   private final boolean all;
   private final boolean analyzeWildcard;
   private final float tieBreaker;
@@ -49,10 +53,12 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
       @Nullable String defaultField,
       List<String> specs,
       Values options,
-      WordMode mode) {
+      WordMode mode,
+      boolean typed) {
     super(defaultField, null);
     this.context = context;
     this.mode = mode;
+    this.typed = typed;
     this.defaultFields =
         context.queryStringFields(defaultField == null ? specs : List.of(defaultField), options);
     this.all = Context.isAnd(options, "default_operator");
@@ -72,11 +78,13 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     return fromText(
         context,
         options,
-        options.flag("escape", false) ? escape(given) : CurlyQuotes.straighten(given));
+        options.flag("escape", false) ? escape(given) : CurlyQuotes.straighten(given),
+        /* typed= */ false);
   }
 
   /** The caller has held the text to its limits, as it was before any escaping. */
-  static quillstone.model.search.Query fromText(Context context, Options options, String text) {
+  static quillstone.model.search.Query fromText(
+      Context context, Options options, String text, boolean typed) {
     List<String> specs = options.texts("fields");
     String defaultField = options.text("default_field");
     if (defaultField != null && !specs.isEmpty()) {
@@ -90,12 +98,14 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     String field = defaultField == null && specs.isEmpty() ? "*" : defaultField;
     return withMinimum(
         WordMode.parse(
-            options, mode -> new QueryString(context, field, specs, options, mode).read(text)),
+            options,
+            mode -> new QueryString(context, field, specs, options, mode, typed).read(text)),
         Queries.minimumOf(options));
   }
 
   static quillstone.model.search.Query fromUrl(Context context, Parameters url) {
-    return new QueryString(context, url.text("df", "*"), List.of(), url, WordMode.STANDARD)
+    return new QueryString(
+            context, url.text("df", "*"), List.of(), url, WordMode.STANDARD, /* typed= */ false)
         .read(CurlyQuotes.straighten(QueryLimits.checkedText(url.required("q"), "(")));
   }
 
@@ -175,7 +185,10 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     return best(
         fieldsOf(name),
         text.length(),
-        each -> context.text().prefix(each, text, analyzeWildcard, all));
+        each ->
+            typed
+                ? context.text().typedPrefix(each, text)
+                : context.text().prefix(each, text, analyzeWildcard, all));
   }
 
   @Override
@@ -237,7 +250,7 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   private Fields fieldsOf(@Nullable String name) {
     return name == null || name.equals(getField())
         ? defaultFields
-        : Fields.matching(context, List.of(name), defaultFields.lenient());
+        : Fields.matching(context, List.of(name), defaultFields.lenient() && !typed);
   }
 
   private @Nullable Query best(

@@ -57,10 +57,7 @@ final class SearchBox {
   private static final Pattern SIGN = pattern("(?:\\\\(?=[^\\p{L}\\p{N}]))?([^\\p{L}\\p{N}])");
   private static final Pattern FUZZY = pattern("\\p{L}++~\\d?");
   private static final Pattern WILDCARD = pattern("\\p{L}++(?:[*?]++\\p{L}++){1,64}+\\*?");
-
-  /** A prefix, and what comes before the last sign in it at which text is cut into words. */
-  private static final Pattern PREFIX =
-      pattern("(?=.*[\\p{L}\\p{N}])(.*[-/–—](?!\\*$))?+(.*[^*\\\\])\\*");
+  private static final Pattern PREFIX = pattern("(?=.*[\\p{L}\\p{N}]).*[^*\\\\]\\*");
 
   private final String text;
 
@@ -92,7 +89,7 @@ final class SearchBox {
             .put("default_operator", "and")
             .put("words_in_any_field", true);
     clause.putArray("fields").add("*");
-    return QueryString.fromText(context, Options.of("search_box", clause), text);
+    return QueryString.fromText(context, Options.of("search_box", clause), text, /* typed= */ true);
   }
 
   private String queryString() {
@@ -163,16 +160,9 @@ final class SearchBox {
     if (FUZZY.matcher(word).matches() || (namesField && WILDCARD.matcher(word).matches())) {
       return word;
     }
-    Matcher prefix = PREFIX.matcher(word);
-    if (!prefix.matches()) {
-      return escaped(word, "");
-    }
-    String whole = escaped(word.substring(0, word.length() - 1), "") + "*";
-    // A keyword holds "anti-trust" whole, and a text as two words.
-    return prefix.group(1) == null
-        ? whole
-        : "(%s OR (%s %s*))"
-            .formatted(whole, escaped(prefix.group(1), ""), escaped(prefix.group(2), ""));
+    return PREFIX.matcher(word).matches()
+        ? escaped(word.substring(0, word.length() - 1), "") + "*"
+        : escaped(word, "");
   }
 
   /** Escapes every sign but these, unless it is escaped already, and a word such as {@code OR}. */

@@ -67,6 +67,24 @@ final class TextQueries {
     return Queries.joined(terms, all);
   }
 
+  /**
+   * What a person means by a prefix: the words before its last, and one that starts as that does.
+   * The last may also be whole, and then be indexed without its ending or the signs after it.
+   */
+  Query typedPrefix(Field field, String text) {
+    if (field.type() != Mapping.Type.TEXT) {
+      return ValueQueries.prefix(field, text);
+    }
+    int start = Analyzers.lastWordStart(text);
+    String last = normalize(field, text.substring(start));
+    List<Query> clauses = terms(field, text.substring(0, start));
+    List<Query> endings = terms(field, text.substring(start));
+    endings.remove(new Query.Term(field.name(), last));
+    endings.add(ValueQueries.prefix(field, last));
+    clauses.add(endings.size() == 1 ? endings.getFirst() : Queries.anyOf(endings));
+    return Queries.joined(clauses, true);
+  }
+
   /** The text in the field's letter case, neither cut nor stemmed. */
   static String normalize(Field field, String text) {
     return field.type() == Mapping.Type.TEXT

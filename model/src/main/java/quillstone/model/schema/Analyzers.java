@@ -10,6 +10,7 @@ import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.en.EnglishAnalyzer;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 
 /** Cuts text into terms as OpenSearch does, for indexing and for queries alike. Thread-safe. */
@@ -66,5 +67,24 @@ public final class Analyzers {
       throw new UncheckedIOException(e);
     }
     return tokens;
+  }
+
+  /**
+   * Where the text's last word starts, or 0 if it has none. Every analysis cuts words at the same
+   * places.
+   */
+  public static int lastWordStart(String text) {
+    int start = 0;
+    try (TokenStream stream = STANDARD.tokenStream("", text)) {
+      var offsets = stream.addAttribute(OffsetAttribute.class);
+      stream.reset();
+      while (stream.incrementToken()) {
+        start = offsets.startOffset();
+      }
+      stream.end();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return start;
   }
 }
