@@ -26,7 +26,10 @@ class WarmUpTest {
     assertThat(count("shards.asked", "reason", "reroute")).isPositive();
     assertThat(count("shards.asked", "by", "relay") > 0).isEqualTo(relayed);
     assertThat(meters.get("quillstone.http.requests").tag("status", "429").timers()).isNotEmpty();
-    assertThat(meters.get("quillstone.http.requests").tag("status", "429").timers().stream().mapToLong(Timer::count).sum())
+    assertThat(
+            meters.get("quillstone.http.requests").tag("status", "429").timers().stream()
+                .mapToLong(Timer::count)
+                .sum())
         .as("refusals, which are most of what a cold node sends")
         .isGreaterThan(2_000);
   }
