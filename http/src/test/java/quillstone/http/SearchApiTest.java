@@ -24,6 +24,7 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Finding;
+import quillstone.testkit.KnownBug;
 
 class SearchApiTest {
   static final String DOCUMENTS =
@@ -221,6 +222,18 @@ class SearchApiTest {
       assertThat(refusal.at("/default_timeout_millis").asInt()).isEqualTo(250);
       assertThat(patient.read().at("/took").asLong()).isGreaterThan(200);
     }
+  }
+
+  @Test
+  @KnownBug("a-flood-makes-a-coordinators-refusals-late")
+  void aSearchIsRefusedInTimeWhileItsLoopIsBusyWithOthers() throws Exception {
+    assertThat(client.call("GET /_count?timeout=1m").status()).isEqualTo(200);
+    long before = System.nanoTime();
+    served.stallLoop(Duration.ofMillis(400));
+
+    var _ = client.call("POST /_search", "{}");
+
+    assertThat(Duration.ofNanos(System.nanoTime() - before)).isLessThan(Duration.ofMillis(250));
   }
 
   @Test

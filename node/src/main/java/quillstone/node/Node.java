@@ -49,8 +49,9 @@ public final class Node {
     http.serve(FaultsApi.routes(config.faults() ? machine.faults() : null));
 
     ControlClient control = Membership.start(config, machine);
-    // Without this, a coordinator's heartbeat would make health green while it refuses requests.
-    var starting = new AtomicBoolean(config.self().has(Role.COORDINATOR));
+    // Without this, its heartbeat would make health green while it takes no requests.
+    var starting =
+        new AtomicBoolean(config.self().has(Role.COORDINATOR) || config.self().has(Role.RELAY));
     var refusal = HealthProblem.yellow("it is starting, and takes no requests yet");
     control.reportProblemsFrom(() -> starting.get() ? List.of(refusal) : List.of());
     http.serve(StatusApi.routes(config.self().id(), new StatusView(control, config.archive())));

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.DoubleAdder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.system.harness.Http;
+import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
 
 class ColdRelayTest {
@@ -40,6 +41,34 @@ class ColdRelayTest {
               });
 
       assertThat(askedWhileCold.sum()).isZero();
+    }
+  }
+
+  @Test
+  void healthNamesARelayThatIsWarmingUp(@TempDir Path folder) throws IOException {
+    try (var cluster = new RunningCluster(folder, 4, 6, "--heap", "384m")) {
+      cluster.stop("n4");
+      cluster.set("n4", "roles", "relay");
+
+      // With one core it warms up for 12 s.
+      Program.run(
+              "env",
+              "QUILLSTONE_JAVA_OPTS=-XX:ActiveProcessorCount=1",
+              Program.HOME.resolve("bin/quillstone"),
+              "cluster",
+              "start-node",
+              "--dir",
+              folder,
+              "n4")
+          .expectSuccess();
+
+      await()
+          .atMost(PATIENCE)
+          .until(
+              () ->
+                  cluster.http("n1").get("/_cluster/health").text().contains("n4: it is starting"));
+      cluster.awaitGreen("n1");
+      assertThat(cluster.http("n4").get("/").status()).isEqualTo(200);
     }
   }
 }
