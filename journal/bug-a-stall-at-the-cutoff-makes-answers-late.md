@@ -11,6 +11,6 @@ The margin grew only while searches were refused, though a coordinator that is c
 
 **Cost.** After a stall, a search that needs between 170 and 225 ms may be partial.
 
-**What is left.** The first stall, and any of over about 80 ms, can still make an answer late. No process answers while it is stopped.
+**What is left.** The margin has [since been widened](bug-answers-wait-behind-a-flood-and-a-collection.md), and this addition is now up to a fifth. A first stall of over 50 ms, and any of over about 90 ms, can still make an answer late. No process answers while it is stopped.
 
 **Test.** `RoutingTest.aCoordinatorThatKeepsStallingAnswersEarlierUntilItHasStopped`.
