@@ -10,6 +10,7 @@ import static quillstone.simulation.Script.K;
 import static quillstone.simulation.Script.any;
 import static quillstone.simulation.Script.sentBy;
 import static quillstone.simulation.Script.to;
+import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
 
 import java.util.List;
@@ -166,6 +167,30 @@ class RecoveryRulesTest {
 
     assertThat(script.search().ranked().hits()).isEmpty();
     assertThat(script.group().seatOf(C).mark()).isNotNull();
+  }
+
+  @Test
+  void aChangeThatReachesTheDiskAfterItsViewHasEndedIsNotConfirmedInThatView() {
+    script.acknowledge(script.put());
+    fabric.drop(sentBy(K).and(to(Script.X)));
+    fabric.drop(any(Request.Fetch.class).and(to(C)));
+    Fabric.Rule confirmed = fabric.hold(any(Reply.Stored.class).and(sentBy(C)));
+    List.of(A, B).forEach(node -> script.drive(node).setStalled(true));
+    var takedown = script.client(Script.X).write(List.of(script.takedown()), 20 * SECONDS);
+    script.await(() -> confirmed.count() > 0);
+    confirmed.lift();
+    script.world.runFor(10 * MILLIS);
+
+    script.restartEmpty(C);
+    assertThat(script.comesToServe(C)).as("from A and B, whose disks still lack it").isTrue();
+    fabric.starve(C, Traffic.CHANGES);
+    List.of(A, B).forEach(node -> script.drive(node).setStalled(false));
+    script.world.runFor(SECONDS);
+
+    assertThat(takedown).as("C lacks it, and has no mark").isNotDone();
+    script.healAndRecover();
+    assertThat(script.world.await(takedown)).hasOnlyElementsOfType(Outcome.Written.class);
+    assertThat(script.search().ranked().hits()).isEmpty();
   }
 
   private void seatDInPlaceOfCKnownOnlyToB() {
