@@ -220,6 +220,12 @@ public final class Controller {
         && publisher.position().era() == Position.eraOf(standing.term());
   }
 
+  /** Only an entry of the present term shows that the log has all that earlier ones committed. */
+  private boolean hasAppliedAll(Standing standing) {
+    return standing.rank() != Standing.Rank.UNSURE
+        && publisher.position().reaches(new Position(standing.term(), standing.bound()));
+  }
+
   private boolean isOfThisCluster(long cluster) {
     Ledger ledger = publisher.ledger();
     return ledger != null && ledger.cluster() == cluster;
@@ -235,7 +241,10 @@ public final class Controller {
     NodeId leader = leads() ? self : consensus.leader();
     Ledger ledger = publisher.ledger();
     var waits = new ArrayList<>(consensus.waits());
-    if (leader != null) {
+    if (leader != null && ledger == null && !hasAppliedAll(consensus.standing())) {
+      // The cluster may be in the entries to come, so it must not be said to be missing.
+      waits.add("controller " + self + " is still reading its log");
+    } else if (leader != null) {
       waits.addAll(caretaker.waits(ledger));
     } else if (waits.isEmpty()) {
       waits.add(

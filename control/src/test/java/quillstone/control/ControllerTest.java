@@ -158,6 +158,18 @@ class ControllerTest extends SoloCluster {
   }
 
   @Test
+  void aControllerThatIsReplayingItsLogDoesNotSayThatTheClusterIsLost() {
+    found(3, 12);
+    world.machine(CONTROLLER).crash();
+
+    startController(3, 12);
+    log.setUnapplied(100);
+    world.runFor(3 * SECOND);
+
+    assertThat(status(1).waits()).containsExactly("controller c is still reading its log");
+  }
+
+  @Test
   void aStartingNodeIsNotHandedTheStateOfAnEraThatHasEnded() {
     found(3, 12);
     clients.keySet().forEach(node -> world.machine(node).crash());

@@ -15,6 +15,7 @@ final class SoloLog implements Consensus {
   private int lossesAccepted;
   private long term = 1;
   private long committed = -1;
+  private long unapplied;
 
   SoloLog(Loop loop) {
     this.loop = loop;
@@ -27,6 +28,11 @@ final class SoloLog implements Consensus {
   /** Leads in a new era, of which nothing has been applied yet. */
   void enterNextEra() {
     term = Position.nextEra(term);
+  }
+
+  /** Says that so many more entries are committed, which have yet to be applied. */
+  void setUnapplied(long entries) {
+    unapplied = entries;
   }
 
   void reloadFromSnapshot() {
@@ -62,6 +68,6 @@ final class SoloLog implements Consensus {
   @Override
   public Standing standing() {
     return new Standing(
-        committed < 0 ? Standing.Rank.FOLLOWER : Standing.Rank.LEADER, term, committed);
+        committed < 0 ? Standing.Rank.FOLLOWER : Standing.Rank.LEADER, term, committed + unapplied);
   }
 }
