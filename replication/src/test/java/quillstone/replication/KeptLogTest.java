@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.replication.Trio.A;
 import static quillstone.replication.Trio.B;
 import static quillstone.replication.Trio.C;
+import static quillstone.replication.Trio.D;
 import static quillstone.replication.Trio.put;
 import static quillstone.replication.Trio.takedown;
 import static quillstone.testkit.world.Delay.SECONDS;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import quillstone.control.shards.ShardCommand;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Action;
+import quillstone.model.document.Outcome;
 import quillstone.model.runtime.Disk;
 import quillstone.model.store.ShardStore;
 import quillstone.replication.replica.Replica;
@@ -114,6 +116,47 @@ class KeptLogTest {
 
     trio.awaitServing(A, B, C);
     assertThat(trio.get("d1").action()).isEqualTo(Action.TAKEDOWN);
+  }
+
+  @Test
+  void norAreTheyIfTheThirdReplicaIsSoundAndMissedThem() {
+    trio.mustWrite(put("padding", "x".repeat(8000)));
+    trio.world.runFor(6 * SECONDS);
+    long firstBad = Math.max(logBytes(A), logBytes(B)) / 4096 + 1;
+    var cut = trio.world.fabric().isolate(C);
+    trio.mustWrite(put("padding", "y".repeat(8000)), takedown("d1"));
+    isBadBlock = block -> block >= firstBad;
+    readableBytes = (int) firstBad * 4096;
+    restartWithUnreadableLogs(A, B);
+    cut.lift();
+    trio.world.runFor(60 * SECONDS);
+    assertThat(trio.heldBy(A, "d1").action()).as("what can be read").isEqualTo(Action.PUT);
+    assertThat(trio.write(put("d1", "back"))).isNotInstanceOf(Outcome.Written.class);
+    assertThat(trio.fresh(C)).isNotEqualTo(Trio.ALL);
+
+    isBadBlock = _ -> false;
+
+    trio.awaitServing(A, B, C);
+    assertThat(trio.get("d1").action()).isEqualTo(Action.TAKEDOWN);
+  }
+
+  @Test
+  void aNodeThatIsDrainedAfterAnOverrideKeepsItsLogUntilItCanBeRead() {
+    overrideDuringTheErrors();
+    trio.start(D);
+    trio.controllers.apply(new ShardCommand.BeginMove(Trio.ALL, C, D));
+    trio.awaitServing(D);
+    trio.world.runFor(60 * SECONDS);
+    trio.machine(C).crash();
+    start(C);
+    trio.world.runFor(60 * SECONDS);
+    assertThat(keptOn(C)).isNotEmpty();
+
+    mended.add(C);
+
+    trio.await("c has dropped its shards", () -> trio.machine(C).boot().store().shards().isEmpty());
+    assertThat(trio.documentsOn(D)).isEqualTo(DOCUMENTS + 1);
+    assertThat(keptOn(C)).isEmpty();
   }
 
   @Test

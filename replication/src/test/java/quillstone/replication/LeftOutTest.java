@@ -67,6 +67,30 @@ class LeftOutTest {
     assertThat(leftOut()).isEmpty();
   }
 
+  @Test
+  void soDoesTheFormerMemberOfAMoveThatAnOverrideEnds() {
+    trio.start(C);
+    trio.await("nobody is left out", () -> leftOut().isEmpty());
+    var cut = trio.world.fabric().isolate(A);
+    trio.mustWrite(Trio.takedown("d1"));
+    List.of(B, C).forEach(node -> trio.machine(node).crash());
+    trio.drive(B).wipe();
+    cut.lift();
+    trio.start(D);
+    trio.controllers.apply(new ShardCommand.BeginMove(ALL, C, D));
+    trio.await("d has the seat", () -> trio.groups().stream().allMatch(g -> g.seatOf(D) != null));
+    trio.start(B);
+    trio.world.runFor(5 * SECONDS);
+    trio.controllers.apply(new ShardCommand.Trust(ALL, A, 0, true));
+    trio.awaitServing(A, B, D);
+    assertThat(trio.get("d1").action()).isEqualTo(Action.PUT);
+
+    trio.start(C);
+
+    trio.await("c has dropped its shards", () -> trio.machine(C).boot().store().shards().isEmpty());
+    assertThat(trio.get("d1").action()).isEqualTo(Action.TAKEDOWN);
+  }
+
   private void assertHaveAll(NodeId... nodes) {
     for (NodeId node : nodes) {
       assertThat(trio.documentsOn(node)).isEqualTo(DOCUMENTS + 2);

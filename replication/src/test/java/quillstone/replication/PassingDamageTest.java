@@ -8,6 +8,7 @@ import static quillstone.replication.Trio.C;
 import static quillstone.replication.Trio.D;
 import static quillstone.testkit.world.Delay.SECONDS;
 
+import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
@@ -21,6 +22,9 @@ import org.junit.jupiter.api.Test;
 import quillstone.control.shards.ShardCommand;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Action;
+import quillstone.model.document.Change;
+import quillstone.model.document.Outcome;
 import quillstone.model.runtime.Disk;
 import quillstone.model.store.ShardStore;
 import quillstone.testkit.KnownBug;
@@ -79,6 +83,122 @@ class PassingDamageTest {
     damage.get(A).pass();
 
     assertAllRecover();
+  }
+
+  @Test
+  void aTakedownThatOvertookAStuckPutKeepsNoShardWaiting() {
+    takeDownAheadOfAStuckPut();
+    assertNoneServes();
+
+    damage.values().forEach(Damage::pass);
+
+    assertAllRecover();
+    assertThat(trio.heldBy(C, "d2").action()).isEqualTo(Action.TAKEDOWN);
+  }
+
+  @Test
+  void norDoesItIfAllRestartMeanwhile() {
+    takeDownAheadOfAStuckPut();
+    NODES.forEach(this::restart);
+    damage.get(C).pass();
+    trio.world.runFor(20 * SECONDS);
+    assertThat(trio.replica(C).status().serving()).isNotEqualTo(ALL);
+
+    damage.get(A).pass();
+
+    assertAllRecover();
+    assertThat(trio.heldBy(C, "d2").action()).isEqualTo(Action.TAKEDOWN);
+  }
+
+  /** The takedown misses c, and then all three give their shards up. */
+  private void takeDownAheadOfAStuckPut() {
+    trio.mustWrite(Trio.puts("d", DOCUMENTS));
+    damage.values().forEach(each -> each.putsFail = true);
+    assertThat(trio.write(Trio.put("d1", "edited"))).isNotInstanceOf(Outcome.Written.class);
+    var cut = trio.world.fabric().isolate(C);
+    trio.mustWrite(Trio.takedown("d2"));
+    damage.values().forEach(Damage::strike);
+    trio.world.runFor(10 * SECONDS);
+    cut.lift();
+  }
+
+  @Test
+  void aFormerMemberThatIsWholeAgainMeetsTheMarksThatNameIt() {
+    handOverWhileOnlyTheFormerMemberHasAllWrites();
+
+    damage.get(A).pass();
+
+    trio.awaitServing(B, D);
+    assertThat(trio.documentsOn(D)).isEqualTo(DOCUMENTS);
+  }
+
+  @Test
+  void soItDoesAfterARestart() {
+    handOverWhileOnlyTheFormerMemberHasAllWrites();
+    restart(A);
+    trio.world.runFor(5 * SECONDS);
+
+    damage.get(A).pass();
+
+    trio.awaitServing(B, D);
+    assertThat(trio.documentsOn(D)).isEqualTo(DOCUMENTS);
+  }
+
+  @Test
+  void aFormerMemberWithAnEmptyDiskMeetsNoMark() {
+    handOverWhileOnlyTheFormerMemberHasAllWrites();
+
+    wipe(A);
+
+    trio.world.runFor(20 * SECONDS);
+    assertThat(trio.replica(D).status().serving()).isEqualTo(ShardSet.EMPTY);
+    start(C);
+    trio.awaitServing(B, C, D);
+    assertThat(trio.documentsOn(D)).isEqualTo(DOCUMENTS);
+  }
+
+  @Test
+  void norDoesItHoldUpANewcomerWhoseWitnessMissedNothing() {
+    trio.mustWrite(Trio.puts("d", DOCUMENTS));
+    trio.world.runFor(SECONDS);
+    trio.machine(C).crash();
+    trio.machine(A).crash();
+    handOverTheSeatOfA();
+
+    wipe(A);
+
+    trio.awaitServing(B, D);
+    assertThat(trio.documentsOn(D)).isEqualTo(DOCUMENTS);
+  }
+
+  /** The writes miss b, c dies, and a gives its shards up once d has its seat. */
+  private void handOverWhileOnlyTheFormerMemberHasAllWrites() {
+    var cut = trio.world.fabric().isolate(B);
+    trio.mustWrite(Trio.puts("d", DOCUMENTS));
+    trio.machine(C).crash();
+    var away = trio.world.fabric().isolate(A);
+    cut.lift();
+    handOverTheSeatOfA();
+    damage.get(A).strike();
+    trio.world.runFor(SECONDS);
+    away.lift();
+    trio.world.runFor(20 * SECONDS);
+    assertThat(trio.replica(D).status().serving()).isEqualTo(ShardSet.EMPTY);
+  }
+
+  private void handOverTheSeatOfA() {
+    trio.stores = store -> store;
+    trio.start(D);
+    trio.controllers.apply(new ShardCommand.BeginMove(ALL, A, D));
+    trio.await("d has the seat", () -> trio.groups().stream().allMatch(g -> g.seatOf(D) != null));
+    trio.world.runFor(SECONDS);
+  }
+
+  private void wipe(NodeId node) {
+    trio.machine(node).crash();
+    trio.drive(node).wipe();
+    damage.put(node, new Damage());
+    start(node);
   }
 
   @Test
@@ -293,7 +413,11 @@ class PassingDamageTest {
     private ShardSet letGo = ShardSet.EMPTY;
     private boolean failing;
 
+    /** As they do while they need a file that is not given up yet. */
+    private boolean putsFail;
+
     void strike() {
+      putsFail = false;
       failing = true;
       lose();
     }
@@ -336,6 +460,12 @@ class PassingDamageTest {
           createdEmpty = createdEmpty.union(shards.minus(store.shards()));
           CompletableFuture<Void> created = store.create(shards);
           return created.thenRun(() -> incomplete = incomplete.minus(shards));
+        }
+        case "apply", "applyInBulk" -> {
+          var changes = (List<Change>) arguments[0];
+          if (putsFail && changes.stream().anyMatch(change -> change.action() == Action.PUT)) {
+            return CompletableFuture.failedFuture(new IOException("Input/output error"));
+          }
         }
         case "onLoss" -> onLoss = (Consumer<ShardSet>) arguments[0];
         case "noteOverridden" -> overridden = overridden.union((ShardSet) arguments[0]);

@@ -224,9 +224,9 @@ public final class Replica implements Prover {
       pieces.require(booted.reported());
       local.lostCopies.note(
           new Knowledge.Unread(
-              local.seating().seated(), reliedOn, local.keptLogs.names(), pieces.found()));
+              local.seating().answerable(), reliedOn, local.keptLogs.names(), pieces.found()));
     }
-    local.lostCopies.forgetAllBut(local.seating().seated());
+    local.lostCopies.forgetAllBut(local.seating().answerable());
     local.lostCopies.restoreCursors(holdings.held());
     waitFor("writing to its log");
     local.intake.recordRebuilt(

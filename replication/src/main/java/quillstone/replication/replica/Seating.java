@@ -15,7 +15,7 @@ import quillstone.model.cluster.ShardSet;
  * @param wanted the shards of those groups, and those that it must hand over
  * @param leftOut where an override has left its copy out
  * @param handingOver those of them that no longer concern it, and that it keeps for the members
- * @param seated where it has a seat
+ * @param answerable where it has a seat, or had one whose successor does not count yet
  * @param blank where it has a seat, and a copy on which nobody relies
  * @param superseded whether a later process has started under this node's name
  */
@@ -24,7 +24,7 @@ record Seating(
     ShardSet wanted,
     ShardSet leftOut,
     ShardSet handingOver,
-    ShardSet seated,
+    ShardSet answerable,
     ShardSet serving,
     ShardSet blank,
     boolean superseded) {
@@ -41,15 +41,24 @@ record Seating(
         concerning.union(leftOut),
         leftOut,
         leftOut.minus(concerning),
-        seated(groups, self, _ -> true),
+        seated(groups, self, _ -> true).union(leaving(groups, self)),
         seated(groups, self, Seat::serving),
         seated(groups, self, Seat::blank),
         false);
   }
 
-  /** Where it has a seat that is not blank. */
+  /** Where it has a seat that is not blank, or is the former member, whom marks may still name. */
   static ShardSet reliedOn(Groups all, NodeId self) {
-    return seated(all.list(), self, seat -> !seat.blank());
+    return seated(all.list(), self, seat -> !seat.blank()).union(leaving(all.list(), self));
+  }
+
+  /** A node that is moving in again must first forget what it had for its earlier seat. */
+  private static ShardSet leaving(List<Group> groups, NodeId self) {
+    return ShardSet.unionOf(
+        groups.stream()
+            .filter(g -> g.concerns(self) && g.seatOf(self) == null && !g.isIncoming(self))
+            .toList(),
+        Group::shards);
   }
 
   private static ShardSet seated(List<Group> groups, NodeId self, Predicate<Seat> test) {

@@ -31,14 +31,16 @@ final class Shelving {
     Knowledge ofLost = local.holdings.takeLost();
     if (!held.containsAll(lastHeld)) {
       revisionAtLoss = local.placement.groups().revision();
+      // A mark may name a removal that overtook the end. A lost copy still takes what the log has,
+      // and is held again only after a later frame has finished.
       local.lostCopies.note(
           lastHeld.minus(held).intersect(Seating.reliedOn(local.placement.groups(), local.self)),
-          ofLost.vouchedAt(local.self, local.intake.end()));
+          ofLost.vouchedAt(local.self, local.intake.durable()));
       local.intake.recordKnowledge(() -> {});
     }
     lastHeld = held;
     Seating seating = local.seating();
-    local.lostCopies.forgetAllBut(seating.seated().minus(local.serving()));
+    local.lostCopies.forgetAllBut(seating.answerable().minus(local.serving()));
     if (busy || seating.superseded()) {
       return;
     }
@@ -51,9 +53,7 @@ final class Shelving {
     }
     ShardSet missing = seating.handingOver().minus(held);
     for (Group group : seating.groups()) {
-      // A former member is only of use for what it still has.
-      boolean former = group.seatOf(local.self) == null && !group.isIncoming(local.self);
-      ShardSet absent = former ? ShardSet.EMPTY : group.shards().minus(held);
+      ShardSet absent = group.shards().minus(held);
       if (absent.isEmpty() || mayStartEmpty(group)) {
         missing = missing.union(absent);
       } else {
@@ -70,7 +70,8 @@ final class Shelving {
 
   /**
    * Peers copy from a member in the belief that it holds what its seat acknowledged. So an empty
-   * shard may appear only in a view, begun since the loss, in which the seat says otherwise.
+   * shard may appear only in a view, begun since the loss, in which the seat says otherwise. A node
+   * without a seat is nobody's witness, and meets marks only by its cursors.
    */
   private boolean mayStartEmpty(Group group) {
     Seat seat = group.seatOf(local.self);

@@ -77,6 +77,7 @@ public final class Intake {
   private Runnable onChanges = () -> {};
   private Knowledge loggedKnowledge = Knowledge.NONE;
   private LogPosition written;
+  private LogPosition durable;
   private LogPosition end;
   private boolean writing;
   private long lastTicket;
@@ -97,6 +98,7 @@ public final class Intake {
     this.loop = loop;
     this.log = opened.writer();
     this.written = opened.end();
+    this.durable = opened.end();
     this.end = opened.end();
     this.beat = new Beat(loop, 0, settings.lingerNanos());
     this.boot = boot;
@@ -120,6 +122,11 @@ public final class Intake {
   /** The position up to which the log is both durable and searchable. */
   public LogPosition end() {
     return end;
+  }
+
+  /** The position up to which the log is durable. No confirmation names a later one. */
+  public LogPosition durable() {
+    return durable;
   }
 
   /** The memory that unfinished changes take. */
@@ -304,6 +311,7 @@ public final class Intake {
         frame,
         () -> {
           durableTicket = draft.ticket;
+          durable = frame.position();
           apply(draft, frame);
           writeNextOnBeat();
         });
