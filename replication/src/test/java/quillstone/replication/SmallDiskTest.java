@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import quillstone.control.shards.ShardCommand.BeginMove;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Outcome;
+import quillstone.testkit.KnownBug;
 
 /** Disks that fill sooner than they are measured, and sooner than their logs are trimmed. */
 class SmallDiskTest {
@@ -128,6 +129,23 @@ class SmallDiskTest {
     trio.machine(C).boot().store().setErasureBytes(16L << 30);
 
     trio.await("C catches up", () -> trio.documentsOn(C) == 10);
+  }
+
+  @Test
+  @KnownBug("a-full-replica-that-restarts-takes-no-takedowns-or-deletes")
+  void aReplicaThatCannotRecoverForLackOfRoomStillTakesTakedowns() {
+    trio.mustWrite(put("sealed", "filing"));
+    trio.drive(C).fillUp(20_000);
+    trio.world.runFor(3 * SECONDS);
+    trio.mustWrite(puts("d", 500));
+    trio.machine(C).crash();
+    trio.start(C);
+    trio.world.runFor(10 * SECONDS);
+
+    trio.mustWrite(takedown("sealed"));
+    trio.world.runFor(30 * SECONDS);
+
+    assertThat(trio.heldBy(C, "sealed").version().takenDown()).isTrue();
   }
 
   private void shrinkDisks() {
