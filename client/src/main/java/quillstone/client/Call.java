@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One request's attempts, from the first until the answer. Owned by the client's thread. */
@@ -36,6 +37,7 @@ final class Call {
   private final List<Attempt> out = new ArrayList<>(2);
   private long deadlineNanos;
   private boolean timesOnlySilence;
+  private UnaryOperator<Response> reading = UnaryOperator.identity();
   private int delivered;
   private boolean givenUp;
   private @Nullable Response refusal;
@@ -62,6 +64,11 @@ final class Call {
   /** Has the timeout start again whenever some of the answer comes. Called before the start. */
   void timeOnlySilence() {
     timesOnlySilence = true;
+  }
+
+  /** Has each answer judged, and returned, as this makes it. Called before the start. */
+  void readAnswersWith(UnaryOperator<Response> reading) {
+    this.reading = reading;
   }
 
   void start() {
@@ -264,7 +271,8 @@ final class Call {
     }
 
     @Override
-    public void answered(Response response) {
+    public void answered(Response received) {
+      Response response = reading.apply(received);
       if (response.status() == MISDIRECTED && response.isFromCluster()) {
         failed("another cluster answers there", false);
         return;

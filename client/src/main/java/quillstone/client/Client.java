@@ -138,11 +138,22 @@ public final class Client implements AutoCloseable {
     return send(Request.write("DELETE", versionedPath(id, externalVersion), new byte[0]));
   }
 
-  /** Deletes the id for good. */
+  /**
+   * Deletes the id for good. One that a path would have to escape goes as a bulk of one, since a
+   * proxy may decode and tidy a path, and so turn "/a" into "a".
+   */
   public CompletableFuture<Response> takedown(String id, String reason) {
-    String body = JsonNodeFactory.instance.objectNode().put("reason", reason).toString();
-    String target = collectionPath + "/_takedown/" + Request.escape(id);
-    return send(Request.write("POST", target, body.getBytes(UTF_8)));
+    var fields = JsonNodeFactory.instance.objectNode().put("reason", reason);
+    if (Request.escape(id).equals(id)) {
+      String target = collectionPath + "/_takedown/" + id;
+      return send(Request.write("POST", target, fields.toString().getBytes(UTF_8)));
+    }
+    String line = "{\"takedown\":" + fields.put("_id", id) + "}\n";
+    var bulk = Request.write("POST", collectionPath + "/_bulk", line.getBytes(UTF_8));
+    var result = new CompletableFuture<Response>();
+    var call = new Call(bulk, new BitSet(), result, router, null, pools, loop);
+    call.readAnswersWith(Response::ofOnlyTakedown);
+    return start(call, result);
   }
 
   /**

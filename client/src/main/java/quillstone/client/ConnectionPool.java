@@ -149,6 +149,11 @@ final class ConnectionPool {
     if (cluster != null) {
       message.headers().add("Quillstone-Cluster", cluster);
     }
+    String lastSegment = request.lastSegment();
+    if (lastSegment.contains("%")) {
+      // A proxy may decode and tidy the path, and so turn one id into another.
+      message.headers().add("Quillstone-Last-Segment", lastSegment);
+    }
     return message;
   }
 

@@ -52,6 +52,13 @@ public record Request(Kind kind, String method, String target, byte[] body, Dura
     return target.contains("timeout=") || new String(body, UTF_8).contains("\"timeout\"");
   }
 
+  /** The last segment of the path, still escaped. An id or a node's name stands there. */
+  String lastSegment() {
+    int mark = target.indexOf('?');
+    String path = mark < 0 ? target : target.substring(0, mark);
+    return path.substring(path.lastIndexOf('/') + 1);
+  }
+
   /** Escapes any text for use as one path segment or one parameter value. */
   public static String escape(String text) {
     String escaped = URLEncoder.encode(wellFormed(text), UTF_8).replace("+", "%20");

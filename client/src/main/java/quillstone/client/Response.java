@@ -40,6 +40,20 @@ public record Response(int status, byte[] body) {
     }
   }
 
+  /** Of the answer to a bulk of one takedown, the answer that it would have got by itself. */
+  Response ofOnlyTakedown() {
+    try {
+      JsonNode whole = JSON.readTree(body);
+      // A bulk that fails once its answer has begun has its error in a 200.
+      JsonNode result = whole.has("items") ? whole.at("/items/0/takedown") : whole;
+      return ok() && result.path("status").isInt()
+          ? new Response(result.get("status").asInt(), JSON.writeValueAsBytes(result))
+          : this;
+    } catch (IOException _) {
+      return this;
+    }
+  }
+
   /** The cluster's deadline for a search that names none, which a 429 may give. */
   Optional<Duration> defaultTimeout() {
     try {

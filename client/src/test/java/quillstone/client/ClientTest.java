@@ -70,6 +70,31 @@ class ClientTest {
   }
 
   @Test
+  void anIdThatAProxyCouldMisreadIsTakenDownInABody() throws IOException {
+    String item = "{\"items\":[{\"takedown\":{\"_id\":\"/a\",\"status\":%d}}]}";
+    connectToThreeThatInTurn(reply(200, item.formatted(503)), reply(200, item.formatted(429)));
+
+    Response response = client.takedown("/a", "sealed").join();
+
+    assertThat(response.status()).isEqualTo(429);
+    assertThat(response.json().path("_id").asText()).isEqualTo("/a");
+    assertThat(received)
+        .hasSize(2)
+        .containsOnly(
+            "POST /archive/_bulk null {\"takedown\":{\"reason\":\"sealed\",\"_id\":\"/a\"}}\n");
+  }
+
+  @Test
+  void anEscapedIdIsRepeatedInAHeader() throws IOException {
+    connectToThreeThatInTurn(
+        exchange ->
+            reply(200, "" + exchange.getRequestHeaders().getFirst("Quillstone-Last-Segment"))
+                .handle(exchange));
+
+    assertThat(client.delete("/a", 7).join().text()).isEqualTo("%2Fa");
+  }
+
+  @Test
   void aStringOfAnyLengthThatTheClusterStoresIsRead() {
     byte[] body = ("{\"pdf\":\"" + "x".repeat(21_000_000) + "\"}").getBytes(UTF_8);
 

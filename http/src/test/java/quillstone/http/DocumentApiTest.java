@@ -41,6 +41,13 @@ class DocumentApiTest {
   }
 
   @Test
+  void aPathThatAProxyHasTurnedIntoAnothersIsRefused() throws IOException {
+    String sent = "Quillstone-Last-Segment: %2Fa%3F%2B";
+    assertThat(client.call("PUT /archive/_doc/a%3F+", "{}", sent).status()).isEqualTo(400);
+    assertThat(client.call("PUT /archive/_doc/%2fa%3F+", "{}", sent).status()).isEqualTo(201);
+  }
+
+  @Test
   void anExternalVersionMustRise() throws IOException {
     String put = "PUT /archive/_doc/1?version_type=external&version=";
     assertThat(client.call(put + 7, "{}").at("/_version").asInt()).isEqualTo(7);

@@ -17,8 +17,10 @@ import quillstone.client.Response;
 
 /** Finds out what a cluster has under some ids. */
 record IdLookup(Client client) {
-  /** The replicas send the coordinator each whole document, so a batch is kept small. */
+  /** Each id that is absent takes a request of its own, so a batch is kept small. */
   static final int BATCH = 100;
+
+  private static final int BAD_REQUEST = 400;
 
   enum State {
     LIVE,
@@ -49,7 +51,7 @@ record IdLookup(Client client) {
     var states = new ArrayList<State>();
     for (int i = 0; i < ids.size(); i++) {
       if (isAbsent(docs.path(i))) {
-        states.add(byReceipt(answers.next().join()));
+        states.add(byReceipt(ids.get(i), answers.next().join()));
       } else {
         states.add(docs.path(i).path("found").asBoolean() ? State.LIVE : State.UNKNOWN);
       }
@@ -61,14 +63,15 @@ record IdLookup(Client client) {
     return !answer.path("found").asBoolean(true);
   }
 
-  private static State byReceipt(Response response) throws IOException {
+  private static State byReceipt(String id, Response response) throws IOException {
     if (Patience.isPassing(response.status())) {
       return State.UNKNOWN;
     }
-    if (isAbsent(response.json())) {
+    // No document has the id, even if a proxy has spoiled the path that asks for its receipt.
+    if (response.status() == BAD_REQUEST || isAbsent(response.json())) {
       return State.ABSENT;
     }
-    Connection.expectOk(response);
-    return State.TAKEN_DOWN;
+    boolean same = Connection.expectOk(response).path("_id").asText().equals(id);
+    return same ? State.TAKEN_DOWN : State.ABSENT;
   }
 }

@@ -5,6 +5,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.NetUtil;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class HeadCheck {
   private static final String ELAPSED = "Quillstone-Elapsed-Millis";
   private static final String CLUSTER = "Quillstone-Cluster";
+  private static final String LAST_SEGMENT = "Quillstone-Last-Segment";
 
   private final RouteTable routeTable;
   private final Authenticator authenticator;
@@ -63,6 +65,7 @@ final class HeadCheck {
     requireThisCluster(head.headers().get(CLUSTER));
     String method = head.method().name();
     Target target = Target.parse(head.uri());
+    requireUnchanged(target, head.headers().get(LAST_SEGMENT));
     RouteTable.Endpoint endpoint = routeTable.find(method, target);
     if (now != Phase.READY && (endpoint == null || !endpoint.route().early())) {
       throw notReady(now);
@@ -100,6 +103,18 @@ final class HeadCheck {
     if (meant != null && cluster != null && !meant.equals(cluster)) {
       throw new ApiException(
           421, "wrong_cluster_exception", "this node is not in the cluster that the request names");
+    }
+  }
+
+  private static void requireUnchanged(Target target, @Nullable String lastSegment) {
+    if (lastSegment == null) {
+      return;
+    }
+    List<String> last = target.segments().reversed().stream().limit(1).toList();
+    if (!last.equals(Target.parse(lastSegment).segments())) {
+      throw ApiException.badRequest(
+          "the path was sent ending in [%s], and came as [%s]: have the proxy pass it on unchanged"
+              .formatted(lastSegment, target.path()));
     }
   }
 
