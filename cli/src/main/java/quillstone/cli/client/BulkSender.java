@@ -20,6 +20,7 @@ public final class BulkSender implements AutoCloseable {
   public static final int TOO_LARGE = 413;
 
   private static final int TAKEN_DOWN = 410;
+  private static final List<Integer> GATEWAY_FAILURES = List.of(502, 504);
 
   /** A node that is full of other bulks leaves this one unread, and its timeout has not begun. */
   private static final Duration LONGEST_WAIT = Duration.ofMinutes(5);
@@ -85,6 +86,11 @@ public final class BulkSender implements AutoCloseable {
             "a bulk got no answer, so run this again: " + silence.getMessage(), e);
       }
       throw e;
+    }
+    if (GATEWAY_FAILURES.contains(response.status())) {
+      // The node may still be at work on it, and it would then overtake later lines.
+      throw new IOException(
+          "a bulk got no answer, so run this again: " + Connection.reason(response));
     }
     if (Patience.isPassing(response.status())) {
       return items;

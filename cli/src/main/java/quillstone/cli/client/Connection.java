@@ -2,6 +2,7 @@ package quillstone.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -59,9 +60,18 @@ public final class Connection {
   /** The body of a good response. Any other becomes a failure with the server's reason. */
   public static JsonNode expectOk(Response response) throws IOException {
     if (!response.ok()) {
-      throw new IOException(reason(response.status(), response.json()));
+      throw new IOException(reason(response));
     }
     return response.json();
+  }
+
+  /** Explains a response that failed, which may be a proxy's page. */
+  public static String reason(Response response) {
+    try {
+      return reason(response.status(), response.json());
+    } catch (UncheckedIOException notJson) {
+      return String.valueOf(notJson.getMessage());
+    }
   }
 
   /** Explains a response, or an item of a bulk, that failed. */

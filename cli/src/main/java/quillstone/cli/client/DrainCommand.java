@@ -95,7 +95,7 @@ public final class DrainCommand implements Callable<Integer> {
   private JsonNode poll(Client client, String path) throws IOException, InterruptedException {
     var patience = new Patience();
     while (true) {
-      Response response = client.send(Request.read(path)).join();
+      Response response = Patience.ask(client, path);
       if (response.ok()) {
         return response.json();
       }
@@ -103,7 +103,7 @@ public final class DrainCommand implements Callable<Integer> {
       if (response.json().at("/error/reason").asText().equals("no node is named " + node)) {
         return JsonNodeFactory.instance.objectNode().put("replicas", 0);
       }
-      patience.pause(Connection.reason(response.status(), response.json()));
+      patience.pause(Connection.reason(response));
     }
   }
 }

@@ -46,15 +46,13 @@ final class Session implements AutoCloseable {
   private final String collection;
   private final JsonNode mapping;
 
-  Session(Connection connection) throws IOException {
+  Session(Connection connection) throws IOException, InterruptedException {
     client = connection.open();
     try {
-      // A wrong address or key should fail at once, not after a minute of tries.
-      JsonNode described =
-          Connection.expectOk(client.send(Request.read(client.collectionPath())).join());
+      JsonNode described = Connection.expectOk(Patience.ask(client, client.collectionPath()));
       collection = described.fieldNames().next();
       mapping = described.required(collection);
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | InterruptedException | RuntimeException e) {
       client.close();
       throw e;
     }
@@ -206,7 +204,7 @@ final class Session implements AutoCloseable {
         if (response.ok()) {
           return response;
         }
-        String reason = Connection.reason(response.status(), response.json());
+        String reason = Connection.reason(response);
         if (!Patience.isPassing(response.status())) {
           throw new IOException(reason);
         }

@@ -13,7 +13,6 @@ import quillstone.cli.client.Connection;
 import quillstone.cli.client.Patience;
 import quillstone.cli.client.Tally;
 import quillstone.client.Client;
-import quillstone.client.Request;
 import quillstone.client.Response;
 
 /** Takes documents down for good. */
@@ -71,13 +70,7 @@ public final class TakedownCommand implements Callable<Integer> {
 
   /** Until a restore ends, an id that no document has may be one that is still to come. */
   private static boolean isRestoring(Client client) throws IOException, InterruptedException {
-    String target = client.collectionPath() + "/_takedowns/origin";
-    var patience = new Patience();
-    Response origin = client.send(Request.read(target)).join();
-    while (Patience.isPassing(origin.status())) {
-      patience.pause(Connection.reason(origin.status(), origin.json()));
-      origin = client.send(Request.read(target)).join();
-    }
+    Response origin = Patience.ask(client, client.collectionPath() + "/_takedowns/origin");
     return origin.status() == 409
         ? origin.json().at("/error/type").asText().equals("restore_in_progress_exception")
         : origin.ok() && origin.json().path("restoring").asBoolean();

@@ -1,0 +1,66 @@
+package quillstone.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.system.harness.Program.quillstone;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Commands behind a proxy that tidies paths, and answers each at first with pages of its own. */
+class ProxyPagesTest {
+  private static final Map<String, String> ANSWERS =
+      Map.of(
+          "/archive", "{\"archive\":{}}",
+          "/archive/_takedowns/origin", "{\"cluster_uuid\":\"c\",\"restored_from\":[]}",
+          "/archive/_takedowns", "{\"receipts\":[],\"next\":null}",
+          "/archive/_mget", "{\"docs\":[{\"found\":false}]}",
+          "/archive/_takedown/a", "{\"_id\":\"a\",\"found\":true}");
+
+  private final Map<String, Integer> tries = new ConcurrentHashMap<>();
+  private final HttpServer server =
+      HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+  private final String url = "--url=http://127.0.0.1:" + server.getAddress().getPort();
+
+  ProxyPagesTest() throws IOException {
+    server.createContext("/", this::answer);
+    server.start();
+  }
+
+  @AfterEach
+  void stop() {
+    server.stop(0);
+  }
+
+  @Test
+  void anExportOutlastsThem() {
+    assertThat(quillstone("receipts", url).expectSuccess()).contains("cluster_uuid");
+  }
+
+  @Test
+  void soDoesATakedown() {
+    assertThat(quillstone("takedown", "a", url).expectSuccess()).contains("a is taken down");
+  }
+
+  @Test
+  void theReceiptOfAnotherIdDoesNotCount() {
+    assertThat(quillstone("takedown", "/a", url).output()).contains("no document has the id [/a]");
+  }
+
+  private void answer(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      String path = exchange.getRequestURI().getPath().replace("//", "/");
+      int status = 501 + tries.merge(path, 1, Integer::sum);
+      boolean page = status <= 504;
+      exchange.sendResponseHeaders(page ? status : 200, 0);
+      exchange.getResponseBody().write((page ? "<html>" : ANSWERS.get(path)).getBytes(UTF_8));
+    }
+  }
+}
