@@ -127,8 +127,9 @@ public final class GetApi {
       throw ApiException.badRequest("parameter [preference] does not support [_shards]");
     }
     List<String> ids = wanted.stream().map(Wanted::id).filter(Names::isId).toList();
-    return documents
-        .get(ids, Timeouts.remainingNanos(request, wanted.size()))
+    long nanos = Timeouts.remainingNanos(request, wanted.size());
+    boolean anySource = wanted.stream().anyMatch(each -> each.source.wanted());
+    return (anySource ? documents.get(ids, nanos) : documents.getWithoutSources(ids, nanos))
         .thenApply(
             outcomes -> {
               Iterator<Outcome> read = outcomes.iterator();

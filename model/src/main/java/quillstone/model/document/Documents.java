@@ -18,4 +18,9 @@ public interface Documents {
 
   /** Each outcome is {@link Outcome.Found} or {@link Outcome.Refused}. */
   CompletableFuture<List<Outcome>> get(List<String> ids, long timeoutNanos);
+
+  /** As {@link #get}, for a caller that shows no source: a put's body may be any JSON object. */
+  default CompletableFuture<List<Outcome>> getWithoutSources(List<String> ids, long timeoutNanos) {
+    return get(ids, timeoutNanos);
+  }
 }

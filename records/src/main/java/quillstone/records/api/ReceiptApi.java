@@ -59,7 +59,7 @@ public final class ReceiptApi {
     Names.requireIndex(archive, request.parameters().text("index"));
     String id = Names.requireId(request.parameters().text("id"));
     return documents
-        .get(List.of(id), Timeouts.remainingNanos(request, 1))
+        .getWithoutSources(List.of(id), Timeouts.remainingNanos(request, 1))
         .thenCompose(
             outcomes ->
                 outcomes.getFirst() instanceof Outcome.Found(Change change)

@@ -49,6 +49,11 @@ public record RestoreGate(Documents documents, Controllers controllers) implemen
     return documents.get(ids, timeoutNanos);
   }
 
+  @Override
+  public CompletableFuture<List<Outcome>> getWithoutSources(List<String> ids, long timeoutNanos) {
+    return documents.getWithoutSources(ids, timeoutNanos);
+  }
+
   private static boolean admits(ClusterState state, Write write) {
     return !state.restoring()
         || write.restored()

@@ -98,9 +98,18 @@ public final class Coordinator implements Documents {
 
   @Override
   public CompletableFuture<List<Outcome>> get(List<String> ids, long timeoutNanos) {
+    return read(ids, timeoutNanos, /* sources= */ true);
+  }
+
+  @Override
+  public CompletableFuture<List<Outcome>> getWithoutSources(List<String> ids, long timeoutNanos) {
+    return read(ids, timeoutNanos, /* sources= */ false);
+  }
+
+  private CompletableFuture<List<Outcome>> read(
+      List<String> ids, long timeoutNanos, boolean sources) {
     var deadline = new Deadline(loop, timeoutNanos, /* patient= */ false);
-    var errand = Errand.toRead(ids, archive, allowance(Intent.READ), deadline);
-    return admitSmall(errand);
+    return admitSmall(Errand.toRead(ids, sources, archive, allowance(Intent.READ), deadline));
   }
 
   private Allowance allowance(Intent intent) {

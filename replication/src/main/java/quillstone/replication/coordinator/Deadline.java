@@ -34,6 +34,10 @@ final class Deadline {
     }
   }
 
+  long nowNanos() {
+    return loop.nanos();
+  }
+
   /** The longest time that the call has gone without progress. */
   long longestStallNanos() {
     return Math.max(longestStallNanos, loop.nanos() - progressNanos);

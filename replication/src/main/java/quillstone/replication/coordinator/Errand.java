@@ -32,6 +32,7 @@ final class Errand {
   private final CompletableFuture<List<Outcome>> result = new CompletableFuture<>();
   private Consumer<Operation> begin = _ -> {};
   private Loop.@Nullable Timer timer;
+  private boolean showsSources;
   private int finished;
   private long requestBytes;
   private long heldBytes;
@@ -43,8 +44,10 @@ final class Errand {
     this.outcomes = new Outcome[size];
   }
 
-  static Errand toRead(List<String> ids, Archive archive, Allowance allowance, Deadline deadline) {
+  static Errand toRead(
+      List<String> ids, boolean sources, Archive archive, Allowance allowance, Deadline deadline) {
     var errand = new Errand(ids.size(), allowance, deadline, Requester.INSIDE);
+    errand.showsSources = sources;
     for (int i = 0; i < ids.size(); i++) {
       errand.firstOfEachId.add(errand.add(archive.keyOf(ids.get(i)), i, null));
     }
@@ -98,6 +101,10 @@ final class Errand {
     boolean room = allowance.tryTake(bytes, exemptBytes);
     heldBytes += room ? bytes : 0;
     return room;
+  }
+
+  boolean showsSources() {
+    return showsSources;
   }
 
   boolean hasManyItems() {

@@ -1,6 +1,7 @@
 package quillstone.replication.coordinator;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import org.jspecify.annotations.Nullable;
 import quillstone.model.document.Action;
@@ -22,6 +23,9 @@ final class Operation {
 
   private static final double LATE_START = 0.75;
 
+  /** A healthy majority may take this long, so a shorter wait shows nothing about it. */
+  private static final long LEAST_SILENCE_NANOS = MILLISECONDS.toNanos(100);
+
   /** An item of the client's call, and the one before it that it overwrites. */
   private record Item(int index, @Nullable Write write, @Nullable Item earlier) {}
 
@@ -31,6 +35,7 @@ final class Operation {
   private @Nullable Operation next;
   private BulkWindows.@Nullable Window window;
   private Reason obstacle = Reason.OVERLOADED;
+  private long silentSinceNanos;
   private int surveys;
   private int surveysWhenAwaited;
   private boolean exposed;
@@ -110,11 +115,15 @@ final class Operation {
   void noteWhyItWaits() {
     if (!done && window != null && surveys == 0) {
       obstacle = window.obstacle();
+      silentSinceNanos = deadline().nowNanos() - LEAST_SILENCE_NANOS;
     }
   }
 
   Reason obstacle() {
-    return obstacle;
+    boolean unproven =
+        obstacle == Reason.NO_MAJORITY
+            && deadline().nowNanos() - silentSinceNanos < LEAST_SILENCE_NANOS;
+    return unproven ? Reason.OVERLOADED : obstacle;
   }
 
   /** Accounts for a body that was read, and refuses the operation if there is no room for it. */
@@ -129,7 +138,15 @@ final class Operation {
     surveys++;
     // One that begins this late, behind others of its id, may simply run out of time.
     if (surveys > 1 || !deadline().hasSpent(LATE_START)) {
+      awaitMajority();
+    }
+  }
+
+  /** It now waits for a majority, of the replicas or of the controllers. */
+  void awaitMajority() {
+    if (obstacle != Reason.NO_MAJORITY) {
       obstacle = Reason.NO_MAJORITY;
+      silentSinceNanos = deadline().nowNanos();
     }
   }
 
@@ -257,12 +274,15 @@ final class Operation {
       finish(new Outcome.Unknown("shard " + key.shard() + " did not confirm the write in time"));
       return;
     }
+    obstacle = obstacle();
     String why =
         switch (obstacle) {
           case NO_MAJORITY -> " has no majority of replicas in reach";
           case DISK_FULL -> " is on disks that are nearly full; deletes still work";
           case OVERLOADED, TAKEN_DOWN, VERSION_CONFLICT, RESTORING ->
-              " has too many writes waiting";
+              last.write == null
+                  ? " was not read in time"
+                  : " has too many writes waiting, or the timeout is too short";
         };
     finish(new Refused(obstacle, "shard " + key.shard() + why));
   }

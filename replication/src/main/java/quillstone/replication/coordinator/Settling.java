@@ -28,6 +28,8 @@ final class Settling {
   /** How long the first holder gets to send a body. Each later survey allows more. */
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(200);
 
+  private static final byte[] UNREAD_SOURCE = {'{', '}'};
+
   /**
    * A version that was read, and who reported it.
    *
@@ -47,7 +49,10 @@ final class Settling {
 
     boolean needsBody() {
       boolean hasBody = read.live() || read.version().takenDown();
-      boolean shown = operation.intent() == Intent.READ || operation.repeats(read.version());
+      boolean shown =
+          operation.intent() == Intent.READ
+              ? !read.live() || operation.errand().showsSources()
+              : operation.repeats(read.version());
       return hasBody && (shown || !isSettled(read.version()));
     }
   }
@@ -72,7 +77,9 @@ final class Settling {
         NodeId holder = item.holders.get((item.operation.surveys() - 1) % item.holders.size());
         byHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(item);
       } else {
-        settle(quorums, item, new Change(item.read.key(), item.read.version(), new byte[0]));
+        // A live version is here only if it is settled, so this body is never stored.
+        byte[] body = item.read.live() ? UNREAD_SOURCE : new byte[0];
+        settle(quorums, item, new Change(item.read.key(), item.read.version(), body));
       }
     }
     byHolder.forEach((holder, its) -> new Settling(quorums, scope, holder, its).read());

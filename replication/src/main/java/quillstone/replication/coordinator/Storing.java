@@ -192,6 +192,7 @@ final class Storing implements Exchanges.Listener {
 
   private void mark(NodeId missing) {
     marking = true;
+    batch.items().forEach(item -> item.operation.awaitMajority());
     var first = stored.firstEntry();
     var second = stored.lastEntry();
     var mark =

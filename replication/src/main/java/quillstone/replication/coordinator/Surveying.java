@@ -156,6 +156,7 @@ final class Surveying {
 
   /** Stores the writes that need nothing more. The rest hope that the third replica agrees. */
   private void proceed() {
+    waiting.forEach(i -> batch.items().get(i).blockedBy(Reason.OVERLOADED));
     waiting.removeIf(
         i -> {
           Head read = greatest(i);
