@@ -17,6 +17,7 @@ import quillstone.control.shards.ShardCommand.BeginMove;
 import quillstone.control.shards.ShardCommand.CancelMove;
 import quillstone.control.state.Command;
 import quillstone.control.state.Ledger;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
@@ -205,14 +206,26 @@ public final class Planner {
         >= census.countRacks(offer.members);
   }
 
-  /** One that was not drained stays listed, since it is expected back. */
+  /**
+   * One that was not drained stays listed, since it is expected back, unless it has never had data
+   * and holds back the feature version.
+   */
   private void forgetTheDeparted() {
+    int spoken =
+        FeatureVersion.of(
+            ledger.roster().values().stream()
+                .map(Ledger.Enrolment::member)
+                .filter(member -> !census.isLost(member.id())));
     ledger
         .roster()
         .forEach(
             (node, enrolment) -> {
+              boolean outdated =
+                  !enrolment.member().has(Role.DATA)
+                      && !ledger.shards().logs().containsKey(node)
+                      && enrolment.member().featureVersion() < spoken;
               if (census.isLost(node)
-                  && enrolment.draining()
+                  && (enrolment.draining() || outdated)
                   && !enrolment.member().has(Role.CONTROLLER)
                   && ledger.groups().list().stream().noneMatch(group -> group.concerns(node))) {
                 plan.commands.add(new Command.Forget(node));

@@ -72,8 +72,8 @@ public final class Caretaker {
   }
 
   /**
-   * Only a drained node leaves the list. Its name is free for a new node with an empty folder,
-   * unless the cluster still asks to see its disk.
+   * A data node leaves the list only if drained. Its name is free for a new node with an empty
+   * folder, unless the cluster still asks to see its disk.
    */
   private static boolean wasDrained(NodeId unlisted, Memory memory, ShardLedger shards) {
     return !shards.formerHolders().shardsOf(unlisted).isEmpty()

@@ -20,6 +20,7 @@ import quillstone.control.status.ClusterStatus;
 import quillstone.control.status.ClusterStatus.NodeStatus;
 import quillstone.control.status.Fitness;
 import quillstone.control.status.ReplicaReport;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
@@ -44,6 +45,7 @@ public final class StatusReport {
         Stream.of(
                 ofControllers.stream(),
                 problemsOfRestore(ledger),
+                problemsOfUpgrade(ledger),
                 problemsOfNodes(),
                 problemsOfLinks(),
                 problemsOfGroups(ledger),
@@ -185,6 +187,23 @@ public final class StatusReport {
     return Stream.of(
         HealthProblem.yellow(
             progress + ", and refuses writes without a version until the restore ends"));
+  }
+
+  /** Once all the nodes that are up have been upgraded, nothing else would show what is left. */
+  private Stream<HealthProblem> problemsOfUpgrade(@Nullable Ledger ledger) {
+    if (ledger == null) {
+      return Stream.empty();
+    }
+    int spoken = FeatureVersion.of(attendance.alive().stream());
+    return ledger.roster().values().stream()
+        .map(Enrolment::member)
+        .filter(member -> member.featureVersion() < spoken && !attendance.isAlive(member.id()))
+        .limit(MAX_OF_A_KIND)
+        .map(
+            member ->
+                HealthProblem.yellow(
+                    "%1$s is away, and last ran an older release, so the cluster cannot use feature version %2$d: start it with this release, or run `quillstone drain %1$s`"
+                        .formatted(member.id(), spoken)));
   }
 
   private static String describeAbsence(NodeId node) {
