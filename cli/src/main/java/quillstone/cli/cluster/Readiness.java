@@ -14,14 +14,25 @@ import quillstone.client.Request;
 
 /** Waits for a local cluster that has just been started. */
 final class Readiness {
-  private static final Duration PATIENCE = Duration.ofMinutes(10);
+  static final Duration PATIENCE = Duration.ofMinutes(10);
   private static final int LOG_LINES_SHOWN = 5;
 
+  /** The wait has ended, but no node has failed. One may be migrating a large folder. */
+  static final class StillStarting extends IOException {
+    private static final long serialVersionUID = 1;
+
+    StillStarting(String message) {
+      super(message);
+    }
+  }
+
   private final Map<NodeProcess, Process> started;
+  private final Duration patience;
   private final ClientOptions options;
   private final long startNanos = System.nanoTime();
 
-  Readiness(Map<NodeProcess, Process> started, ClientOptions options) {
+  Readiness(Map<NodeProcess, Process> started, ClientOptions options, Duration patience) {
+    this.patience = patience;
     this.options = options;
     this.started = started;
   }
@@ -70,9 +81,10 @@ final class Readiness {
           last = String.valueOf(e.getCause());
         }
         failIfAnyExited();
-        if (System.nanoTime() - startNanos > PATIENCE.toNanos()) {
-          throw new IOException(
-              node + " is not ready after " + PATIENCE.toMinutes() + " minutes: " + last);
+        if (System.nanoTime() - startNanos > patience.toNanos()) {
+          throw new StillStarting(
+              "%s is not ready after %d minutes: %s%nThe nodes go on starting. Run this again to wait longer, or stop them with `quillstone cluster down`."
+                  .formatted(node, patience.toMinutes(), last));
         }
         Thread.sleep(100);
       }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -87,6 +88,8 @@ final class UpCommand implements Callable<Integer> {
 
   @Mixin final ArchiveOptions archive = new ArchiveOptions();
 
+  Duration patience = Readiness.PATIENCE;
+
   @SuppressWarnings("NullAway.Init") // Set by picocli.
   @Spec
   CommandSpec spec;
@@ -114,7 +117,10 @@ final class UpCommand implements Callable<Integer> {
     ClusterFile file;
     try {
       file = startStopped(started);
-      new Readiness(started, ClusterFile.clientOptions(dir.path)).await(file);
+      new Readiness(started, ClusterFile.clientOptions(dir.path), patience).await(file);
+    } catch (Readiness.StillStarting e) {
+      // Stopping them would have a long migration begin again each time.
+      throw e;
     } catch (IOException e) {
       started.values().forEach(Process::destroy);
       throw e;
