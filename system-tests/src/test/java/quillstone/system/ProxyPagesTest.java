@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.Test;
 
 /** Commands behind a proxy that tidies paths, and answers each at first with pages of its own. */
 class ProxyPagesTest {
+  private static final List<Integer> PAGES = List.of(503, 502, 504);
   private static final Map<String, String> ANSWERS =
       Map.of(
           "/archive", "{\"archive\":{}}",
@@ -57,9 +59,9 @@ class ProxyPagesTest {
   private void answer(HttpExchange exchange) throws IOException {
     try (exchange) {
       String path = exchange.getRequestURI().getPath().replace("//", "/");
-      int status = 501 + tries.merge(path, 1, Integer::sum);
-      boolean page = status <= 504;
-      exchange.sendResponseHeaders(page ? status : 200, 0);
+      int earlier = tries.merge(path, 1, Integer::sum) - 1;
+      boolean page = earlier < PAGES.size();
+      exchange.sendResponseHeaders(page ? PAGES.get(earlier) : 200, 0);
       exchange.getResponseBody().write((page ? "<html>" : ANSWERS.get(path)).getBytes(UTF_8));
     }
   }
