@@ -19,9 +19,19 @@ Demanding proof before every removal, override or not, would let one bad sector 
 Health now says so, where it blamed a full disk or `--erase-within-seconds`.
 
 **Cost.** A drain waits for a kept file. A node that was replaced after an override is compared whole when it returns, and its former peers ask for it once a second until then.
-The controllers' state gains a list and a command, under feature version 2.
+The controllers' state gains a list and a command, under feature version 3.
 
-**Still open.** An override given below that version, or by an earlier build, protects only the nodes that see it, and only while they keep their seats.
-A controller of f9b1651 could not apply the command alike. `PassingDamageTest.evenWhileTheFeatureVersionIsHeldBack` shows it.
+**Overrides that nobody recorded.** A controller of f9b1651 could not apply the command alike, so one given during an upgrade, or before it, left no entry. The case lost all 19,999 documents again with one such controller.
+A second fixer, a model, added `EarlierOverrides`. While the version is held back, a node takes its shards for overridden, and drops only a copy that it saw handed over and that has no damaged file.
+Once the version has risen it sends `Predates`, which leaves it out wherever it has a copy, and `Pooling` ends that on the usual proof. It sends that at every start and lets no file go before the answer. The controllers heed only a node's first.
 
-**Tests.** `LeftOutTest`, `PassingDamageTest`, `KeptLogTest.norDoesANodeThatWasDownDuringIt`, `ShardLedgerTest`, `RetiredDataTest` and `EraserTest`. The simulation gives no overrides.
+We did not let the controllers leave out every holder at that step. They would miss a node that was replaced, and their list of former holders names every node for every shard after an upgrade from b975c48.
+Looking only at the version would miss the last node to be upgraded, for which it has risen before it starts.
+
+That costs one command at each start. A true bad sector from before or during the upgrade heals from the peers, but its file holds up `erased` until the operator deletes it: nothing can prove that there was no override.
+A node that lost shards while it was away keeps them, and holds up their receipts, until the upgrade has ended. The record moved to feature version 3, since builds without it already claim 2.
+
+**Still open.** A node without the data role sends no `Predates`, and removes its folders after an override that was not recorded. Keeping them would make every node that was retired before an upgrade wait for the operator.
+`RetiredDataTest.soDoThoseOfAnOverrideThatTheControllersDoNotRemember` shows it.
+
+**Tests.** `LeftOutTest`, `EarlierOverridesTest`, `PassingDamageTest`, `KeptLogTest.norDoesANodeThatWasDownDuringIt`, `ShardLedgerTest`, `RetiredDataTest` and `EraserTest`. The simulation gives no overrides.

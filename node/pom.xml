@@ -42,5 +42,10 @@
       <groupId>io.micrometer</groupId>
       <artifactId>micrometer-registry-prometheus</artifactId>
     </dependency>
+    <dependency>
+      <groupId>quillstone</groupId>
+      <artifactId>quillstone-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

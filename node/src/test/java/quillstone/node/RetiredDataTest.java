@@ -18,10 +18,13 @@ import quillstone.control.shards.Group;
 import quillstone.control.shards.Groups;
 import quillstone.control.shards.Seat;
 import quillstone.control.state.ClusterState;
+import quillstone.model.cluster.FeatureVersion;
+import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Archive;
 import quillstone.model.schema.Mapping;
+import quillstone.testkit.KnownBug;
 
 class RetiredDataTest {
   private static final NodeId SELF = new NodeId("n1");
@@ -72,6 +75,19 @@ class RetiredDataTest {
   }
 
   @Test
+  @KnownBug("node-that-misses-an-override-deletes-its-unreadable-files")
+  void soDoThoseOfAnOverrideThatTheControllersDoNotRemember() throws IOException {
+    try (var folder = new DataFolder(root, SELF)) {
+      Path file = fileIn(folder);
+      ClusterState state = stateOf(OTHER, List.of(), FeatureVersion.REMEMBERED_OVERRIDES - 1);
+
+      retired(folder, state, state).purge(SHARDS).join();
+
+      assertThat(file).exists();
+    }
+  }
+
+  @Test
   void otherFilesGo() throws IOException {
     try (var folder = new DataFolder(root, SELF)) {
       Path file = fileIn(folder);
@@ -87,13 +103,18 @@ class RetiredDataTest {
   }
 
   private static ClusterState stateOf(NodeId third, List<NodeId> leftOut) {
+    return stateOf(third, leftOut, FeatureVersion.LATEST);
+  }
+
+  private static ClusterState stateOf(NodeId third, List<NodeId> leftOut, int featureVersion) {
+    var oldest = new Member(OTHER, "", List.of(), "", "", featureVersion);
     List<Seat> seats =
         Stream.of(new NodeId("a"), new NodeId("b"), third)
             .map(node -> new Seat(node, 1, Seat.Status.SERVING, null))
             .toList();
     var groups = new Groups(1, List.of(new Group(SHARDS, 1, seats, null, null, false, leftOut)));
     var archive = new Archive("archive", SHARDS.size(), Mapping.DEFAULT);
-    return new ClusterState(Position.START, archive, false, List.of(), groups);
+    return new ClusterState(Position.START, archive, false, List.of(oldest), groups);
   }
 
   private static RetiredData retired(DataFolder folder, ClusterState atHand, ClusterState latest) {

@@ -14,6 +14,8 @@ import quillstone.control.log.Position;
 import quillstone.control.shards.ShardCommand;
 import quillstone.control.shards.ShardLedger;
 import quillstone.control.state.ClusterState;
+import quillstone.model.cluster.FeatureVersion;
+import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardMap.Copyset;
 import quillstone.model.cluster.ShardSet;
@@ -31,6 +33,7 @@ final class FakeControllers implements Controllers {
   private final List<ShardCommand> commands = new ArrayList<>();
   private ShardLedger ledger;
   private List<NodeId> unreached = List.of();
+  private int featureVersion = FeatureVersion.LATEST;
   private boolean down;
   private long delayNanos = MILLIS;
 
@@ -42,6 +45,11 @@ final class FakeControllers implements Controllers {
 
   void setDown(boolean down) {
     this.down = down;
+  }
+
+  /** As with one listed node of that version. */
+  void setFeatureVersion(int version) {
+    featureVersion = version;
   }
 
   void setDelay(long nanos) {
@@ -66,7 +74,8 @@ final class FakeControllers implements Controllers {
 
   @Override
   public ClusterState state() {
-    return new ClusterState(Position.START, archive, false, List.of(), ledger.groups());
+    var oldest = new Member(new NodeId("oldest"), "", List.of(), "", "", featureVersion);
+    return new ClusterState(Position.START, archive, false, List.of(oldest), ledger.groups());
   }
 
   @Override

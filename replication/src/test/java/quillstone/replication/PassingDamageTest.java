@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import quillstone.control.shards.ShardCommand;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
@@ -35,7 +36,7 @@ class PassingDamageTest {
   private static final List<NodeId> NODES = List.of(A, B, C);
   private static final int DOCUMENTS = 40;
 
-  private final Trio trio = new Trio();
+  private Trio trio = new Trio();
   private final Map<NodeId, Damage> damage = new TreeMap<>();
 
   @BeforeEach
@@ -267,18 +268,76 @@ class PassingDamageTest {
   }
 
   @Test
-  @KnownBug("node-that-misses-an-override-deletes-its-unreadable-files")
   void evenWhileTheFeatureVersionIsHeldBack() {
+    holdBack();
     assertKeptByANodeThatWasDown(/* remembered= */ false);
+
+    trio.controllers.setFeatureVersion(FeatureVersion.LATEST);
+    trio.world.runFor(20 * SECONDS);
+    restart(C);
+    trio.world.runFor(20 * SECONDS);
+    assertThat(trio.groups()).allMatch(group -> group.leftOut().contains(C));
+
+    damage.values().forEach(Damage::pass);
+    trio.await(
+        "none is left out", () -> trio.groups().stream().allMatch(g -> g.leftOut().isEmpty()));
+  }
+
+  @Test
+  void orIfItIsTheLastToBeUpgraded() {
+    holdBack();
+    overrideWithoutC(/* remembered= */ false);
+
+    trio.controllers.setFeatureVersion(FeatureVersion.LATEST);
+
+    assertKeptOnceCReturns();
+  }
+
+  @Test
+  void aDrainKeepsAnUnreadableFileWhileTheVersionIsHeldBack() {
+    holdBack();
+    assertKeptByANodeThatWasDown(/* remembered= */ false);
+
+    trio.stores = store -> store;
+    trio.start(D);
+    trio.controllers.apply(new ShardCommand.BeginMove(ALL, C, D));
+    trio.awaitServing(D);
+    trio.world.runFor(20 * SECONDS);
+
+    assertThat(trio.machine(C).boot().store().shards()).isEqualTo(ALL);
+  }
+
+  @Test
+  void withNoOverrideABadSectorGoesOnceThePeersHaveMadeUpForIt() {
+    trio.machine(C).crash();
+    damage.get(C).onLoss = _ -> {};
+    damage.get(C).strike();
+
+    start(C);
+
+    trio.await("c lets its file go", () -> damage.get(C).letGo.equals(ALL));
+  }
+
+  private void holdBack() {
+    trio = Trio.heldBack();
+    load();
   }
 
   private void assertKeptByANodeThatWasDown(boolean remembered) {
+    overrideWithoutC(remembered);
+    assertKeptOnceCReturns();
+  }
+
+  private void overrideWithoutC(boolean remembered) {
     damage.values().forEach(Damage::strike);
     assertNoneServes();
     trio.machine(C).crash();
 
     trio.controllers.apply(new ShardCommand.Trust(ALL, A, 0, remembered));
     trio.awaitServing(A, B);
+  }
+
+  private void assertKeptOnceCReturns() {
     start(C);
     trio.awaitServing(A, B, C);
 

@@ -16,6 +16,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import quillstone.control.shards.Group;
+import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
@@ -84,12 +85,22 @@ final class Trio {
   }
 
   Trio(ReplicationSettings settings) {
+    this(settings, FeatureVersion.LATEST);
+  }
+
+  private Trio(ReplicationSettings settings, int featureVersion) {
+    controllers.setFeatureVersion(featureVersion);
     this.settings = settings;
     world.fabric().setThroughCodecs(true);
     documents = coordinator("x");
     start(A, B, C);
     awaitServing(A, B, C);
     world.runFor(SECONDS);
+  }
+
+  /** In a cluster that still lists a node of an older release. */
+  static Trio heldBack() {
+    return new Trio(ReplicationSettings.DEFAULT, FeatureVersion.REMEMBERED_OVERRIDES - 1);
   }
 
   static Write put(String id, String text) {

@@ -199,7 +199,7 @@ class ErasureRulesTest {
 
   @Test
   @KnownBug("a-move-to-a-node-that-reaches-no-peer-never-ends")
-  void aMoveToANodeThatReachesNoPeerIsGivenUpOrReported() {
+  void aMoveToANodeThatReachesNoPeerIsGivenUpAndReported() {
     for (NodeId peer : List.of(A, B, C)) {
       s.fabric.cut(peer, D);
       s.fabric.cut(D, peer);
@@ -209,7 +209,8 @@ class ErasureRulesTest {
 
     s.world.runFor(120 * SECONDS);
 
-    assertThat(watch.saysErased(KEY) || !problems().isEmpty()).isTrue();
+    assertThat(watch.saysErased(KEY)).isTrue();
+    assertThat(problems()).contains(D + " gets no answer from " + A);
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardMap.Copyset;
 import quillstone.model.cluster.ShardSet;
@@ -55,6 +56,17 @@ public record Groups(long revision, List<Group> list) {
   public ShardSet leftOutAt(NodeId node) {
     return ShardSet.unionOf(
         list.stream().filter(group -> group.leftOut().contains(node)).toList(), Group::shards);
+  }
+
+  /** This state, with the node left out in the given shards too. */
+  public Groups leavingOut(NodeId node, ShardSet shards) {
+    return with(
+        revision,
+        list.stream()
+            .filter(group -> group.shards().intersects(shards))
+            .map(group -> group.about(shards))
+            .map(g -> g.withLeftOut(Stream.concat(g.leftOut().stream(), Stream.of(node)).toList()))
+            .toList());
   }
 
   public List<Mark> marks() {

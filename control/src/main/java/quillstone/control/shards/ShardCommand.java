@@ -78,6 +78,13 @@ public sealed interface ShardCommand {
   record Trust(ShardSet shards, NodeId node, @Added(1) long revision, @Added(2) boolean remembered)
       implements ShardCommand {}
 
+  /**
+   * The node has had these shards since before the controllers remembered overrides, so one may
+   * have left it out. Only a node's first counts: every later override is on record.
+   */
+  @Tag(6)
+  record Predates(NodeId node, ShardSet shards) implements ShardCommand {}
+
   /** In this view the members have taken all that a node which an override left out has. */
   @Tag(5)
   record Pooled(NodeId node, long view, ShardSet shards) implements ShardCommand {}

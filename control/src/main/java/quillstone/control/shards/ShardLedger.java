@@ -24,9 +24,15 @@ public record ShardLedger(
    * A node's latest boot, and the furthest that its log is known to have reached.
    *
    * @param purged the shards that it has ever cleared off its disk, or null for none
+   * @param declared whether it has said which of its copies {@link ShardCommand.Predates predate}
+   *     the record of overrides
    */
-  public record NodeLog(long boot, LogPosition reported, @Added(1) @Nullable ShardSet purged) {
-    static final NodeLog UNSEEN = new NodeLog(0, LogPosition.START, null);
+  public record NodeLog(
+      long boot,
+      LogPosition reported,
+      @Added(1) @Nullable ShardSet purged,
+      @Added(2) boolean declared) {
+    static final NodeLog UNSEEN = new NodeLog(0, LogPosition.START, null, false);
 
     ShardSet purgedAnd(ShardSet more) {
       return purged == null ? more : purged.union(more);
@@ -74,7 +80,8 @@ public record ShardLedger(
     logEnds.forEach(
         (node, end) -> {
           if (isNews(node, end)) {
-            edited.put(node, new NodeLog(end.boot(), end, logOf(node).purged()));
+            NodeLog log = logOf(node);
+            edited.put(node, new NodeLog(end.boot(), end, log.purged(), log.declared()));
           }
         });
     return new ShardLedger(groups, Collections.unmodifiableMap(edited), former);

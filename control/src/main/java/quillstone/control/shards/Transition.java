@@ -19,6 +19,7 @@ import quillstone.control.shards.ShardCommand.ClearMark;
 import quillstone.control.shards.ShardCommand.Lost;
 import quillstone.control.shards.ShardCommand.MarkInView;
 import quillstone.control.shards.ShardCommand.Pooled;
+import quillstone.control.shards.ShardCommand.Predates;
 import quillstone.control.shards.ShardCommand.Purged;
 import quillstone.control.shards.ShardCommand.Recovered;
 import quillstone.control.shards.ShardCommand.Report;
@@ -67,6 +68,7 @@ final class Transition {
               edit(shards, group -> group.move() != null, g -> g.with(null, g.leaving()));
           case TakeSeat take -> takeSeat(take);
           case Trust trust -> trust(trust);
+          case Predates(NodeId node, ShardSet shards) -> predates(node, shards);
           case Pooled(NodeId node, long view, ShardSet shards) ->
               endLeavingOut(node, shards, group -> group.view() == view);
           case TrackHolders _ -> trackHolders();
@@ -94,7 +96,7 @@ final class Transition {
         ALL.minus(intact),
         seated,
         g -> g.inView(nextView).withSeat(node, s -> s.booted(nextView, false)));
-    ledger = ledger.with(node, new NodeLog(nextView, log.reported(), log.purged()));
+    ledger = ledger.with(node, new NodeLog(nextView, log.reported(), log.purged(), log.declared()));
     // The disk may be from before a purge, and its log need not show that.
     suspect(node, boot.intact());
     setGroups(nextView, ledger.groups().list());
@@ -229,6 +231,9 @@ final class Transition {
           Status status = seat.node().equals(trust.node()) ? Status.TRUSTED : Status.INCOMPLETE;
           return new Seat(seat.node(), seat.boot(), status, null);
         };
+    // The operator's node may have read the feature version just before it rose.
+    boolean remembered =
+        trust.remembered() || ledger.logs().values().stream().anyMatch(NodeLog::declared);
     return edit(
         trust.shards(),
         group ->
@@ -240,7 +245,17 @@ final class Transition {
                 .withSeats(restart)
                 .with(g.move(), null)
                 .withOverride(true)
-                .withLeftOut(trust.remembered() ? g.involved() : g.leftOut()));
+                .withLeftOut(remembered ? g.involved() : g.leftOut()));
+  }
+
+  private ShardOutcome predates(NodeId node, ShardSet shards) {
+    NodeLog log = ledger.logOf(node);
+    if (log.declared()) {
+      return new Changed(ShardSet.EMPTY);
+    }
+    ledger = ledger.with(node, new NodeLog(log.boot(), log.reported(), log.purged(), true));
+    ledger = ledger.with(ledger.groups().leavingOut(node, shards));
+    return new Changed(shards);
   }
 
   private Changed endLeavingOut(NodeId node, ShardSet shards, Predicate<Group> qualifies) {
@@ -269,7 +284,8 @@ final class Transition {
       ledger =
           ledger.with(
               purged.node(),
-              new NodeLog(log.boot(), log.reported(), log.purgedAnd(purged.shards())));
+              new NodeLog(
+                  log.boot(), log.reported(), log.purgedAnd(purged.shards()), log.declared()));
     }
     ShardSet awaited = ledger.formerHolders().shardsOf(purged.node());
     ShardOutcome outcome = note(ledger.formerHolders().after(purged));

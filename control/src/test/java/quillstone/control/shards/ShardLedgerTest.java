@@ -168,6 +168,30 @@ class ShardLedgerTest {
     assertThat(ledger.groups().list()).allMatch(group -> group.leftOut().isEmpty());
   }
 
+  @Test
+  void aNodeSaysOnlyOnceWhichOfItsCopiesPredateTheRecordOfOverrides() {
+    apply(new ShardCommand.Predates(A, ShardSet.of(0)));
+    assertThat(ledger.groups().leftOutAt(A)).isEqualTo(ShardSet.of(0));
+    apply(new ShardCommand.Pooled(A, view(0), ALL));
+    boot(A, at(A, 1), ALL);
+    apply(new ShardCommand.Report(A, at(A, 2)));
+    apply(new ShardCommand.Purged(A, ALL, 0));
+
+    apply(new ShardCommand.Predates(A, ALL));
+
+    assertThat(ledger.groups().leftOutAt(A)).isEqualTo(ShardSet.EMPTY);
+  }
+
+  @Test
+  void fromThenOnEveryOverrideIsRemembered() {
+    apply(new ShardCommand.Predates(C, ShardSet.EMPTY));
+    List.of(B, C).forEach(node -> boot(node, LogPosition.START, ShardSet.EMPTY));
+
+    apply(new Trust(ALL, A, 0, false));
+
+    assertThat(ledger.groups().leftOutAt(C)).isEqualTo(ALL);
+  }
+
   private ShardOutcome apply(ShardCommand command) {
     ShardLedger.Applied applied = ledger.apply(COMMANDS.decode(COMMANDS.encode(command)));
     ledger = LEDGERS.decode(LEDGERS.encode(applied.ledger()));

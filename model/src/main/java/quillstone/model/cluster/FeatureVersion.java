@@ -8,7 +8,7 @@ import java.util.stream.Stream;
  */
 public final class FeatureVersion {
   /** This build's. Members that the first release registered have 0. */
-  public static final int LATEST = 2;
+  public static final int LATEST = 3;
 
   /** From here on operators' commands carry preconditions, and a node can report an old disk. */
   public static final int GUARDED_COMMANDS = 2;
@@ -17,7 +17,7 @@ public final class FeatureVersion {
   public static final int TAKEDOWNS_OF_RESTORE = 2;
 
   /** From here on the controllers remember whose copies an override has left out. */
-  public static final int REMEMBERED_OVERRIDES = 2;
+  public static final int REMEMBERED_OVERRIDES = 3;
 
   private FeatureVersion() {}
 

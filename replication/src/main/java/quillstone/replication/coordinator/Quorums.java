@@ -12,6 +12,7 @@ import quillstone.replication.Placement;
 import quillstone.replication.ReplicationSettings;
 import quillstone.replication.coordinator.Batcher.Step;
 import quillstone.replication.message.Exchanges;
+import quillstone.replication.message.LinkProbes;
 import quillstone.replication.message.Protocols;
 import quillstone.replication.message.Request.Intent;
 
@@ -43,7 +44,8 @@ final class Quorums {
     this.exchanges = new Exchanges(loop, network, placement, Protocols.TO_COORDINATOR);
     this.grace = new Grace(loop, settings.graceNanos());
     this.marker = new Marker(loop, controllers, meters);
-    this.probes = new LinkProbes(loop, exchanges, placement, controllers);
+    this.probes =
+        new LinkProbes(loop, exchanges, placement, Protocols.PROBE, controllers::reportUnreached);
     this.windows = new BulkWindows(loop, placement, settings.windowBytes(), pacer, this::survey);
     var presence = new PresenceCheck(loop, this::store);
     long storeBytes = Math.min(settings.batchBytes(), settings.windowBytes() / BATCHES_PER_WINDOW);

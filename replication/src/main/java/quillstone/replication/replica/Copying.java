@@ -82,6 +82,9 @@ final class Copying {
     if (pull != null && pull.conversation().unansweredNanos() >= patienceNanos) {
       // The peer may just be slow, and the only one, so the next try gets longer.
       patienceNanos = Math.max(patienceNanos, Math.min(2 * patienceNanos, LONGEST_PATIENCE_NANOS));
+      if (purpose == Purpose.MOVE) {
+        local.sourceProbes.suspect(pull.conversation().peer, scope);
+      }
       abandoned.add(pull.conversation().abandon(this::answeredLate));
       if (abandoned.size() > MAX_ABANDONED) {
         abandoned.removeFirst().close();

@@ -69,6 +69,7 @@ final class Duties {
   }
 
   void reconcile() {
+    local.earlierOverrides.review(this::reconcile);
     var wanted = new LinkedHashMap<Post, Group>();
     for (Group group : local.seating().groups()) {
       Post post = postIn(group);
@@ -81,6 +82,7 @@ final class Duties {
         requireNonNull(running.remove(post)).close();
       }
     }
+    local.exchanges.endOldViews();
     wanted.forEach(
         (post, group) -> running.computeIfAbsent(post, p -> begin(p, group)).update(group));
     shelving.reconcile();
@@ -120,6 +122,7 @@ final class Duties {
 
   private void doChores() {
     local.loop.schedule(local.settings.reportNanos(), this::doChores);
+    local.earlierOverrides.review(this::reconcile);
     local.watermark.measure();
     local.trimmer.trimIfDue();
     local.keptLogs.readIfDue();
@@ -156,10 +159,11 @@ final class Duties {
         });
     ShardSet handingOver = local.seating().handingOver();
     if (!handingOver.isEmpty()) {
-      waits.add(
-          "shards "
-              + handingOver
-              + ": kept since an override, until their three replicas have taken all that is here");
+      String why =
+          local.earlierOverrides.isOnRecord()
+              ? "since an override or an upgrade, until their three replicas have taken all that is here"
+              : "until every listed node has been upgraded, in case an override left them out";
+      waits.add("shards " + handingOver + ": kept " + why);
     }
     ShardSet serving = local.serving();
     ShardSet overridden = local.overridden();
@@ -187,7 +191,12 @@ final class Duties {
   }
 
   private List<NodeId> silentPeers() {
-    return followings().flatMap(each -> each.silentPeers().stream()).distinct().sorted().toList();
+    return Stream.concat(
+            followings().flatMap(each -> each.silentPeers().stream()),
+            local.silentSources().stream())
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   private Stream<Following> followings() {

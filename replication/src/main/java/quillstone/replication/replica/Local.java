@@ -21,7 +21,9 @@ import quillstone.replication.log.Cursors;
 import quillstone.replication.log.Fence;
 import quillstone.replication.log.LogReader.Opened;
 import quillstone.replication.message.Exchanges;
+import quillstone.replication.message.LinkProbes;
 import quillstone.replication.message.Protocols;
+import quillstone.replication.message.Request;
 import quillstone.replication.storage.History;
 import quillstone.replication.storage.Holdings;
 import quillstone.replication.storage.Imports;
@@ -43,6 +45,7 @@ final class Local {
   final MeterRegistry meters;
   final Placement placement;
   final Exchanges exchanges;
+  final LinkProbes sourceProbes;
   final Holdings holdings;
   final History history;
   final Intake intake;
@@ -58,9 +61,12 @@ final class Local {
   final KeptLogs keptLogs;
   final LostCopies lostCopies;
   final PeerPlaces peerPlaces;
+  final EarlierOverrides earlierOverrides;
 
   private final Controllers controllers;
+  private List<NodeId> silentSources = List.of();
   private Groups seatedIn;
+  private ShardSet seatedWith;
   private Seating seating;
 
   Local(Surroundings outside, Opened opened, long boot, Holdings holdings, History history) {
@@ -76,6 +82,9 @@ final class Local {
     this.history = history;
     this.placement = new Placement(loop, controllers);
     this.exchanges = new Exchanges(loop, network, placement, Protocols.TO_PEER);
+    this.sourceProbes =
+        new LinkProbes(
+            loop, exchanges, placement, new Request.Hello(), silent -> silentSources = silent);
     this.intake = new Intake(loop, opened, boot, holdings, history, settings);
     this.screen = new PutScreen(loop, store);
     this.fence = new Fence(outside.disk());
@@ -90,14 +99,17 @@ final class Local {
     this.imports = new Imports(loop, intake);
     this.lostCopies = new LostCopies(store, holdings);
     this.peerPlaces = new PeerPlaces(self, placement);
+    this.earlierOverrides = new EarlierOverrides(this);
     this.seatedIn = placement.groups();
-    this.seating = Seating.of(seatedIn, self, boot);
+    this.seatedWith = earlierOverrides.doubtful();
+    this.seating = Seating.of(earlierOverrides.assumedGroups(), self, boot);
   }
 
   Seating seating() {
-    if (!seatedIn.equals(placement.groups())) {
+    if (!seatedIn.equals(placement.groups()) || !seatedWith.equals(earlierOverrides.doubtful())) {
       seatedIn = placement.groups();
-      seating = Seating.of(seatedIn, self, boot);
+      seatedWith = earlierOverrides.doubtful();
+      seating = Seating.of(earlierOverrides.assumedGroups(), self, boot);
     }
     return seating;
   }
@@ -109,13 +121,28 @@ final class Local {
 
   /** The shards that have got all that they will from peers. */
   ShardSet repaired() {
-    return serving().union(seating().handingOver().intersect(holdings.held()));
+    return earlierOverrides.awaitsAnswer()
+        ? ShardSet.EMPTY
+        : serving().union(seating().handingOver().intersect(holdings.held()));
   }
 
   /** The shards whose unreadable files may have the last copies of writes. */
   ShardSet overridden() {
     List<Group> groups = seating().groups().stream().filter(Group::overridden).toList();
-    return seating().leftOut().union(ShardSet.unionOf(groups, Group::shards));
+    return placement
+        .groups()
+        .leftOutAt(self)
+        .union(ShardSet.unionOf(groups, Group::shards))
+        .union(earlierOverrides.presumed());
+  }
+
+  /** The nodes that have not answered since a move tried to copy from them, though it has ended. */
+  List<NodeId> silentSources() {
+    return silentSources;
+  }
+
+  int featureVersion() {
+    return controllers.state().featureVersion();
   }
 
   /** How far this node has caught up with each log, its own included. */

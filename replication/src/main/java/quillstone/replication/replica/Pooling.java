@@ -27,7 +27,8 @@ final class Pooling {
 
   void review() {
     ShardSet before = ready;
-    ready = local.keptLogs.gone().isDone() ? local.seating().leftOut() : ShardSet.EMPTY;
+    boolean mayEnd = local.earlierOverrides.isOnRecord() && local.keptLogs.gone().isDone();
+    ready = mayEnd ? local.seating().leftOut() : ShardSet.EMPTY;
     if (ready.isEmpty()) {
       return;
     }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.control.ControlClient;
 import quillstone.control.Controller;
 import quillstone.control.Founding;
+import quillstone.control.status.Fitness;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
@@ -139,6 +140,7 @@ public final class SimNode {
       Replica replica =
           Replica.start(
               loop, boot.network(), boot.disk(), store, control, shape.replication(), meters);
+      control.reportFitnessFrom(() -> new Fitness(false, replica.status().silentPeers()));
       SearchLeaf.start(loop, boot.network(), replica, searcher, meters);
       data = new Data(replica, loop, store, searcher);
       if (cluster.isAudited()) {

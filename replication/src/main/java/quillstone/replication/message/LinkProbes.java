@@ -1,26 +1,22 @@
-package quillstone.replication.coordinator;
+package quillstone.replication.message;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import quillstone.control.Controllers;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Loop;
 import quillstone.replication.Placement;
-import quillstone.replication.message.Exchanges;
-import quillstone.replication.message.Protocols;
-import quillstone.replication.message.Reply;
-import quillstone.replication.message.Scope;
 
 /**
- * Finds the replicas that this coordinator's writes do not reach. One that has left a request
- * unanswered is sent a probe until it answers or has no seat, so that health need not wait for a
- * client's next write to learn that the link is still down, or up again.
+ * Finds the replicas that this node's requests do not reach. One that has left a request unanswered
+ * is sent a probe until it answers or has no seat, so that health need not wait for the next
+ * request to learn that the link is still down, or up again.
  */
-final class LinkProbes {
+public final class LinkProbes {
   /** Keeps a busy replica, which is often a little late, from being probed all the time. */
   private static final long PAUSE_NANOS = SECONDS.toNanos(1);
 
@@ -29,29 +25,41 @@ final class LinkProbes {
   private final Loop loop;
   private final Exchanges exchanges;
   private final Placement placement;
-  private final Controllers controllers;
+  private final Request request;
+  private final Consumer<List<NodeId>> onSilent;
   private final Map<NodeId, Probe> probes = new HashMap<>();
   private int openCount;
 
-  LinkProbes(Loop loop, Exchanges exchanges, Placement placement, Controllers controllers) {
-    this.controllers = controllers;
+  /**
+   * Probes with a request that changes nothing.
+   *
+   * @param onSilent takes all the nodes that are silent, whenever that changes
+   */
+  public LinkProbes(
+      Loop loop,
+      Exchanges exchanges,
+      Placement placement,
+      Request request,
+      Consumer<List<NodeId>> onSilent) {
+    this.request = request;
+    this.onSilent = onSilent;
     this.loop = loop;
     this.exchanges = exchanges;
     this.placement = placement;
   }
 
   /** Notes that the node has not answered a request of this scope in good time. */
-  void suspect(NodeId node, Scope scope) {
+  public void suspect(NodeId node, Scope scope) {
     probes.computeIfAbsent(node, _ -> new Probe(node, scope));
   }
 
   /** How many of the open exchanges are probes. */
-  int openCount() {
+  public int openCount() {
     return openCount;
   }
 
   private void publish() {
-    controllers.reportUnreached(
+    onSilent.accept(
         probes.values().stream().filter(p -> p.silent).map(p -> p.node).sorted().toList());
   }
 
@@ -95,7 +103,7 @@ final class LinkProbes {
         end();
         return;
       }
-      exchange = exchanges.open(List.of(node), scope, () -> Protocols.PROBE, this);
+      exchange = exchanges.open(List.of(node), scope, () -> request, this);
       openCount++;
     }
 

@@ -1,0 +1,101 @@
+package quillstone.replication.replica;
+
+import java.util.List;
+import java.util.function.Predicate;
+import quillstone.control.shards.Group;
+import quillstone.control.shards.Groups;
+import quillstone.control.shards.ShardCommand;
+import quillstone.model.cluster.FeatureVersion;
+import quillstone.model.cluster.ShardSet;
+
+/**
+ * Stands in for the controllers' record of overrides, until that covers this node. Below {@link
+ * FeatureVersion#REMEMBERED_OVERRIDES} the node cannot know that it missed none. So it keeps every
+ * file that it cannot read, and every copy that it has not seen handed over in good order. At that
+ * version it has those copies recorded as left out, which only {@link Pooling} ends.
+ *
+ * <p>No disk says which release last wrote it, so this is done at every start. The controllers heed
+ * only the first.
+ */
+final class EarlierOverrides {
+  private final Local local;
+  private ShardSet doubtful;
+
+  /** Where this node was the former member at the last review. */
+  private ShardSet leaving = ShardSet.EMPTY;
+
+  private boolean heldBack;
+  private boolean asking;
+  private boolean onRecord;
+
+  EarlierOverrides(Local local) {
+    this.local = local;
+    doubtful = local.store.shards().union(local.store.incomplete());
+  }
+
+  /** Call it whenever the groups have changed, before any shard is dropped, and now and then. */
+  void review(Runnable onceOnRecord) {
+    if (onRecord || asking) {
+      return;
+    }
+    heldBack = local.featureVersion() < FeatureVersion.REMEMBERED_OVERRIDES;
+    if (heldBack) {
+      followSeats();
+      return;
+    }
+    asking = true;
+    local.submit(
+        new ShardCommand.Predates(local.self, doubtful),
+        answered -> {
+          asking = false;
+          if (answered) {
+            onRecord = true;
+            doubtful = ShardSet.EMPTY;
+            onceOnRecord.run();
+          }
+        });
+  }
+
+  /** The shards that must not be dropped yet, though they may no longer concern this node. */
+  ShardSet doubtful() {
+    return doubtful;
+  }
+
+  /** The groups, as if the controllers had left this node out where that decides what it keeps. */
+  Groups assumedGroups() {
+    ShardSet unseated = doubtful.minus(where(group -> group.concerns(local.self)));
+    return local.placement.groups().leavingOut(local.self, unseated);
+  }
+
+  boolean isOnRecord() {
+    return onRecord;
+  }
+
+  /** The shards that must be taken for overridden, since nobody can say that they are not. */
+  ShardSet presumed() {
+    return heldBack ? doubtful : ShardSet.EMPTY;
+  }
+
+  /** Whether the controllers are about to say where this node is left out. */
+  boolean awaitsAnswer() {
+    return !heldBack && !onRecord;
+  }
+
+  private void followSeats() {
+    ShardSet handedOver =
+        leaving
+            .minus(where(group -> group.concerns(local.self) || group.overridden()))
+            .minus(local.store.withDamagedFiles());
+    if (local.keptLogs.gone().isDone()) {
+      doubtful = doubtful.minus(handedOver);
+    }
+    doubtful = doubtful.union(where(group -> group.seatOf(local.self) != null));
+    leaving =
+        where(group -> group.leaving() != null && group.leaving().former().equals(local.self));
+  }
+
+  private ShardSet where(Predicate<Group> test) {
+    List<Group> groups = local.placement.groups().list().stream().filter(test).toList();
+    return ShardSet.unionOf(groups, Group::shards);
+  }
+}

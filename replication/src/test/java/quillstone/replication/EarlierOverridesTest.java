@@ -1,0 +1,90 @@
+package quillstone.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.replication.Trio.A;
+import static quillstone.replication.Trio.ALL;
+import static quillstone.replication.Trio.B;
+import static quillstone.replication.Trio.C;
+import static quillstone.replication.Trio.D;
+import static quillstone.testkit.world.Delay.SECONDS;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.control.shards.ShardCommand;
+import quillstone.model.cluster.FeatureVersion;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Action;
+
+/** The controllers remember no override until the test raises the feature version. */
+class EarlierOverridesTest {
+  private final Trio trio = Trio.heldBack();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatMissedOneAndWasReplacedHandsOverWhatOnlyItHas(boolean isUpgradedLast) {
+    trio.mustWrite(Trio.put("filing", "sealed"));
+    trio.world.runFor(SECONDS);
+    trio.machine(A).crash();
+    trio.mustWrite(Trio.takedown("filing"));
+    List.of(B, C).forEach(node -> trio.machine(node).crash());
+    trio.drive(B).wipe();
+    trio.start(A, B);
+    trio.world.runFor(5 * SECONDS);
+    trio.controllers.apply(new ShardCommand.Trust(ALL, A, 0, false));
+    trio.awaitServing(A, B);
+    replaceC();
+
+    if (!isUpgradedLast) {
+      trio.start(C);
+      trio.world.runFor(20 * SECONDS);
+      assertThat(storedByC()).isEqualTo(ALL);
+      assertThat(trio.replica(C).status().waits()).singleElement().asString().contains("upgraded");
+    }
+    trio.controllers.setFeatureVersion(FeatureVersion.LATEST);
+    if (isUpgradedLast) {
+      trio.start(C);
+    }
+
+    trio.await("c has dropped its shards", () -> storedByC().isEmpty());
+    assertThat(List.of(A, B, D))
+        .allMatch(node -> trio.heldBy(node, "filing").action() == Action.TAKEDOWN);
+    awaitNoneLeftOut();
+  }
+
+  @Test
+  void anOrderlyMoveDoesNotWaitForTheUpgrade() {
+    trio.mustWrite(Trio.puts("d", 40));
+
+    replaceC();
+
+    trio.await("c has dropped its shards", () -> storedByC().isEmpty());
+  }
+
+  @Test
+  void whereNothingIsKeptTheUpgradeLeavesNobodyOutForLong() {
+    trio.mustWrite(Trio.puts("d", 40));
+
+    trio.controllers.setFeatureVersion(FeatureVersion.LATEST);
+
+    trio.await("c is left out", () -> trio.groups().getFirst().leftOut().contains(C));
+    awaitNoneLeftOut();
+  }
+
+  private void replaceC() {
+    trio.start(D);
+    trio.controllers.apply(new ShardCommand.BeginMove(ALL, C, D));
+    trio.awaitServing(D);
+  }
+
+  private ShardSet storedByC() {
+    return trio.machine(C).boot().store().shards();
+  }
+
+  private void awaitNoneLeftOut() {
+    trio.await(
+        "none is left out",
+        () -> trio.groups().stream().allMatch(group -> group.leftOut().isEmpty()));
+  }
+}
