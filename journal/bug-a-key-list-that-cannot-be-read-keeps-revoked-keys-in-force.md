@@ -8,6 +8,6 @@ A lead of the fixer of the commands, a model, shown by the next one, a model, wi
 
 **Fix.** If the file has changed or is gone, and five reads in a row fail, every request that needs a key gets 503 until one succeeds. A file that is as it was last read keeps its keys, so a disk error or a lack of descriptors costs nothing.
 
-**Cost.** A bad copy on every coordinator stops service within 10 s, as it would have stopped their next start. `GET /` needs no key, and still gives 200.
+**Cost.** A bad copy on every coordinator stops service within 10 s, as it would have stopped their next start.
 
 **Test.** `SecurityTest.aListThatCannotBeReadLeavesNoOldKeyInForce`. Its first form asked `GET /`, and so could not pass.

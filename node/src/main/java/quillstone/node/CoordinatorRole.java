@@ -12,6 +12,7 @@ import quillstone.control.RestoreProgress;
 import quillstone.control.shards.Group;
 import quillstone.http.CollectionApi;
 import quillstone.http.search.SearchDefaults;
+import quillstone.http.server.Authenticator;
 import quillstone.http.server.Parameters;
 import quillstone.http.server.Route;
 import quillstone.http.status.StatusApi;
@@ -53,6 +54,7 @@ final class CoordinatorRole {
   static List<Route> start(
       Machine machine,
       ControlClient controllers,
+      Authenticator keys,
       Archive archive,
       Duration eraseWithin,
       ScatterSettings scatter) {
@@ -92,7 +94,10 @@ final class CoordinatorRole {
         .daemon()
         .start(() -> readiness.rehearse(archive.mapping(), longest));
     return Stream.of(
-            List.of(StatusApi.root(network.self(), readiness::obstacle)),
+            List.of(
+                StatusApi.root(
+                    network.self(),
+                    () -> readiness.obstacle().thenApply(why -> why.or(keys::obstacle)))),
             CollectionApi.routes(
                 archive,
                 new RestoreGate(documents, controllers),

@@ -13,6 +13,7 @@ import quillstone.control.ControlClient;
 import quillstone.control.Operator;
 import quillstone.control.state.ClusterState;
 import quillstone.engine.search.SearchWarmUp;
+import quillstone.http.server.Authenticator;
 import quillstone.http.server.HttpServer;
 import quillstone.http.status.FaultsApi;
 import quillstone.http.status.RackPauseApi;
@@ -54,6 +55,8 @@ public final class Node {
         new AtomicBoolean(config.self().has(Role.COORDINATOR) || config.self().has(Role.RELAY));
     var refusal = HealthProblem.yellow("it is starting, and takes no requests yet");
     control.reportProblemsFrom(() -> starting.get() ? List.of(refusal) : List.of());
+    Authenticator keys = protection.http().authenticator();
+    control.reportProblemsFrom(() -> keys.obstacle().map(HealthProblem::yellow).stream().toList());
     http.serve(StatusApi.routes(config.self().id(), new StatusView(control, config.archive())));
     http.serve(MembershipApi.beforeJoining(control));
     log.info("{} is waiting to join through {}", config.self().id(), config.controllers());
@@ -85,7 +88,8 @@ public final class Node {
       http.serve(Console.routes(config.faults()));
       http.serve(MembershipApi.afterJoining(new Operator(control)));
       http.serve(
-          CoordinatorRole.start(machine, control, archive, config.eraseWithin(), config.scatter()));
+          CoordinatorRole.start(
+              machine, control, keys, archive, config.eraseWithin(), config.scatter()));
     }
     if (config.faults()) {
       serveRackPauses(machine, control, http);

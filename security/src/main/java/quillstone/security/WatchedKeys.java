@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,13 @@ final class WatchedKeys implements Authenticator {
   @Override
   public @Nullable Caller identify(@Nullable String authorization) {
     return current.identify(authorization);
+  }
+
+  @Override
+  public Optional<String> obstacle() {
+    return current.equals(UNREADABLE)
+        ? Optional.of("it cannot read its API keys, and accepts none: see its log")
+        : Optional.empty();
   }
 
   private void reread() {

@@ -16,6 +16,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -115,6 +116,28 @@ class SecurityTest {
     await().atMost(PATIENCE).until(() -> statusOfHealth() == 200);
   }
 
+  @Test
+  void aNodeThatRefusesEveryKeyIsNeitherReadyNorGreen() throws IOException {
+    Path list = credentials.resolve("nodes/n2/api-keys.json");
+    byte[] whole = Files.readAllBytes(list);
+    try (var refusing = client("n2", key("read"));
+        var other = client(key("read"))) {
+      Supplier<Integer> readiness = () -> refusing.send(Request.read("/")).join().status();
+      Supplier<String> health =
+          () -> other.send(Request.read("/_cluster/health")).join().json().toString();
+      try {
+        Files.write(list, Arrays.copyOf(whole, whole.length / 2));
+        await().atMost(PATIENCE).until(() -> health.get().contains("n2: it cannot read its API"));
+        assertThat(health.get()).doesNotContain("green");
+        assertThat(readiness.get()).isEqualTo(503);
+      } finally {
+        Files.write(list, whole);
+      }
+      await().atMost(PATIENCE).until(() -> readiness.get() == 200);
+      await().atMost(PATIENCE).until(() -> health.get().contains("green"));
+    }
+  }
+
   private static int statusOfHealth() throws IOException {
     try (var client = client(key("read"))) {
       return client.send(Request.read("/_cluster/health")).join().status();
@@ -122,7 +145,11 @@ class SecurityTest {
   }
 
   private static Client client(String key) throws IOException {
-    var options = ClientOptions.of(List.of(URI.create(cluster.http("n1").url())));
+    return client("n1", key);
+  }
+
+  private static Client client(String node, String key) throws IOException {
+    var options = ClientOptions.of(List.of(URI.create(cluster.http(node).url())));
     return new Client(options.withCredentials(credentials.resolve("ca.pem"), null).withApiKey(key));
   }
 

@@ -1,5 +1,6 @@
 package quillstone.http.server;
 
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Tells who sent a request, before its body is read. Runs on an event loop. */
@@ -12,4 +13,9 @@ public interface Authenticator {
    * @param authorization the request's Authorization header
    */
   @Nullable Caller identify(@Nullable String authorization);
+
+  /** Why no caller at all is let in just now, if that is so. Any thread may call it. */
+  default Optional<String> obstacle() {
+    return Optional.empty();
+  }
 }
