@@ -11,9 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.control.Controllers;
@@ -76,6 +78,9 @@ public final class Registrar {
 
   /** Since when each former holder has kept receipts waiting. */
   private final Map<NodeId, Long> awaitedNanos = new TreeMap<>();
+
+  /** Since when each replica has left every round unanswered, though it is up. */
+  private final Map<NodeId, Long> silentNanos = new TreeMap<>();
 
   private volatile List<HealthProblem> problems = List.of();
   private long rounds;
@@ -143,6 +148,7 @@ public final class Registrar {
   private final class Round {
     private final ClusterStatus status;
     private final Set<NodeId> alive;
+    private final Set<NodeId> silent = new TreeSet<>();
     private ShardSet heldUp = ShardSet.EMPTY;
     private long open;
 
@@ -189,6 +195,7 @@ public final class Registrar {
           .thenCompose(
               result -> {
                 open += result.open();
+                silent.addAll(result.silent());
                 return confirm(result.erased(), group.view())
                     .thenComposeAsync(_ -> inspect(group, shards.minus(result.shards())), loop);
               });
@@ -242,17 +249,27 @@ public final class Registrar {
               awaitedNanos.putIfAbsent(node, loop.nanos());
             }
           });
-      // The replicas' passes have had the first half of the time.
+      silentNanos.keySet().removeIf(node -> !isOnDuty() || !silent.contains(node));
+      silent.forEach(node -> silentNanos.putIfAbsent(node, loop.nanos()));
       problems =
-          awaitedNanos.entrySet().stream()
-              .filter(since -> loop.nanos() - since.getValue() > withinNanos / 2)
-              .map(
-                  since ->
-                      HealthProblem.yellow(
-                          "erasure is overdue on "
-                              + since.getKey()
-                              + ", whose disk may have the text of taken-down documents"))
+          Stream.concat(
+                  overdue(awaitedNanos)
+                      .map(
+                          node ->
+                              "erasure is overdue on "
+                                  + node
+                                  + ", whose disk may have the text of taken-down documents"),
+                  overdue(silentNanos)
+                      .map(node -> node + " does not say what it has erased, so receipts may wait"))
+              .map(HealthProblem::yellow)
               .toList();
+    }
+
+    /** The replicas' passes have had the first half of the time. */
+    private Stream<NodeId> overdue(Map<NodeId, Long> sinceNanos) {
+      return sinceNanos.entrySet().stream()
+          .filter(since -> loop.nanos() - since.getValue() > withinNanos / 2)
+          .map(Map.Entry::getKey);
     }
   }
 }

@@ -30,8 +30,9 @@ final class ReplicaPoll {
    *
    * @param erased by all three
    * @param open the most open takedowns that any of them counted
+   * @param silent those that were asked in vain
    */
-  record Result(ShardSet shards, List<Key> erased, long open) {}
+  record Result(ShardSet shards, List<Key> erased, long open, List<NodeId> silent) {}
 
   private final Loop loop;
   private final Network.Port<Ask> port;
@@ -78,6 +79,7 @@ final class ReplicaPoll {
   }
 
   private void finish() {
+    List<NodeId> silent = List.copyOf(awaited);
     awaited.clear();
     ShardSet shards =
         reports.stream().map(Report::shards).reduce(ask.shards(), ShardSet::intersect);
@@ -87,6 +89,6 @@ final class ReplicaPoll {
       reports.forEach(report -> erased.retainAll(Set.copyOf(report.erased())));
     }
     long open = reports.stream().mapToLong(Report::open).max().orElse(0);
-    result.complete(new Result(shards, List.copyOf(erased), open));
+    result.complete(new Result(shards, List.copyOf(erased), open, silent));
   }
 }
