@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -112,6 +113,40 @@ class PipelinedWriteTest {
 
       assertThat(served.client.read().status()).isEqualTo(201);
       assertThat(served.client.read().status()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void aBulkIsNotStoredAfterTheTimeoutThatItNames() throws Exception {
+    try (var served = Served.ready()) {
+      served.archive.survey = new CompletableFuture<>();
+      served.client.write(PUT + BULK.replace("_bulk", "_bulk?timeout=1s"));
+      await().until(() -> served.archive.calls.size() == 1);
+      Thread.sleep(Duration.ofSeconds(2));
+
+      served.archive.survey.complete(null);
+
+      assertThat(served.client.read().status()).isEqualTo(201);
+      assertThat(served.client.readWhole().status()).isEqualTo(429);
+    }
+  }
+
+  @Test
+  void laterRequestsDoNotShortenTheSilenceOfAPutThatLiesInTheSocket() throws Exception {
+    try (var served = Served.ready()) {
+      served.archive.survey = new CompletableFuture<>();
+      served.client.write(PUT + request("GET /archive", "").repeat(40));
+      await().until(() -> served.archive.calls.size() == 1);
+      served.client.write(request("PUT /archive/_doc/2", "{}"));
+      Thread.sleep(Duration.ofSeconds(10));
+      served.client.write(request("GET /archive", ""));
+
+      served.archive.survey.complete(null);
+
+      for (int i = 0; i <= 40; i++) {
+        served.client.read();
+      }
+      assertThat(served.client.read().status()).isEqualTo(429);
     }
   }
 

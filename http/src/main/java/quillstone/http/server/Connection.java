@@ -365,9 +365,12 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
-  /** Writes run one at a time, so a long pipeline of them would use up its own timeouts. */
+  /**
+   * Writes run one at a time, so a long pipeline of them would use up its own timeouts. A bulk
+   * keeps its own, since no length of silence refuses it.
+   */
   private Waiting timed(Route route, Waiting arrival) {
-    return route.isSafe()
+    return route.isSafe() || route.lane() == Lane.BULKS
         ? arrival
         : new Waiting(Math.max(arrival.arrivalNanos(), turnNanos), arrival.silentSinceNanos());
   }

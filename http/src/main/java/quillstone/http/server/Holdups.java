@@ -3,6 +3,7 @@ package quillstone.http.server;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -10,25 +11,29 @@ import io.netty.util.ByteProcessor;
 import java.util.function.LongSupplier;
 
 /**
- * Adds up how long a request has been held up on its way in: by pauses of the node, by waits for
- * room, and by gaps in its bytes, which may be cuts. Its sender may have handed all of it to a
- * proxy before any of those, and met silence since. Time in which bytes kept coming is no silence.
- * It lies below TLS, since a handshake is held up too. Owned by the connection's event loop.
+ * Adds up how long a request has been held up on its way in: by pauses of the node, by a busy loop,
+ * by waits for room or for the requests ahead, and by gaps in its bytes, which may be cuts. Its
+ * sender may have handed all of it to a proxy before any of those, and met silence since. Time in
+ * which bytes kept coming is no silence. It lies below TLS, since a handshake is held up too. Owned
+ * by the connection's event loop.
  */
-final class Holdups extends ChannelInboundHandlerAdapter {
+final class Holdups extends ChannelDuplexHandler {
   /** A client that is sending, however slowly, seldom leaves a gap as long as this. */
   private static final long GAP_NANOS = SECONDS.toNanos(2);
 
   private enum Phase {
     IDLE,
-    /** The request that waited for the handshake follows at once, or else none did. */
+    /** The request that waited for the handshake follows soon, or else none did. */
     HANDSHAKEN,
     RECEIVING
   }
 
   private final PauseWatch pauses;
   private final LongSupplier clock;
+  private final LongSupplier arrivalClock;
+  private final Backlog backlog;
   private Phase phase = Phase.IDLE;
+  private long beganNanos;
   private long heldNanos;
   private long readNanos;
   private long pausedAtReadNanos;
@@ -37,9 +42,18 @@ final class Holdups extends ChannelInboundHandlerAdapter {
   /** Whether more than empty lines have come since the last request ended. */
   private boolean hasText;
 
-  Holdups(PauseWatch pauses, LongSupplier clock) {
+  /** {@code arrivalClock} tells when the socket's latest bytes came. */
+  Holdups(PauseWatch pauses, LongSupplier clock, LongSupplier arrivalClock) {
     this.pauses = pauses;
     this.clock = clock;
+    this.arrivalClock = arrivalClock;
+    this.backlog = new Backlog(pauses);
+  }
+
+  @Override
+  public void read(ChannelHandlerContext context) {
+    backlog.noteAsking(clock.getAsLong());
+    context.read();
   }
 
   @Override
@@ -48,17 +62,20 @@ final class Holdups extends ChannelInboundHandlerAdapter {
     long gapNanos = nowNanos - readNanos;
     long pausedNanos = pauses.pausedNanos(nowNanos);
     long pausedInGapNanos = pausedNanos - pausedAtReadNanos;
-    if (phase == Phase.IDLE
-        || (phase == Phase.HANDSHAKEN && gapNanos - pausedInGapNanos >= GAP_NANOS)) {
+    boolean handshaken = phase == Phase.HANDSHAKEN;
+    backlog.noteBytes(nowNanos);
+    if (phase == Phase.IDLE || (handshaken && wasIdleSinceHandshake(pausedInGapNanos))) {
       begin(nowNanos);
     } else {
-      heldNanos += waits || gapNanos >= GAP_NANOS ? gapNanos : pausedInGapNanos;
+      heldNanos += waits || handshaken || gapNanos >= GAP_NANOS ? gapNanos : pausedInGapNanos;
     }
     phase = Phase.RECEIVING;
     readNanos = nowNanos;
     pausedAtReadNanos = pausedNanos;
+    boolean emptied = !(bytes instanceof ByteBuf buffer) || buffer.isWritable();
     context.fireChannelRead(bytes);
     waits = !context.channel().config().isAutoRead();
+    backlog.noteRead(clock.getAsLong(), emptied, waits);
   }
 
   /**
@@ -77,7 +94,9 @@ final class Holdups extends ChannelInboundHandlerAdapter {
     };
   }
 
+  /** A proxy may have had the whole request all through it. */
   void noteHandshake() {
+    heldNanos = readNanos - beganNanos;
     phase = Phase.HANDSHAKEN;
   }
 
@@ -100,8 +119,16 @@ final class Holdups extends ChannelInboundHandlerAdapter {
     return readNanos - heldNanos;
   }
 
-  /** It may have waited through a pause that has just ended, in a socket or in a proxy. */
+  /** The longer the handshake was held up, the more others a proxy has to get through first. */
+  private boolean wasIdleSinceHandshake(long pausedNanos) {
+    return arrivalClock.getAsLong() - readNanos - pausedNanos >= Math.max(GAP_NANOS, heldNanos);
+  }
+
+  /** It may have waited in a socket or in a proxy, for a pause to end and then to be read. */
   private void begin(long nowNanos) {
-    heldNanos = nowNanos - pauses.heldUpSince(nowNanos);
+    beganNanos =
+        Math.min(
+            pauses.heldUpSince(arrivalClock.getAsLong(), nowNanos), backlog.sinceNanos(nowNanos));
+    heldNanos = nowNanos - beganNanos;
   }
 }

@@ -165,7 +165,11 @@ public final class HttpServer implements AutoCloseable {
         return;
       }
       connections.add(channel);
-      var holdups = new Holdups(resources.paced(channel.eventLoop()).pauses, System::nanoTime);
+      var holdups =
+          new Holdups(
+              resources.paced(channel.eventLoop()).pauses,
+              System::nanoTime,
+              new ArrivalClock(channel)::nanos);
       channel
           .pipeline()
           .addLast(

@@ -15,7 +15,7 @@ final class PauseWatch {
   static final long TICK_NANOS = MILLISECONDS.toNanos(500);
   private static final long PAUSE_NANOS = SECONDS.toNanos(1);
 
-  /** Once the loop has run this long, it has read the head of every request that a pause held. */
+  /** Once the loop has run this long, every request that a pause held has reached its socket. */
   private static final long CATCH_UP_NANOS = SECONDS.toNanos(2);
 
   /** A pause, and how long the loop had run before it. */
@@ -27,11 +27,13 @@ final class PauseWatch {
   private long awakeNanos;
   private long ranNanos;
   private long pausedNanos;
+  private long pauseStartNanos;
   private long pauseEndNanos;
 
   PauseWatch(long nowNanos) {
     awakeNanos = nowNanos;
     pauseEndNanos = nowNanos - CATCH_UP_NANOS;
+    pauseStartNanos = pauseEndNanos;
   }
 
   /** Call it every {@link #TICK_NANOS}. */
@@ -40,6 +42,7 @@ final class PauseWatch {
     if (passedNanos > PAUSE_NANOS) {
       recent.add(new Pause(awakeNanos, ranNanos));
       pausedNanos += passedNanos;
+      pauseStartNanos = awakeNanos;
       pauseEndNanos = nowNanos;
     } else {
       ranNanos += passedNanos;
@@ -56,10 +59,11 @@ final class PauseWatch {
     return pausedNanos;
   }
 
-  /** The start of the first pause that may have held up a request that is read now, or else now. */
-  long heldUpSince(long nowNanos) {
-    tick(nowNanos);
-    return recent.isEmpty() ? nowNanos : recent.element().startNanos;
+  /** The start of the first pause that may have held up bytes that came then, or else then. */
+  long heldUpSince(long cameNanos, long nowNanos) {
+    long sinceNanos =
+        wasBehindSince(cameNanos, nowNanos) ? Math.min(cameNanos, pauseStartNanos) : cameNanos;
+    return recent.isEmpty() ? sinceNanos : Math.min(sinceNanos, recent.element().startNanos);
   }
 
   /** Whether the loop has been paused, or catching up, at any time since then. */

@@ -4,13 +4,15 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import org.junit.jupiter.api.Test;
 
 class HoldupsTest {
   private long nowNanos;
+  private long unreadNanos;
   private final PauseWatch pauses = new PauseWatch(0);
-  private final Holdups holdups = new Holdups(pauses, () -> nowNanos);
+  private final Holdups holdups = new Holdups(pauses, () -> nowNanos, () -> nowNanos - unreadNanos);
   private final EmbeddedChannel channel = new EmbeddedChannel(holdups);
 
   @Test
@@ -79,6 +81,60 @@ class HoldupsTest {
 
     idle(20);
     assertThat(silentSecondsAfterLastRead()).isZero();
+  }
+
+  @Test
+  void aHandshakeThatIsReadLongAfterAPauseHasWaitedThroughIt() {
+    pause(8);
+    readAfter(3);
+    readAfter(1);
+    holdups.noteHandshake();
+    readAfter(3);
+
+    assertThat(silentSecondsAfterLastRead()).isEqualTo(15);
+  }
+
+  @Test
+  void aBusyProxyMayBeSlowToSendTheRequestThatWaitedForItsHandshake() {
+    pause(14);
+    read();
+    holdups.noteHandshake();
+    idle(5);
+
+    assertThat(silentSecondsAfterLastRead()).isEqualTo(19);
+  }
+
+  @Test
+  void aRequestBehindADeepPipelineHasWaitedSinceItsSocketWasLastEmptied() {
+    readRequestsAndStop(false, 4);
+    readRequestsAndStop(true, 5);
+    readRequestsAndStop(false, 6);
+
+    assertThat(silentSecondsAfterLastRead()).isEqualTo(11);
+  }
+
+  @Test
+  void aRequestThatComesWellAfterAPipelineHasNotWaitedBehindIt() {
+    readRequestsAndStop(false, 10);
+    idle(2);
+
+    assertThat(silentSecondsAfterLastRead()).isZero();
+  }
+
+  private void readRequestsAndStop(boolean emptiesSocket, int seconds) {
+    channel.config().setAutoRead(false);
+    channel.writeInbound(Unpooled.buffer(2).writeZero(emptiesSocket ? 1 : 2));
+    holdups.noteEnd();
+    idle(seconds);
+    channel.config().setAutoRead(true);
+  }
+
+  /** Reads bytes that have lain in the socket for so long, while the loop was busy. */
+  private void readAfter(int seconds) {
+    idle(seconds);
+    unreadNanos = SECONDS.toNanos(seconds);
+    read();
+    unreadNanos = 0;
   }
 
   private long silentSecondsAfterLastRead() {
