@@ -151,7 +151,7 @@ class LeadershipTest {
     assertThat(LiveCluster.allBut(old))
         .as("an election came before the commit")
         .anyMatch(id -> cluster.node(id).standing().term() > term);
-    eventually("another leads", () -> !cluster.leader().equals(old));
+    assertThat(cluster.leader()).isNotEqualTo(old);
     return revision;
   }
 

@@ -17,15 +17,10 @@ import org.junit.jupiter.api.io.TempDir;
 import quillstone.model.document.Key;
 import quillstone.system.harness.Http;
 import quillstone.system.harness.RunningCluster;
-import quillstone.system.harness.Starvation;
 
 /** Six processes: n1 to n3 hold the controllers and shards 0 to 499, and n4 to n6 hold the rest. */
 class FaultsTest {
   private static final int SHARDS = 1000;
-
-  /** What the shards get of the default deadline of 250 ms. */
-  private static final long CUTOFF_MILLIS = 225;
-
   private static final List<String> LOW = ids(0, 500);
   private static final List<String> HIGH = ids(500, 1000);
 
@@ -83,7 +78,7 @@ class FaultsTest {
     cluster.pause("n5");
     double declinedBefore = laggard.metric("quillstone_proofs_declined_total");
     for (Http coordinator : List.of(api, laggard)) {
-      Http.Reply reply = coordinator.match("original", "10s");
+      Http.Reply reply = coordinator.match("original", "2s");
       assertThat(reply.partial()).isTrue();
       assertThat(reply.ids()).containsExactlyInAnyOrderElementsOf(LOW);
     }
@@ -103,27 +98,20 @@ class FaultsTest {
     assertComplete(api.match("amended", "10s"), amended);
   }
 
-  /**
-   * What a busy machine adds is not held against the cluster. The simulation's {@code
-   * StoppedNodeTest} has the same steps under the deadline itself.
-   */
   @Test
   void anyOneStoppedNodeLeavesAnswersCompleteAndInTime() {
     for (String stopped : cluster.names()) {
       Http coordinator = cluster.http(stopped.equals("n4") ? "n1" : "n4");
       // Warms the path first: the test is of a stopped node, not of a cold one.
-      await().atMost(PATIENCE).until(() -> searchesInTime(coordinator));
+      await().atMost(PATIENCE).until(() -> !coordinator.match("filing", "250ms").partial());
       cluster.pause(stopped);
       for (int i = 0; i < 30; i++) {
-        var starvation = new Starvation(pids());
-        Http.Reply reply = coordinator.match("filing", "1m");
+        Http.Reply reply = coordinator.match("filing", "250ms");
         assertThat(reply.partial())
             .as("with %s stopped: %s", stopped, reply.json().get("coverage"))
             .isFalse();
         assertThat(reply.ids()).hasSize(LOW.size() + HIGH.size());
-        assertThat(reply.json().get("took").asLong())
-            .as("took, with %s stopped", stopped)
-            .isLessThanOrEqualTo(CUTOFF_MILLIS + starvation.millis());
+        assertThat(reply.json().get("took").asInt()).isLessThanOrEqualTo(250);
       }
       assertThat(coordinator.put(LOW.getFirst(), "filing").status()).isEqualTo(200);
       assertThat(coordinator.put(HIGH.getFirst(), "filing").status()).isEqualTo(200);
@@ -144,7 +132,7 @@ class FaultsTest {
     assertThat(api.match("accepted refused", "10s").ids()).containsExactly(LOW.getFirst());
 
     cluster.kill("n6");
-    Http.Reply reply = api.match("filing", "10s");
+    Http.Reply reply = api.match("filing", "2s");
     assertThat(reply.ids()).containsExactlyInAnyOrderElementsOf(LOW);
     assertThat(reply.json().get("coverage").toString())
         .isEqualTo("{\"partial\":true,\"covered\":\"0-499\",\"missing\":\"500-999\"}");
@@ -182,17 +170,6 @@ class FaultsTest {
         .hasSize(LOW.size() + HIGH.size() - 1)
         .doesNotContain(HIGH.getFirst());
     assertThat(api.put(HIGH.getFirst(), "revived").status()).isEqualTo(410);
-  }
-
-  private boolean searchesInTime(Http coordinator) {
-    var starvation = new Starvation(pids());
-    Http.Reply reply = coordinator.match("filing", "1m");
-    return !reply.partial()
-        && reply.json().get("took").asLong() <= CUTOFF_MILLIS + starvation.millis();
-  }
-
-  private List<Long> pids() {
-    return cluster.names().stream().map(cluster::pid).toList();
   }
 
   private static void assertComplete(Http.Reply reply, List<String> ids) {
