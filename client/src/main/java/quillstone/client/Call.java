@@ -95,6 +95,19 @@ final class Call {
     result.completeExceptionally(new NoAnswerException("the client was closed", true));
   }
 
+  /** Its caller has given up, and a write whose connection stayed open could yet be stored. */
+  void hangUp() {
+    if (!isRead()) {
+      abandonAttempts("its caller gave up");
+    }
+  }
+
+  private void abandonAttempts(String reason) {
+    for (Attempt attempt : List.copyOf(out)) {
+      pools.get(attempt.coordinator).abandon(attempt, reason);
+    }
+  }
+
   private boolean isRead() {
     return request.kind() == Request.Kind.READ;
   }
@@ -164,9 +177,7 @@ final class Call {
     long nowNanos = System.nanoTime();
     if (nowNanos - deadlineNanos >= 0) {
       // The losers of a hedge are left until now, as closing them would cost a connection each.
-      for (Attempt attempt : List.copyOf(out)) {
-        pools.get(attempt.coordinator).abandon(attempt, "no answer within " + timeoutText());
-      }
+      abandonAttempts("no answer within " + timeoutText());
       return;
     }
     if (throttle != null && !result.isDone() && patienceLeft(nowNanos) <= 0) {

@@ -103,13 +103,25 @@ public final class Client implements AutoCloseable {
 
   private CompletableFuture<Response> start(Call call, CompletableFuture<Response> result) {
     unanswered.add(call);
-    var _ = result.whenComplete((_, _) -> unanswered.remove(call));
+    var _ = result.whenComplete((_, failure) -> end(call, failure != null));
     try {
       loop.execute(call::start);
     } catch (RejectedExecutionException e) {
       result.completeExceptionally(new NoAnswerException("the client is closed", false));
     }
     return result;
+  }
+
+  /** The caller may have cancelled the future, or timed it out. */
+  private void end(Call call, boolean failed) {
+    unanswered.remove(call);
+    try {
+      if (failed) {
+        loop.execute(call::hangUp);
+      }
+    } catch (RejectedExecutionException _) {
+      // The client is closed, and its connections with it.
+    }
   }
 
   /** Searches with a request body such as {@code {"query": {"match": {"body": "habeas"}}}}. */

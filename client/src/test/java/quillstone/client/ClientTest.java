@@ -138,6 +138,24 @@ class ClientTest {
   }
 
   @Test
+  void cancellingAWriteHangsUp() throws IOException {
+    try (var node = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      var address = URI.create("http://127.0.0.1:" + node.getLocalPort());
+      client = new Client(ClientOptions.of(List.of(address)));
+      CompletableFuture<Response> bulk = client.bulk(SOURCE);
+      try (var connection = node.accept()) {
+        assertThat(connection.getInputStream().read()).isEqualTo('P');
+
+        bulk.cancel(false);
+
+        // Well under the 30 s after which it would give up by itself.
+        connection.setSoTimeout(15_000);
+        assertThat(connection.getInputStream().readAllBytes()).endsWith(SOURCE);
+      }
+    }
+  }
+
+  @Test
   void anInterimResponseIsNotTheAnswer() throws IOException {
     try (var proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       var address = URI.create("http://127.0.0.1:" + proxy.getLocalPort());
