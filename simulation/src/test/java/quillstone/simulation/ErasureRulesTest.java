@@ -33,7 +33,6 @@ import quillstone.model.document.Write;
 import quillstone.simulation.cluster.Shape;
 import quillstone.simulation.oracle.Filing;
 import quillstone.simulation.records.ErasureWatch;
-import quillstone.testkit.KnownBug;
 import quillstone.testkit.world.Delay;
 import quillstone.testkit.world.Drive;
 import quillstone.testkit.world.Fabric;
@@ -198,7 +197,6 @@ class ErasureRulesTest {
   }
 
   @Test
-  @KnownBug("a-move-to-a-node-that-reaches-no-peer-never-ends")
   void aMoveToANodeThatReachesNoPeerIsGivenUpAndReported() {
     for (NodeId peer : List.of(A, B, C)) {
       s.fabric.cut(peer, D);

@@ -5,8 +5,11 @@ import static quillstone.control.shards.Group.REPLICAS;
 
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
 import quillstone.control.ControlSettings;
+import quillstone.control.shards.Group;
 import quillstone.control.shards.Seat;
 import quillstone.control.state.Ledger;
 import quillstone.control.state.Ledger.Enrolment;
@@ -16,14 +19,23 @@ import quillstone.model.cluster.Role;
 
 /** Which nodes should hold replicas, and how many each. */
 final class Census {
+  /** Giving a move up throws away what it has copied, so a short cut is sat out. */
+  private static final long CUT_OFF_NANOS = TimeUnit.SECONDS.toNanos(20);
+
   private final Map<NodeId, Enrolment> roster;
   private final ToLongFunction<NodeId> silentNanos;
+  private final ToLongBiFunction<NodeId, NodeId> unansweredNanos;
   private final ControlSettings settings;
   private final Map<NodeId, Integer> shares;
   private final List<NodeId> targets;
   private final int racks;
 
-  Census(Ledger ledger, ToLongFunction<NodeId> silentNanos, ControlSettings settings) {
+  Census(
+      Ledger ledger,
+      ToLongFunction<NodeId> silentNanos,
+      ToLongBiFunction<NodeId, NodeId> unansweredNanos,
+      ControlSettings settings) {
+    this.unansweredNanos = unansweredNanos;
     this.roster = ledger.roster();
     this.silentNanos = silentNanos;
     this.settings = settings;
@@ -67,6 +79,20 @@ final class Census {
   boolean runsReplicas(NodeId node) {
     Enrolment enrolment = roster.get(node);
     return isAlive(node) && enrolment != null && enrolment.member().has(Role.DATA);
+  }
+
+  /** Whether the target has long had no answer from any member that it could copy the seat from. */
+  boolean isCutOff(NodeId target, Group group, NodeId from) {
+    boolean hasSource = false;
+    for (Seat seat : group.seats()) {
+      if (!seat.node().equals(from) && serves(seat)) {
+        if (unansweredNanos.applyAsLong(target, seat.node()) < CUT_OFF_NANOS) {
+          return false;
+        }
+        hasSource = true;
+      }
+    }
+    return hasSource;
   }
 
   int share(NodeId node) {

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
 import quillstone.control.ControlSettings;
 import quillstone.control.shards.Group;
@@ -56,16 +57,25 @@ public final class Planner {
 
   private int candidatesWeighed;
 
-  private Planner(Ledger ledger, ToLongFunction<NodeId> silentNanos, ControlSettings settings) {
+  private Planner(Ledger ledger, Census census, ControlSettings settings) {
     this.ledger = ledger;
     this.settings = settings;
-    this.census = new Census(ledger, silentNanos, settings);
+    this.census = census;
     this.picture = new Picture(ledger.groups().list(), census);
   }
 
+  /**
+   * Plans one round.
+   *
+   * @param unansweredNanos for how long a node has said that a peer does not answer it
+   */
   public static Plan plan(
-      Ledger ledger, ToLongFunction<NodeId> silentNanos, ControlSettings settings) {
-    var planner = new Planner(ledger, silentNanos, settings);
+      Ledger ledger,
+      ToLongFunction<NodeId> silentNanos,
+      ToLongBiFunction<NodeId, NodeId> unansweredNanos,
+      ControlSettings settings) {
+    var planner =
+        new Planner(ledger, new Census(ledger, silentNanos, unansweredNanos, settings), settings);
     List<Group> groups = ledger.groups().list();
     groups.forEach(planner::cancelIfHopeless);
     groups.forEach(planner::rebuild);
@@ -85,7 +95,7 @@ public final class Planner {
         !census.shouldHold(move.to()) || census.isSilentFor(move.to(), CANCEL_AFTER_NANOS);
     boolean holdsUpARepair =
         !needsRebuilding(move.from()) && group.members().stream().anyMatch(this::needsRebuilding);
-    if (targetIsGone || holdsUpARepair) {
+    if (targetIsGone || holdsUpARepair || census.isCutOff(move.to(), group, move.from())) {
       plan.commands.add(new Command.OnShards(new CancelMove(group.shards())));
     }
   }
@@ -142,7 +152,10 @@ public final class Planner {
             .thenComparing(picture::canReceive)
             .thenComparingInt(this::room);
     NodeId to =
-        census.targets().stream().filter(n -> !members.contains(n)).max(preference).orElse(null);
+        census.targets().stream()
+            .filter(n -> !members.contains(n) && !census.isCutOff(n, group, from))
+            .max(preference)
+            .orElse(null);
     if (to == null) {
       plan.stranded.add(from);
     } else if (picture.canReceive(to)
@@ -185,6 +198,7 @@ public final class Planner {
             .thenComparingInt(offer -> excess(offer.donor));
     offers.stream()
         .filter(offer -> worthMoving(offer, to) > 0 && keepsItsRacks(offer, to))
+        .filter(offer -> !census.isCutOff(to, offer.group, offer.donor))
         .max(preference)
         .filter(offer -> isWhole(offer.group) && isFree(offer.group) && picture.canReceive(to))
         .ifPresent(offer -> begin(offer.group, offer.donor, to, worthMoving(offer, to)));

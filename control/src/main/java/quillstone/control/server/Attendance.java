@@ -30,6 +30,10 @@ public final class Attendance {
     final List<String> waits;
     final List<HealthProblem> problems;
     final Fitness fitness;
+
+    /** The roll at which each of its silent peers was first named. */
+    final Map<NodeId, Long> silentSinceRoll = new TreeMap<>();
+
     final List<NodeId> unreached;
     final long heardAtRoll;
     Position known;
@@ -49,6 +53,10 @@ public final class Attendance {
       waits = heartbeat.waits();
       problems = heartbeat.problems();
       fitness = requireNonNullElse(heartbeat.fitness(), Fitness.SOUND);
+      for (NodeId peer : fitness.silentPeers()) {
+        silentSinceRoll.put(
+            peer, earlier == null ? roll : earlier.silentSinceRoll.getOrDefault(peer, roll));
+      }
       unreached = heartbeat.unreached();
       known = heartbeat.known();
       heardAtRoll = roll;
@@ -107,6 +115,13 @@ public final class Attendance {
   long silentNanos(NodeId node) {
     Attendee attendee = attendees.get(node);
     return (roll - (attendee == null ? 0 : attendee.heardAtRoll)) * settings.heartbeatNanos();
+  }
+
+  /** For how long the node has said that the peer does not answer it, or 0. */
+  long unansweredNanos(NodeId node, NodeId peer) {
+    Attendee attendee = attendees.get(node);
+    long since = attendee == null ? roll : attendee.silentSinceRoll.getOrDefault(peer, roll);
+    return (roll - since) * settings.heartbeatNanos();
   }
 
   @Nullable Attendee of(NodeId node) {

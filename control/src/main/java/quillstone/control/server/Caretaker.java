@@ -102,7 +102,8 @@ public final class Caretaker {
     if (ledger == null || !knowsWhoIsAlive) {
       stranded = List.of();
     } else if (busy || ticksLed % IDLE_TICKS == 0) {
-      Planner.Plan plan = Planner.plan(ledger, attendance::silentNanos, settings);
+      Planner.Plan plan =
+          Planner.plan(ledger, attendance::silentNanos, attendance::unansweredNanos, settings);
       for (Command command : plan.commands()) {
         LOG.info("Planned: {}", command);
         propose.accept(command);

@@ -25,6 +25,7 @@ final class PlannedCluster {
 
   private final Map<NodeId, Long> silentNanos = new HashMap<>();
   private final Map<NodeId, Long> boots = new HashMap<>();
+  private final Map<NodeId, Long> cutOffNanos = new HashMap<>();
   private Ledger ledger;
   private int replicasMoved;
 
@@ -55,6 +56,11 @@ final class PlannedCluster {
     silentNanos.put(node, nanos);
   }
 
+  /** The node reaches the controllers, and no peer. */
+  void setCutOff(NodeId node, long nanos) {
+    cutOffNanos.put(node, nanos);
+  }
+
   void lose(NodeId node) {
     setSilent(node, SETTINGS.repairAfterNanos());
   }
@@ -72,7 +78,11 @@ final class PlannedCluster {
   }
 
   Planner.Plan plan() {
-    return Planner.plan(ledger, node -> silentNanos.getOrDefault(node, 0L), SETTINGS);
+    return Planner.plan(
+        ledger,
+        node -> silentNanos.getOrDefault(node, 0L),
+        (node, _) -> cutOffNanos.getOrDefault(node, 0L),
+        SETTINGS);
   }
 
   /** Runs rounds until nothing moves, and returns how many that took. */

@@ -63,6 +63,27 @@ class PlannerTest {
   }
 
   @Test
+  void aRepairTurnsFromANodeThatReachesNoPeerToOneThatDoes() {
+    var cluster = new PlannedCluster(6, dataNodes(3, 3));
+    cluster.add(member(4, 1, Role.DATA));
+    cluster.lose(node(1));
+    cluster.plan().commands().forEach(cluster::apply);
+    cluster.add(member(5, 2, Role.DATA));
+    cluster.setCutOff(node(4), 1);
+    assertThat(cluster.plan().commands()).as("a short silence").isEmpty();
+
+    cluster.setCutOff(node(4), Long.MAX_VALUE);
+    cluster.plan().commands().forEach(cluster::apply);
+    cluster.settle();
+
+    assertThat(cluster.load(node(4))).isZero();
+    assertThat(cluster.load(node(5))).isEqualTo(6);
+    cluster.setCutOff(node(4), 0);
+    cluster.settle();
+    assertThat(cluster.load(node(4))).as("once its links are mended").isEqualTo(6);
+  }
+
+  @Test
   void aSpareTakesOverALostNodeWhole() {
     var cluster = new PlannedCluster(1000, dataNodes(6, 3));
     cluster.lose(node(1));
