@@ -15,6 +15,7 @@ import quillstone.control.shards.Group;
 import quillstone.control.shards.ShardCommand;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Action;
+import quillstone.testkit.KnownBug;
 
 /** An override has gone on from a, while c, which is away, has the last copies of some writes. */
 class LeftOutTest {
@@ -89,6 +90,31 @@ class LeftOutTest {
 
     trio.await("c has dropped its shards", () -> trio.machine(C).boot().store().shards().isEmpty());
     assertThat(trio.get("d1").action()).isEqualTo(Action.TAKEDOWN);
+  }
+
+  @Test
+  @KnownBug("replaced-node-undoes-a-delete-made-after-an-override")
+  void aDeleteMadeSinceOutlastsAHigherExternalVersionThatWasLeftOut() {
+    trio.start(C);
+    trio.await("nobody is left out", () -> leftOut().isEmpty());
+    trio.mustWrite(Trio.put("versioned", "first", 1));
+    trio.world.runFor(SECONDS);
+    trio.machine(A).crash();
+    trio.mustWrite(Trio.put("versioned", "fifth", 5));
+    List.of(B, C).forEach(node -> trio.machine(node).crash());
+    trio.drive(B).wipe();
+    trio.start(A, B, D);
+    trio.world.runFor(5 * SECONDS);
+    trio.controllers.apply(new ShardCommand.Trust(ALL, A, 0, true));
+    trio.awaitServing(A, B);
+    trio.controllers.apply(new ShardCommand.BeginMove(ALL, C, D));
+    trio.awaitServing(D);
+    trio.mustWrite(Trio.delete("versioned"));
+
+    trio.start(C);
+
+    trio.await("c has dropped its shards", () -> trio.machine(C).boot().store().shards().isEmpty());
+    assertThat(trio.get("versioned").action()).isEqualTo(Action.DELETE);
   }
 
   private void assertHaveAll(NodeId... nodes) {
