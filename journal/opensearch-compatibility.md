@@ -61,6 +61,6 @@ may itself look like one, such as `{"takedown": ...}`, so the whole request is r
 ## After the rule for sentences changed
 
 At 059159c9, 3 of 4,819 listed requests and 24 of 10,000 generated ones differed. All were titles cut at another full stop, as in "Davis v. United States", where [we end no sentence](choosing-snippets.md).
-The three are now marked as deliberate, and each has a twin that compares the whole marked title. A generated search whose title snippets have a full stop is compared by its marked words.
+The three are now marked as deliberate, and each has a twin that compares the whole marked title. A generated search whose title snippets have a full stop is cut at every full stop, and compared by the whole text of each piece that has a mark.
 
 A model also read every option that the API takes without using it. None can change which documents an answer has, and the manual now lists them.

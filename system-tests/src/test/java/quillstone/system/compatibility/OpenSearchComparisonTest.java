@@ -43,7 +43,7 @@ class OpenSearchComparisonTest {
   private static final Pattern REFUSED_BY_THEM =
       Pattern.compile("failed to parse date field \\[[^]]*(W37|AM)");
 
-  private static final Pattern MARK = Pattern.compile("<em>.*?</em>|\\[.*?]");
+  private static final Pattern MARK = Pattern.compile("</?em>|[\\[\\]]");
 
   @Test
   void everyDifferenceIsDeliberate(@TempDir Path folder) throws IOException {
@@ -105,7 +105,7 @@ class OpenSearchComparisonTest {
     JsonNode theirBody = theirs.json();
     JsonNode ourBody = ours.json();
     if (!line.contains("number_of_fragments")) {
-      keepOnlyMarksAtFullStops(theirBody.at("/hits/hits"), ourBody.at("/hits/hits"));
+      cutAtEveryFullStop(theirBody.at("/hits/hits"), ourBody.at("/hits/hits"));
     }
     return Differences.between(
             new Http.Reply(theirs.status(), theirBody.toString()),
@@ -115,18 +115,19 @@ class OpenSearchComparisonTest {
         .map(it -> line + "\n    " + it);
   }
 
-  /** The two end a sentence at different full stops, but must mark the same words all the same. */
-  private static void keepOnlyMarksAtFullStops(JsonNode theirHits, JsonNode ourHits) {
+  /** The two end a sentence at different full stops, but must agree on the marked text between. */
+  private static void cutAtEveryFullStop(JsonNode theirHits, JsonNode ourHits) {
     for (int i = 0; i < ourHits.size(); i++) {
       List<JsonNode> pair = List.of(theirHits.path(i), ourHits.path(i));
       if (pair.stream().anyMatch(hit -> hit.at("/highlight/title").toString().contains("."))) {
         for (JsonNode hit : pair) {
           if (hit.path("highlight") instanceof ObjectNode fields) {
             List<JsonNode> snippets = fields.path("title").valueStream().toList();
-            var marks = fields.putArray("title");
+            var pieces = fields.putArray("title");
             snippets.stream()
-                .flatMap(snippet -> MARK.matcher(snippet.asText()).results())
-                .forEach(mark -> marks.add(mark.group()));
+                .flatMap(snippet -> Stream.of(snippet.asText().split("\\.")))
+                .filter(MARK.asPredicate())
+                .forEach(piece -> pieces.add(piece.strip()));
           }
         }
       }
