@@ -114,6 +114,34 @@ class TakedownsInRestoreTest {
     }
   }
 
+  @Test
+  void receiptsThatAreRefusedLateInARestoreAreTakenDownAnew() throws IOException {
+    Path file =
+        Files.writeString(
+            folder.resolve("later"),
+            Files.readString(list)
+                + """
+                {"_id":"during","time":"2020-02-03T04:05:06Z","reason":"Order 7","by":"clerk","erased":null}
+                """);
+    try (var next = restoring("next", backup.resolve("mapping.json"))) {
+      // It refuses bundles with a 400, as a cluster does whose restore has just ended.
+      try (var proxy =
+          new CuttingProxy(
+              ClusterFile.read(next.folder()).coordinators().getFirst(), "GET", "_restore")) {
+        expectFailure(quillstone("takedown", "--file", file, "--url", proxy.url()), "3 failed");
+        restoreUntil(next, "&bundle=");
+
+        assertThat(quillstone("takedown", "--file", file, "--url", proxy.url()).expectSuccess())
+            .contains("3 taken down");
+      }
+      run(next, "restore", backup, "--resume", "--takedowns", list).expectSuccess();
+      assertThat(receipts(run(next, "receipts").expectSuccess()))
+          .containsAll(receipts(Files.readString(list)));
+      assertThat(next.http("n1").match("filing", "20s").ids())
+          .containsExactlyInAnyOrder("kept", "before");
+    }
+  }
+
   /** Each without its time of erasure, which starts afresh. */
   private static List<String> receipts(String list) {
     return list.lines()

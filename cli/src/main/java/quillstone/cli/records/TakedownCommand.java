@@ -70,7 +70,7 @@ public final class TakedownCommand implements Callable<Integer> {
 
   /** Until a restore ends, an id that no document has may be one that is still to come. */
   private static boolean isRestoring(Client client) throws IOException, InterruptedException {
-    Response origin = Patience.ask(client, client.collectionPath() + "/_takedowns/origin");
+    Response origin = Patience.ask(client, TakedownRun.originPath(client));
     return origin.status() == 409
         ? origin.json().at("/error/type").asText().equals("restore_in_progress_exception")
         : origin.ok() && origin.json().path("restoring").asBoolean();

@@ -21,6 +21,7 @@ import quillstone.cli.records.IdList.Entry;
 import quillstone.cli.text.Terminal;
 import quillstone.client.Client;
 import quillstone.client.NoAnswerException;
+import quillstone.client.Request;
 import quillstone.client.Response;
 import quillstone.http.document.Receipt;
 import quillstone.model.document.Write;
@@ -195,6 +196,16 @@ final class TakedownRun {
         BulkSender.halves(items).forEach(this::restore);
         return;
       }
+      if (response.status() == 400 || response.status() == 403) {
+        // The restore has ended, or the key may not bring in receipts. A cluster that gives its
+        // origin has the earlier takedowns, so a new receipt then replaces none.
+        Response origin = client.send(Request.read(originPath(client))).join();
+        if (origin.ok()) {
+          sendAnew(items);
+          return;
+        }
+        response = Patience.isPassing(origin.status()) ? origin : response;
+      }
       body = response.json();
     } catch (CompletionException | UncheckedIOException e) {
       writeUnanswered(items, e);
@@ -304,6 +315,10 @@ final class TakedownRun {
     } else {
       tally.failed(item.entry.place(), id + " was left: " + item.trouble);
     }
+  }
+
+  static String originPath(Client client) {
+    return client.collectionPath() + "/_takedowns/origin";
   }
 
   private String reasonOf(Entry entry) {
