@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import quillstone.http.server.Access;
 import quillstone.http.server.Response;
 import quillstone.http.server.Route;
+import quillstone.transport.thread.SocketThreads;
 
 /** What a client holds by being slow is bounded, and keeps nobody else out for long. */
 class SlowClientTest {
@@ -35,6 +36,38 @@ class SlowClientTest {
       await().atMost(PATIENCE).until(() -> !sending.isAlive());
       assertThat(served.archive.size()).isPositive();
       await().until(() -> served.held("bulks") == 0);
+    }
+  }
+
+  @Test
+  void aPauseOfTheServerIsNoStallOfItsClients() throws Exception {
+    String bulk = "{\"index\":{}}\n{}\n";
+    Duration stall = Duration.ofSeconds(4);
+    var loaders = new ArrayList<RawClient>();
+    try (var served = Served.withRoom(4 << 20, stall)) {
+      // More than the loop reads in one round, and one that does stall.
+      while (loaders.size() < 2 * SocketThreads.SOCKETS_PER_ROUND) {
+        loaders.add(served.connect());
+      }
+      for (RawClient loader : loaders) {
+        loader.sendHead("POST /archive/_bulk", bulk.length(), "Expect: 100-continue");
+        assertThat(loader.read().status()).isEqualTo(100);
+      }
+      served.client.sendHead("POST /archive/_bulk", bulk.length());
+
+      served.stallLoop(stall.plusSeconds(1));
+      for (RawClient loader : loaders) {
+        loader.write(bulk);
+      }
+
+      for (RawClient loader : loaders) {
+        assertThat(loader.read().status()).isEqualTo(200);
+      }
+      assertThat(served.client.closedByServer()).isTrue();
+    } finally {
+      for (RawClient loader : loaders) {
+        loader.close();
+      }
     }
   }
 

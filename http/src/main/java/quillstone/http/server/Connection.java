@@ -147,6 +147,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   /** Nothing has moved for a stall. Whether that is the client's doing. */
   private boolean isStalled() {
+    long nowNanos = System.nanoTime();
+    if (resources.paced(channel.eventLoop()).pauses.wasBehindSince(nowNanos, nowNanos)) {
+      return false; // After a pause, timers run before the sockets have been read.
+    }
     if (!sending.isEmpty()) {
       // Whatever else the connection waits for may be waiting for these answers to be read.
       // The socket's buffer can hold more than a slow client reads in one stall.

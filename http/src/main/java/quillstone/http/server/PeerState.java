@@ -58,7 +58,7 @@ final class PeerState {
     Runnable look = () -> open.complete(looksOpen(askKernel()));
     Runnable probe =
         () -> afterByte(open, () -> after(resetNanos(), open, () -> afterByte(open, look)));
-    // A loop polls its sockets between a task and whatever that task schedules.
+    // A loop serves a round of sockets between a task and whatever that task schedules.
     Runnable decide = () -> (exchange.behind == Exchange.Behind.REQUESTS ? probe : look).run();
     try {
       channel.eventLoop().execute(() -> after(0, open, decide));
