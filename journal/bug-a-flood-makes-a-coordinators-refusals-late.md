@@ -6,8 +6,8 @@
 A collection of over 50 ms makes responses late too. One took 100 ms, just after 9,000 connections were opened.
 
 **What was tried.** [Short rounds, a wider margin and a rehearsed flood](bug-answers-wait-behind-a-flood-and-a-collection.md) ended the late answers with hits as far as they were looked at, and most late refusals just after a restart.
-A higher priority for the HTTP threads looked better in two runs without the rehearsal, and made no difference in two with it, so it was not kept. More HTTP threads on a coordinator without data, and a collector with shorter pauses, were not tried.
+A higher priority for the HTTP threads looked better in two runs without the rehearsal, and made no difference in two with it, so it was not kept. A second HTTP thread on a coordinator of two cores ended most of them there. A collector with shorter pauses was not tried.
 
-**Not ruled out.** At ten times goodput the separate coordinator is at its limit. One run before these fixes had 3 late responses, and one after them 29,905, with that collection and a stall of the machine in it. At a third more, they had 220,837 in 15 s and 104,325 in 10 s. Single runs cannot show whether the fixes made refusals dearer.
+Repeated runs show that those fixes made no more responses late, but [halved the searches that a saturated thread serves](bug-short-rounds-halve-what-a-flooded-coordinator-serves.md).
 
 **Test.** `SearchApiTest.aSearchIsRefusedInTimeWhileItsLoopIsBusyWithOthers`, a known bug. It holds the thread up in place of a flood.

@@ -42,7 +42,8 @@ public final class Node {
     var protection = Protection.of(config);
     var machine = new Machine(config, protection.links());
     // Clients have threads of their own, so that a flood of them delays no message between nodes.
-    var clients = new SocketThreads("clients", Math.clamp(machine.cores() / 2, 1, 8));
+    var clients =
+        new SocketThreads("clients", clientThreads(machine.cores(), config.self().has(Role.DATA)));
     var http = new HttpServer(protection.http(), clients, machine.metrics());
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(http, machine), "shutdown"));
     DataFolder.clusterOf(config.data()).ifPresent(http::belongTo);
@@ -127,6 +128,11 @@ public final class Node {
     network.listen(Pause.PROTOCOL, machine.newLoop("pauses"), (_, pause) -> pause.suffer());
     http.serve(
         new RackPauseApi(() -> control.state().members(), network.port(Pause.PROTOCOL)).routes());
+  }
+
+  /** With no shards to search, a second core would idle while one thread fell behind a flood. */
+  static int clientThreads(int cores, boolean holdsData) {
+    return Math.clamp(cores / 2, holdsData ? 1 : Math.min(cores, 2), 8);
   }
 
   /**
