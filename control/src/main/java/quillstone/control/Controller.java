@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,7 @@ import quillstone.model.runtime.Network;
  */
 public final class Controller {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
+  private static final int MAX_NAMED = 10;
 
   private final Loop loop;
   private final NodeId self;
@@ -50,6 +52,9 @@ public final class Controller {
 
   /** The last term in which this controller took up the lead. */
   private long ledTerm = -1;
+
+  /** Heartbeats are ignored while there is no ledger, so silence until then says nothing. */
+  private long ticksWithLedger;
 
   /** A large cluster's status, until the next tick. */
   private @Nullable PackedStatus reusable;
@@ -102,6 +107,7 @@ public final class Controller {
     publisher.tick();
     boolean leading = leads();
     Ledger ledger = publisher.ledger();
+    ticksWithLedger = ledger == null ? 0 : ticksWithLedger + 1;
     group.tick(leading || consensus.leader() != null);
     if (leading && ledger != null) {
       group.correctionsOf(ledger).forEach(proposals::add);
@@ -250,6 +256,22 @@ public final class Controller {
       waits.add(
           "controller " + self + " has no leader: it must reach a majority of the controllers");
     }
+    List<NodeId> awaited = leader == null || ledger == null ? List.of() : yetToBeHeard(ledger);
+    if (!awaited.isEmpty()) {
+      waits.add("controller " + self + " has just started, and has yet to hear from " + awaited);
+      // Its picture is no better than one without a leader: nothing may be advised or done on it.
+      leader = null;
+    }
     return new StatusReport(attendance).of(leader, ledger, waits, group.problems(leader, waits));
+  }
+
+  /** A few of the nodes that are silent, if they have not had their time to speak. */
+  private List<NodeId> yetToBeHeard(Ledger ledger) {
+    if (ticksWithLedger * settings.heartbeatNanos() > settings.silenceNanos()) {
+      return List.of();
+    }
+    var silent = new TreeSet<>(ledger.roster().keySet());
+    attendance.alive().forEach(member -> silent.remove(member.id()));
+    return silent.stream().limit(MAX_NAMED).toList();
   }
 }

@@ -17,6 +17,7 @@ import quillstone.control.shards.ShardCommand;
 import quillstone.control.shards.ShardOutcome;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.Command;
+import quillstone.control.status.ClusterStatus;
 import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
@@ -84,9 +85,7 @@ public record Operator(ControlClient client, Requester requester) {
    * those shards. Acknowledged writes that it lacks may be lost.
    */
   public CompletableFuture<ShardSet> trust(NodeId node) {
-    return client
-        .read(PATIENCE_NANOS)
-        .thenCompose(_ -> client.status(PATIENCE_NANOS))
+    return statusForOverride()
         .thenCompose(
             status -> {
               if (!status.alive().contains(node)) {
@@ -110,9 +109,7 @@ public record Operator(ControlClient client, Requester requester) {
    * shards whose receipts were waiting for it.
    */
   public CompletableFuture<ShardSet> declareWiped(NodeId node) {
-    return client
-        .read(PATIENCE_NANOS)
-        .thenCompose(_ -> client.status(PATIENCE_NANOS))
+    return statusForOverride()
         .thenCompose(
             status -> {
               ClusterState state = client.state();
@@ -127,6 +124,20 @@ public record Operator(ControlClient client, Requester requester) {
               return Presence.confirm(requester, purged)
                   .thenCompose(command -> client.submit(command, PATIENCE_NANOS))
                   .thenApply(_ -> purged.shards());
+            });
+  }
+
+  private CompletableFuture<ClusterStatus> statusForOverride() {
+    return client
+        .read(PATIENCE_NANOS)
+        .thenCompose(_ -> client.status(PATIENCE_NANOS))
+        .thenApply(
+            status -> {
+              if (status.leader() == null) {
+                throw new IllegalArgumentException(
+                    "the controllers cannot tell yet which nodes are up, so nothing was overridden: look at the status, and run it again if it still asks for that");
+              }
+              return status;
             });
   }
 

@@ -170,6 +170,33 @@ class ControllerTest extends SoloCluster {
   }
 
   @Test
+  void aControllerThatHasJustReadItsLogAllowsNoOverrideUntilTheNodesHaveHadTimeToSpeak() {
+    found(3, 12);
+    serveAll(3);
+    byte[] stored = log.snapshot();
+    long entries = log.entries();
+    world.machine(CONTROLLER).crash();
+    startController(3, 12);
+    world.runFor(3 * SECOND);
+    var slow = List.of(world.fabric().isolate(node(1)), world.fabric().isolate(node(2)));
+
+    log.restore(stored, entries);
+    world.runFor(SECOND);
+
+    assertThat(status(0).waits())
+        .containsExactly("controller c has just started, and has yet to hear from [n1, n2]");
+    var refused = new Operator(client(0)).trust(node(3));
+    world.runFor(SECOND / 2);
+    assertThat(client(0).state().groups().list()).allMatch(group -> group.servingCount() == 3);
+    assertThat(refused).isCompletedExceptionally();
+    world.runFor(2 * SECOND);
+    assertThat(status(0).waits()).anyMatch(wait -> wait.contains("override trust"));
+    slow.forEach(cut -> cut.lift());
+    world.runFor(2 * SECOND);
+    assertThat(status(0).waits()).isEmpty();
+  }
+
+  @Test
   void aStartingNodeIsNotHandedTheStateOfAnEraThatHasEnded() {
     found(3, 12);
     clients.keySet().forEach(node -> world.machine(node).crash());

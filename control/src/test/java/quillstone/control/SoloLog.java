@@ -44,6 +44,16 @@ final class SoloLog implements Consensus {
         });
   }
 
+  byte[] snapshot() {
+    return machine.snapshot();
+  }
+
+  /** Loads what another process has stored. */
+  void restore(byte[] snapshot, long entries) {
+    committed = entries - 1;
+    loop.execute(() -> machine.restore(snapshot));
+  }
+
   int lossesAccepted() {
     return lossesAccepted;
   }

@@ -13,7 +13,7 @@ import quillstone.model.cluster.ShardSet;
 /**
  * The cluster as the controllers see it.
  *
- * @param leader the controllers' leader, or null while there is none
+ * @param leader the controllers' leader, or null while there is none or they have only just started
  * @param nodes in order of name
  * @param waits what the cluster is waiting for, in sentences for an operator
  * @param problems what keeps health from green, apart from replicas that do not serve
