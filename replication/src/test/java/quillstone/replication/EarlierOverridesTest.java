@@ -16,6 +16,7 @@ import quillstone.control.shards.ShardCommand;
 import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
+import quillstone.testkit.KnownBug;
 
 /** The controllers remember no override until the test raises the feature version. */
 class EarlierOverridesTest {
@@ -51,6 +52,35 @@ class EarlierOverridesTest {
     assertThat(List.of(A, B, D))
         .allMatch(node -> trio.heldBy(node, "filing").action() == Action.TAKEDOWN);
     awaitNoneLeftOut();
+  }
+
+  @Test
+  @KnownBug("former-member-drops-last-copies-after-an-unrecorded-override")
+  void soDoesAFormerMemberThatSleptThroughOne() {
+    trio.mustWrite(Trio.put("filing", "sealed"));
+    trio.world.runFor(SECONDS);
+    var missed = trio.world.fabric().isolate(A);
+    trio.mustWrite(Trio.takedown("filing"));
+    trio.machine(B).crash();
+    trio.drive(B).wipe();
+    var away = trio.world.fabric().isolate(C);
+    missed.lift();
+    trio.start(D);
+    trio.controllers.apply(new ShardCommand.BeginMove(ALL, C, D));
+    trio.await("d has the seat", () -> trio.groups().stream().allMatch(g -> g.seatOf(D) != null));
+    trio.world.runFor(SECONDS);
+    trio.machine(C).pauseFor(30 * SECONDS);
+    trio.start(B);
+    trio.world.runFor(5 * SECONDS);
+    trio.controllers.apply(new ShardCommand.Trust(ALL, A, 0, false));
+    trio.awaitServing(A, B, D);
+    away.lift();
+    trio.world.runFor(40 * SECONDS);
+
+    trio.controllers.setFeatureVersion(FeatureVersion.LATEST);
+
+    trio.await("c has dropped its shards", () -> storedByC().isEmpty());
+    assertThat(trio.heldBy(A, "filing").action()).isEqualTo(Action.TAKEDOWN);
   }
 
   @Test
