@@ -7,6 +7,7 @@ import quillstone.control.shards.Groups;
 import quillstone.control.shards.ShardCommand;
 import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.freshness.LogPosition;
 
 /**
  * Stands in for the controllers' record of overrides, until that covers this node. Below {@link
@@ -30,7 +31,11 @@ final class EarlierOverrides {
 
   EarlierOverrides(Local local) {
     this.local = local;
-    doubtful = local.store.shards().union(local.store.incomplete());
+    // A new folder calls every shard incomplete, but has nothing that could be a last copy.
+    boolean hasLog =
+        !local.intake.end().equals(LogPosition.START) || !local.keptLogs.gone().isDone();
+    ShardSet damaged = hasLog ? local.store.incomplete() : local.store.withDamagedFiles();
+    doubtful = local.store.shards().union(damaged);
   }
 
   /** Call it whenever the groups have changed, before any shard is dropped, and now and then. */
