@@ -6,6 +6,7 @@ import static quillstone.replication.Trio.ALL;
 import static quillstone.replication.Trio.B;
 import static quillstone.replication.Trio.C;
 import static quillstone.replication.Trio.D;
+import static quillstone.replication.Trio.delete;
 import static quillstone.replication.Trio.put;
 import static quillstone.replication.Trio.puts;
 import static quillstone.replication.Trio.takedown;
@@ -16,8 +17,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import quillstone.control.shards.ShardCommand.BeginMove;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.document.Action;
 import quillstone.model.document.Outcome;
-import quillstone.testkit.KnownBug;
 
 /** Disks that fill sooner than they are measured, and sooner than their logs are trimmed. */
 class SmallDiskTest {
@@ -132,7 +133,6 @@ class SmallDiskTest {
   }
 
   @Test
-  @KnownBug("a-full-replica-that-restarts-takes-no-takedowns-or-deletes")
   void aReplicaThatCannotRecoverForLackOfRoomStillTakesTakedowns() {
     trio.mustWrite(put("sealed", "filing"));
     trio.drive(C).fillUp(20_000);
@@ -146,6 +146,80 @@ class SmallDiskTest {
     trio.world.runFor(30 * SECONDS);
 
     assertThat(trio.heldBy(C, "sealed").version().takenDown()).isTrue();
+  }
+
+  @Test
+  void aFullReplicaFindsRemovalsThatItsPeersLogsHaveForgottenAndVouchesForNothing() {
+    var small = new Trio(Trio.SMALL);
+    small.mustWrite(put("sealed", "filing"), put("old", "filing"), put("back", "first"));
+    fallBehind(small);
+    small.machine(C).crash();
+    small.mustWrite(takedown("sealed"), delete("back"));
+    small.mustWrite(put("back", "second"));
+    for (int round = 0; round < 50; round++) {
+      small.mustWrite(puts(round + "-", 10));
+    }
+
+    small.start(C);
+    small.await("the takedown", () -> small.heldBy(C, "sealed").version().takenDown());
+    small.mustWrite(delete("old"));
+    small.await("the delete", () -> small.heldBy(C, "old").action() == Action.DELETE);
+
+    assertThat(small.replica(C).status().serving().isEmpty()).isTrue();
+    small.drive(C).makeRoom();
+    small.awaitServing(C);
+    assertThat(small.documentsOn(C)).isEqualTo(small.documentsOn(A));
+    assertThat(small.heldBy(C, "back").version()).isEqualTo(small.get("back").version());
+  }
+
+  @Test
+  void aDeleteThatAPutHasUndoneHoldsUpNoLaterRemoval() {
+    trio.mustWrite(put("sealed", "filing"), put("back", "first"));
+    fallBehind(trio);
+    trio.machine(C).crash();
+    trio.mustWrite(delete("back"));
+    trio.start(C);
+    trio.world.runFor(SECONDS);
+
+    trio.mustWrite(put("back", "x".repeat(50_000)));
+    trio.mustWrite(takedown("sealed"));
+
+    trio.await("the takedown", () -> trio.heldBy(C, "sealed").version().takenDown());
+  }
+
+  @Test
+  void aFullReplicaRecoversOnceThePutsThatItWaitsForAreDeleted() {
+    fallBehind(trio);
+    trio.machine(C).crash();
+    trio.start(C);
+    trio.world.runFor(10 * SECONDS);
+
+    trio.mustWrite(delete("large"));
+
+    trio.awaitServing(C);
+  }
+
+  @Test
+  void aFullReplicaThatServesTakesATakedownThatItMissedAndStaysBehind() {
+    trio.mustWrite(put("sealed", "filing"));
+    fallBehind(trio);
+    var cut = trio.world.fabric().isolate(C);
+    trio.mustWrite(takedown("sealed"));
+    cut.lift();
+
+    trio.await("the takedown", () -> trio.heldBy(C, "sealed").version().takenDown());
+    trio.world.runFor(10 * SECONDS);
+
+    assertThat(trio.fresh(C).contains(trio.get("large").key().shard())).isFalse();
+  }
+
+  /** Leaves C without a document for which it has no room. */
+  private static void fallBehind(Trio trio) {
+    trio.drive(C).setCapacity(4_000_000);
+    trio.drive(C).fillUp(200_000);
+    trio.world.runFor(3 * SECONDS);
+    trio.mustWrite(put("large", "x".repeat(45_000)));
+    trio.world.runFor(3 * SECONDS);
   }
 
   private void shrinkDisks() {

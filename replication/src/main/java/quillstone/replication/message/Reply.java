@@ -54,7 +54,11 @@ public sealed interface Reply {
 
   /** The log's heads up to {@code reached}. Some may be of other shards. */
   @Tag(5)
-  record Followed(List<PackedHeads> heads, LogPosition reached, Moment moment) implements Reply {}
+  record Followed(List<PackedHeads> heads, LogPosition reached, Moment moment) implements Reply {
+    public List<Head> unpack() {
+      return heads.stream().flatMap(packed -> packed.unpack().stream()).toList();
+    }
+  }
 
   /** The position is not in the log: trimmed, or from a life that this disk does not remember. */
   @Tag(6)

@@ -3,7 +3,9 @@ package quillstone.replication.replica;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Head;
 import quillstone.model.document.Key;
@@ -15,23 +17,41 @@ import quillstone.replication.replica.Conversation.Purpose;
 final class Backfill {
   private static final int KEYS_PER_FETCH = 512;
 
+  /** A shorter wait for room, as for a trim of the log, is not worth a search for removals. */
+  private static final int WAITS_PER_SEARCH = 20;
+
   private final Conversation talk;
   private final Local local;
   private final ShardSet shards;
+
+  /** What to take while there is no room. Null if this itself takes only removals. */
+  private final @Nullable Removals meanwhile;
+
   private final Runnable onDone;
   private final ArrayDeque<Head> missing = new ArrayDeque<>();
   private long ticket;
+  private long waits;
 
-  private Backfill(Conversation talk, ShardSet shards, Runnable onDone) {
+  private Backfill(
+      Conversation talk, ShardSet shards, @Nullable Removals meanwhile, Runnable onDone) {
     this.talk = talk;
     this.local = talk.local;
     this.shards = shards;
+    this.meanwhile = meanwhile;
     this.onDone = onDone;
   }
 
   /** Heads of other shards are passed over. */
-  static void run(Conversation talk, ShardSet shards, List<Head> heads, Runnable onDone) {
-    new Backfill(talk, shards, onDone).start(heads);
+  static void run(
+      Conversation talk, ShardSet shards, List<Head> heads, Removals meanwhile, Runnable onDone) {
+    new Backfill(talk, shards, meanwhile, onDone).start(heads);
+  }
+
+  /** The same for the deletes and takedowns among the heads, which need no room. */
+  static void runForRemovals(
+      Conversation talk, ShardSet shards, List<Head> heads, Runnable onDone) {
+    new Backfill(talk, shards, null, onDone)
+        .start(heads.stream().filter(head -> !head.live()).toList());
   }
 
   private void start(List<Head> heads) {
@@ -74,14 +94,19 @@ final class Backfill {
     talk.ask(shards, new Request.Fetch(keys), reply -> take(((Reply.Bodies) reply).changes()));
   }
 
-  private void take(List<Change> changes) {
+  private void take(List<Change> fetched) {
+    // An id may have been put again since the peer named its delete.
+    List<Change> changes =
+        meanwhile == null
+            ? fetched.stream().filter(change -> change.action() != Action.PUT).toList()
+            : fetched;
     if (!local.watermark.admitsFromPeer(changes)) {
       // A log that leaves no room for its own fold could never be trimmed.
-      talk.pause(local.settings.followNanos(), () -> take(changes));
+      talk.pause(local.settings.followNanos(), () -> waited(fetched));
       return;
     }
     long bytes = 0;
-    for (Change change : changes) {
+    for (Change change : fetched) {
       if (missing.removeFirst().version().isAbove(change.version())) {
         talk.fail(); // The peer has lost its copy since it named this version.
         return;
@@ -91,6 +116,22 @@ final class Backfill {
     local.fetched.increment(changes.size());
     long fetchedBytes = bytes;
     local.screen.screen(changes, kept -> talk.ifOpen(() -> log(kept, fetchedBytes)), talk::fail);
+  }
+
+  private void waited(List<Change> fetched) {
+    if (meanwhile == null || ++waits % WAITS_PER_SEARCH != 0) {
+      take(fetched);
+      return;
+    }
+    meanwhile.take(
+        () -> {
+          // Puts that have been removed since need no room any more.
+          if (missing.stream().limit(fetched.size()).anyMatch(this::wasTaken)) {
+            fetch();
+          } else {
+            take(fetched);
+          }
+        });
   }
 
   private void log(List<Change> changes, long bytes) {

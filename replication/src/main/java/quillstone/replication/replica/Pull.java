@@ -38,6 +38,7 @@ final class Pull {
   private final Holdings holdings;
   private final NodeId peer;
   private final ShardSet shards;
+  private final Removals removals;
   private final Consumer<Result> onEnd;
   private ShardSet caughtUp = ShardSet.EMPTY;
   private ShardSet withServingPeer = ShardSet.EMPTY;
@@ -48,6 +49,7 @@ final class Pull {
     this.holdings = local.holdings;
     this.peer = peer;
     this.shards = scope.shards();
+    this.removals = new Removals(talk, shards);
     this.onEnd = onEnd;
   }
 
@@ -91,6 +93,7 @@ final class Pull {
         talk,
         unplaced,
         page.heads(),
+        removals,
         () -> {
           if (page.finished().isEmpty()) {
             var next = new Request.Scan(page.heads().getLast().key().id());
@@ -126,12 +129,13 @@ final class Pull {
   }
 
   private void take(ShardSet followed, Followed page, Moment goal) {
-    List<Head> heads = page.heads().stream().flatMap(packed -> packed.unpack().stream()).toList();
+    List<Head> heads = page.unpack();
     changes += heads.size();
     Backfill.run(
         talk,
         followed,
         heads,
+        removals,
         () -> {
           holdings.advancePlace(peer, followed, page.reached());
           if (page.reached().isBefore(goal.logEnd())) {
