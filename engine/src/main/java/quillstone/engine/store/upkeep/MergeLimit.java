@@ -5,22 +5,19 @@ import quillstone.engine.format.MappedSegment;
 import quillstone.engine.store.state.MaskedSource;
 import quillstone.model.runtime.Disk.Space;
 
-/** The most that one merge may take on. */
+/** The most that one merge may take on. The disk sets its bytes of documents: see {@link #on}. */
 record MergeLimit(long heapBytes, long documentBytes, int documents, int tombstones) {
-  /** An erasure must have room for a second copy of the largest segment. */
-  private static final long MAX_DOCUMENT_BYTES = 6L << 30;
-
   /** A smaller segment has too few pairs of common terms to tell how many a merge will find. */
   private static final int TELLING_DOCUMENTS = 256;
 
   /** For the thread that may be busy for minutes. */
   static MergeLimit large(long mergeBytes) {
-    return new MergeLimit(mergeBytes / 8 * 7, MAX_DOCUMENT_BYTES, 1 << 21, 1 << 30);
+    return new MergeLimit(mergeBytes / 8 * 7, Long.MAX_VALUE, 1 << 21, 1 << 30);
   }
 
   /** For the thread that keeps up with flushes meanwhile. */
   static MergeLimit small(long mergeBytes) {
-    return new MergeLimit(mergeBytes / 8, MAX_DOCUMENT_BYTES, 1 << 17, 1 << 20);
+    return new MergeLimit(mergeBytes / 8, Long.MAX_VALUE, 1 << 17, 1 << 20);
   }
 
   /**
@@ -29,7 +26,7 @@ record MergeLimit(long heapBytes, long documentBytes, int documents, int tombsto
    */
   MergeLimit on(Space disk) {
     long erasable = (disk.reserveBytes() - disk.floorBytes()) * 2 / 3;
-    return new MergeLimit(heapBytes, Math.min(MAX_DOCUMENT_BYTES, erasable), documents, tombstones);
+    return new MergeLimit(heapBytes, erasable, documents, tombstones);
   }
 
   boolean admits(List<MaskedSource> sources) {
