@@ -213,6 +213,38 @@ class SmallDiskTest {
     assertThat(trio.fresh(C).contains(trio.get("large").key().shard())).isFalse();
   }
 
+  @Test
+  void aRecoveringReplicaKeepsItsRoomForErasureUntilAPeerDies() {
+    restartWithRoomOnlyToErase();
+    trio.world.runFor(30 * SECONDS);
+    assertThat(trio.documentsOn(C)).isZero();
+
+    trio.machine(B).crash();
+
+    trio.awaitServing(C);
+    trio.mustWrite(delete("large"));
+  }
+
+  @Test
+  void aRecoveringReplicaUsesItsRoomForErasureIfNoMajorityServes() {
+    restartWithRoomOnlyToErase();
+    trio.machine(A).crash();
+    trio.machine(B).crash();
+
+    trio.start(A);
+
+    trio.awaitServing(A, C);
+  }
+
+  private void restartWithRoomOnlyToErase() {
+    trio.machine(C).crash();
+    trio.mustWrite(put("large", "x".repeat(45_000)));
+    trio.drive(C).setCapacity(4_000_000);
+    trio.drive(C).fillUp(400_000);
+    trio.start(C);
+    trio.machine(C).boot().store().setErasureBytes(800_000);
+  }
+
   /** Leaves C without a document for which it has no room. */
   private static void fallBehind(Trio trio) {
     trio.drive(C).setCapacity(4_000_000);

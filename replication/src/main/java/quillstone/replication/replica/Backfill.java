@@ -3,7 +3,11 @@ package quillstone.replication.replica;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quillstone.control.shards.Group;
+import quillstone.control.shards.Seat;
+import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
@@ -100,7 +104,7 @@ final class Backfill {
         meanwhile == null
             ? fetched.stream().filter(change -> change.action() != Action.PUT).toList()
             : fetched;
-    if (!local.watermark.admitsFromPeer(changes)) {
+    if (!local.watermark.admitsFromPeer(changes, isNeeded())) {
       // A log that leaves no room for its own fold could never be trimmed.
       talk.pause(local.settings.followNanos(), () -> waited(fetched));
       return;
@@ -123,6 +127,10 @@ final class Backfill {
       take(fetched);
       return;
     }
+    if (talk.purpose() == Purpose.RECOVER) {
+      // The seat of a node that has died still says that it serves.
+      servingPeers().forEach(peer -> local.sourceProbes.suspect(peer, talk.scope(shards)));
+    }
     meanwhile.take(
         () -> {
           // Puts that have been removed since need no room any more.
@@ -132,6 +140,20 @@ final class Backfill {
             take(fetched);
           }
         });
+  }
+
+  private boolean isNeeded() {
+    return servingPeers().filter(peer -> !local.silentSources().contains(peer)).count()
+        < Group.MAJORITY;
+  }
+
+  private Stream<NodeId> servingPeers() {
+    return local.seating().groups().stream()
+        .filter(group -> group.shards().contains(shards.next(0)))
+        .flatMap(group -> group.seats().stream())
+        .filter(Seat::serving)
+        .map(Seat::node)
+        .filter(node -> !node.equals(local.self));
   }
 
   private void log(List<Change> changes, long bytes) {

@@ -55,6 +55,10 @@ final class Conversation {
     return purpose;
   }
 
+  Scope scope(ShardSet shards) {
+    return new Scope(view, shards);
+  }
+
   void ask(ShardSet shards, Request request, Consumer<Reply> then) {
     askedNanos = local.loop.nanos();
     onReply = then;
@@ -73,8 +77,7 @@ final class Conversation {
             }
           }
         };
-    exchange =
-        local.exchanges.open(List.of(peer), new Scope(view, shards), () -> request, listener);
+    exchange = local.exchanges.open(List.of(peer), scope(shards), () -> request, listener);
   }
 
   private void withdrawAndFail() {

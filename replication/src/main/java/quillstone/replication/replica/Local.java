@@ -136,7 +136,7 @@ final class Local {
         .union(earlierOverrides.presumed());
   }
 
-  /** The nodes that have not answered since a move tried to copy from them, though it has ended. */
+  /** The nodes that have not answered since a move, or a recovery without room, asked them. */
   List<NodeId> silentSources() {
     return silentSources;
   }

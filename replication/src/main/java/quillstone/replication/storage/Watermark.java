@@ -42,6 +42,9 @@ public final class Watermark {
 
   private static final double LEFT_BY_CATCHING_UP = 5.0 / 8;
 
+  /** The share of the room it has had that a recovery leaves, so a short absence can be made up. */
+  private static final double LEFT_BY_RECOVERY = 7.0 / 8;
+
   private record Measured(Space space, long logBytes, long erasureBytes) {
     /** On a disk with large segments, an erasure needs more than the usual reserve. */
     long reserveBytes() {
@@ -57,6 +60,10 @@ public final class Watermark {
   private final Intake intake;
   private final Trimmer trimmer;
   private @Nullable Measured measured;
+
+  /** The most that has been free above the floor since the start. */
+  private long mostRoomBytes;
+
   private boolean measuring;
   private boolean trimming;
 
@@ -87,17 +94,25 @@ public final class Watermark {
    * the reserve, but not into the last of it, nor into what an erasure must have.
    */
   public boolean admits(List<Change> changes) {
-    return admits(changes, LEFT_BY_PUTS);
+    return admits(changes, LEFT_BY_PUTS, Long.MAX_VALUE);
   }
 
-  /** Likewise for what a peer has. A copy that has yet to recover is worth more than that room. */
-  public boolean admitsFromPeer(List<Change> changes) {
+  /**
+   * Likewise for what a peer has. A copy that has yet to recover may take the room for erasure if
+   * it is needed, and a little of it in any case.
+   *
+   * @param needed whether the shards may lack a majority without this copy
+   */
+  public boolean admitsFromPeer(List<Change> changes, boolean needed) {
     ShardSet shards = ShardSet.of(changes, change -> change.key().shard());
-    boolean recovered = holdings.knowledge().recovered().containsAll(shards);
-    return admits(changes, recovered ? LEFT_BY_CATCHING_UP : 0);
+    if (holdings.knowledge().recovered().containsAll(shards)) {
+      return admits(changes, LEFT_BY_CATCHING_UP, Long.MAX_VALUE);
+    }
+    return admits(
+        changes, LEFT_BY_CATCHING_UP, needed ? 0 : (long) (LEFT_BY_RECOVERY * mostRoomBytes));
   }
 
-  private boolean admits(List<Change> changes, double erasureShare) {
+  private boolean admits(List<Change> changes, double erasureShare, long mostLeftBytes) {
     if (measured == null) {
       return true;
     }
@@ -106,7 +121,8 @@ public final class Watermark {
       bytes += change.action() == Action.PUT ? change.body().length : 0;
     }
     Space space = measured.space;
-    long leftBytes = space.floorBytes() + (long) (erasureShare * measured.erasureBytes);
+    long leftBytes =
+        space.floorBytes() + Math.min((long) (erasureShare * measured.erasureBytes), mostLeftBytes);
     boolean fits = bytes == 0 || roomAfter(bytes, measured) >= leftBytes;
     if (!fits || Math.abs(log.bytes() - measured.logBytes) > space.reserveBytes() / SMALL_PART) {
       measure();
@@ -125,6 +141,7 @@ public final class Watermark {
         space -> {
           measuring = false;
           measured = new Measured(space, logBytes, store.erasureBytes());
+          mostRoomBytes = Math.max(mostRoomBytes, space.freeBytes() - space.floorBytes());
           trimIfTight(measured);
         },
         failure -> {
