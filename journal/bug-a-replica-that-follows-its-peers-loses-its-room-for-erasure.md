@@ -17,7 +17,7 @@ The third stored what they sent down to its floor.
 **What was weighed.** The cap alone does nothing for a smaller disk, or for segments that exist already. To refuse puts when any one replica lacks room would let one full disk stop a shard's writes, and a survey does not wait for the third answer.
 
 **Limit.** A copy that must recover, as after a restart, may still go down to the floor. Otherwise three full nodes with large segments of an earlier release might never serve again, and then no delete could make room.
-A node whose disk is too small for its shards can so be left without the room. Its receipts stay open, and health is yellow. That is [still open](bug-a-full-replica-that-restarts-takes-no-takedowns-or-deletes.md).
+A node whose disk is too small for its shards can so be left without the room. Its receipts stay open, and health is yellow. [A later fix](bug-a-full-replica-that-restarts-takes-no-takedowns-or-deletes.md) narrowed that to times when a peer is away.
 
 **Cost.** Segments are limited to a 60th of a disk of up to 2.5 GB, about a 30th of a larger one, and 3.3 GB, where it was 6 GB. A full disk so has 30 to 120 segments, which slows searches. That was not timed.
 A lone full replica stops serving searches sooner.
