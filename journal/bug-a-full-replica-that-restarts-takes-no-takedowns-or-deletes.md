@@ -21,7 +21,7 @@ One run in three then still went down to the floor, probably because it started 
 **Cost.** A nearly full node that restarts may now stay in recovery where it used to spend its room for erasure. If a peer dies meanwhile, it takes some 7 s to notice and go on.
 A waiting pull with no place in the peer's log reads all of the peer's ids once more. No format or message changed.
 
-**Limit.** While a peer is away, a recovery may still go down to the floor, since the shards need it for a majority. If it does not fit even so, it may be unable to erase until it gets more disk.
+**Still open.** While a peer is away, a recovery may still go down to the floor, since the shards need it for a majority. If it does not fit even so, it may be unable to erase until it gets more disk.
 Its receipts stay open, and health is yellow.
 
-**Tests.** In `SmallDiskTest`, `aReplicaThatCannotRecoverForLackOfRoomStillTakesTakedowns` and the four after it failed first. The last two cover the room for erasure, and were written with the fix.
+**Tests.** In `SmallDiskTest`, `aReplicaThatCannotRecoverForLackOfRoomStillTakesTakedowns` and the four after it failed first. The next two cover the room for erasure, and were written with the fix. The `@KnownBug` test after them shows what is open.

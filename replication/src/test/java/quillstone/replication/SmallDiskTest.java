@@ -19,6 +19,7 @@ import quillstone.control.shards.ShardCommand.BeginMove;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Action;
 import quillstone.model.document.Outcome;
+import quillstone.testkit.KnownBug;
 
 /** Disks that fill sooner than they are measured, and sooner than their logs are trimmed. */
 class SmallDiskTest {
@@ -234,6 +235,27 @@ class SmallDiskTest {
     trio.start(A);
 
     trio.awaitServing(A, C);
+  }
+
+  @Test
+  @KnownBug("a-full-replica-that-restarts-takes-no-takedowns-or-deletes")
+  void aRecoveryThatCannotFinishWhileAPeerIsAwayKeepsItsRoomForErasure() {
+    var small = new Trio(Trio.SMALL);
+    small.machine(C).crash();
+    for (int i = 0; i < 20; i++) {
+      small.mustWrite(put("d" + i, "x".repeat(20_000)));
+    }
+    small.mustWrite(put("too large", "x".repeat(95_000)));
+    small.machine(B).crash();
+    small.drive(C).setCapacity(4_000_000);
+    small.drive(C).fillUp(400_000);
+
+    small.start(C);
+    small.machine(C).boot().store().setErasureBytes(800_000);
+    small.world.runFor(30 * SECONDS);
+
+    // Each of these documents reaches into that room.
+    assertThat(small.documentsOn(C)).isZero();
   }
 
   private void restartWithRoomOnlyToErase() {
