@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import quillstone.testkit.KnownBug;
 
 /** Commands behind a proxy that tidies paths, and answers each at first with pages of its own. */
 class ProxyPagesTest {
@@ -26,6 +27,7 @@ class ProxyPagesTest {
           "/archive/_mget", "{\"docs\":[{\"found\":false}]}",
           "/archive/_takedown/a", "{\"_id\":\"a\",\"found\":true}");
 
+  private final Map<String, String> answers = new ConcurrentHashMap<>(ANSWERS);
   private final Map<String, Integer> tries = new ConcurrentHashMap<>();
   private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -56,13 +58,22 @@ class ProxyPagesTest {
     assertThat(quillstone("takedown", "/a", url).output()).contains("no document has the id [/a]");
   }
 
+  @Test
+  @KnownBug("a-repeated-takedown-behind-a-proxy-calls-its-id-absent")
+  void aTakedownOfAnIdWithASlashCanBeRepeated() {
+    answers.put("/archive/_takedown/b", "{\"_id\":\"b\",\"found\":false}");
+    answers.put("/archive/_takedowns", "{\"receipts\":[{\"_id\":\"/b\"}],\"next\":null}");
+
+    assertThat(quillstone("takedown", "/b", url).output()).contains("/b is taken down");
+  }
+
   private void answer(HttpExchange exchange) throws IOException {
     try (exchange) {
       String path = exchange.getRequestURI().getPath().replace("//", "/");
       int earlier = tries.merge(path, 1, Integer::sum) - 1;
       boolean page = earlier < PAGES.size();
       exchange.sendResponseHeaders(page ? PAGES.get(earlier) : 200, 0);
-      exchange.getResponseBody().write((page ? "<html>" : ANSWERS.get(path)).getBytes(UTF_8));
+      exchange.getResponseBody().write((page ? "<html>" : answers.get(path)).getBytes(UTF_8));
     }
   }
 }
