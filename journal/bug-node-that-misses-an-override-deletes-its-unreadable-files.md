@@ -22,7 +22,7 @@ Health now says so, where it blamed a full disk or `--erase-within-seconds`.
 The controllers' state gains a list and a command, under feature version 3.
 
 **Overrides that nobody recorded.** A controller of f9b1651 could not apply the command alike, so one given during an upgrade, or before it, left no entry. The case lost all 19,999 documents again with one such controller.
-A second fixer, a model, added `EarlierOverrides`. While the version is held back, a node takes its shards for overridden, and drops only a copy that it saw handed over and that has no damaged file.
+A second fixer, a model, added `EarlierOverrides`. While the version is held back, a node takes its shards for overridden, and [drops no copy](bug-former-member-drops-last-copies-after-an-unrecorded-override.md).
 Once the version has risen it sends `Predates`, which leaves it out wherever it has a copy, and `Pooling` ends that on the usual proof. It sends that at every start and lets no file go before the answer. The controllers heed only a node's first.
 
 We did not let the controllers leave out every holder at that step. They would miss a node that was replaced, and their list of former holders names every node for every shard after an upgrade from b975c48.

@@ -16,7 +16,6 @@ import quillstone.control.shards.ShardCommand;
 import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
-import quillstone.testkit.KnownBug;
 
 /** The controllers remember no override until the test raises the feature version. */
 class EarlierOverridesTest {
@@ -55,7 +54,6 @@ class EarlierOverridesTest {
   }
 
   @Test
-  @KnownBug("former-member-drops-last-copies-after-an-unrecorded-override")
   void soDoesAFormerMemberThatSleptThroughOne() {
     trio.mustWrite(Trio.put("filing", "sealed"));
     trio.world.runFor(SECONDS);
@@ -84,10 +82,14 @@ class EarlierOverridesTest {
   }
 
   @Test
-  void anOrderlyMoveDoesNotWaitForTheUpgrade() {
+  void aMoveEndsDuringTheUpgradeAndTheFormerMembersCopyGoesAfterIt() {
     trio.mustWrite(Trio.puts("d", 40));
 
     replaceC();
+    trio.await("c has left", () -> trio.groups().stream().noneMatch(group -> group.concerns(C)));
+    trio.world.runFor(20 * SECONDS);
+    assertThat(storedByC()).isEqualTo(ALL);
+    trio.controllers.setFeatureVersion(FeatureVersion.LATEST);
 
     trio.await("c has dropped its shards", () -> storedByC().isEmpty());
   }

@@ -12,8 +12,9 @@ import quillstone.model.freshness.LogPosition;
 /**
  * Stands in for the controllers' record of overrides, until that covers this node. Below {@link
  * FeatureVersion#REMEMBERED_OVERRIDES} the node cannot know that it missed none. So it keeps every
- * file that it cannot read, and every copy that it has not seen handed over in good order. At that
- * version it has those copies recorded as left out, which only {@link Pooling} ends.
+ * file that it cannot read, and every copy: a handover looks like an override that it slept
+ * through. At that version it has those copies recorded as left out, which only {@link Pooling}
+ * ends.
  *
  * <p>No disk says which release last wrote it, so this is done at every start. The controllers heed
  * only the first.
@@ -21,9 +22,6 @@ import quillstone.model.freshness.LogPosition;
 final class EarlierOverrides {
   private final Local local;
   private ShardSet doubtful;
-
-  /** Where this node was the former member at the last review. */
-  private ShardSet leaving = ShardSet.EMPTY;
 
   private boolean heldBack;
   private boolean asking;
@@ -45,7 +43,7 @@ final class EarlierOverrides {
     }
     heldBack = local.featureVersion() < FeatureVersion.REMEMBERED_OVERRIDES;
     if (heldBack) {
-      followSeats();
+      doubtful = doubtful.union(where(group -> group.seatOf(local.self) != null));
       return;
     }
     asking = true;
@@ -84,19 +82,6 @@ final class EarlierOverrides {
   /** Whether the controllers are about to say where this node is left out. */
   boolean awaitsAnswer() {
     return !heldBack && !onRecord;
-  }
-
-  private void followSeats() {
-    ShardSet handedOver =
-        leaving
-            .minus(where(group -> group.concerns(local.self) || group.overridden()))
-            .minus(local.store.withDamagedFiles());
-    if (local.keptLogs.gone().isDone()) {
-      doubtful = doubtful.minus(handedOver);
-    }
-    doubtful = doubtful.union(where(group -> group.seatOf(local.self) != null));
-    leaving =
-        where(group -> group.leaving() != null && group.leaving().former().equals(local.self));
   }
 
   private ShardSet where(Predicate<Group> test) {
