@@ -10,6 +10,6 @@ An override that began and ended between two reviews looked the same.
 
 **Fix.** The view cannot tell the two apart, since an orderly move raises it too when its group merges. So the node now keeps every copy until the version has risen, and `Pooling` lets it go then.
 
-**Cost.** A move during an upgrade ends as before, but frees no room at the former member, and the receipts of those shards wait for the end of the upgrade.
+**Cost.** A move during an upgrade ends as before, but frees no room at the former member, and `quillstone drain` and the receipts of those shards wait for the end of the upgrade.
 
 **Test.** `EarlierOverridesTest.soDoesAFormerMemberThatSleptThroughOne`, which was marked `@KnownBug`. `anOrderlyMoveDoesNotWaitForTheUpgrade` demanded the very drop that is unsafe. Its replacement demands that the move ends, and that the copy goes after the upgrade.
