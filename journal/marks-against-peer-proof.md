@@ -27,7 +27,7 @@ rack that was down held no controller.
 
 The same build twice, the second time with the read of the marks taken out, under the same pauses, at 5,000
 queries a second for 60 s. The set-up is in
-[../docs/performance-availability.md](../docs/performance-availability.md).
+[availability-of-the-first-index.md](availability-of-the-first-index.md).
 
 | | complete | p50, ms | p99, ms | write p99, ms |
 | --- | --- | --- | --- | --- |

@@ -32,7 +32,7 @@ We took the rebuild for most of a restart. At 250,000 documents it is not. In tw
 | processor time of the loading threads, s | 6.2, 9.8 | 10.7, 17.4 |
 
 A start is 30 to 43 s of processor time on four cores. Java's compilers take over a third of it, and the copying cannot begin until the replay has ended.
-So saved rows matter on large nodes, and [the aim is still missed](../docs/performance-availability.md#coming-back) in two runs of three.
+So saved rows matter on large nodes, and [the aim is still missed](availability-of-the-first-index.md#coming-back) in two runs of three.
 
 ## What did not help
 

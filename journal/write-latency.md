@@ -16,7 +16,7 @@ The grace is the one trade. A shorter one marks more replicas that were merely s
 
 ## Result
 
-At half of goodput on one machine, [write p99 is under 50 ms with each fault](../docs/performance-availability.md#one-node-failing), and 7 to 10 ms above query p99
+At half of goodput on one machine, [write p99 is under 50 ms with each fault](availability-of-the-first-index.md#one-node-failing), and 7 to 10 ms above query p99
 unless the controllers change leader. A data node's fault no longer shows in it: the slowest rows are the first after the bulk load, whatever their fault.
 
 That does not measure the gain. The figures before are from separate machines 2 ms apart, those after from one machine, and the changes were not timed one by one.

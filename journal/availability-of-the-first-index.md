@@ -5,7 +5,7 @@ Unless a section names a later commit, these figures are of the first release's 
 | aim, at half of goodput | result |
 | --- | --- |
 | With one node failing, 99.9% of answers complete within 250 ms, and no write refused | Met in every run |
-| Write p99 under 50 ms meanwhile | Met on one machine, at 25 to 37 ms, but not at 5/8 of goodput. The [last runs on separate machines](#separate-machines-at-earlier-commits) missed it, and predate [the work on it](../journal/write-latency.md). |
+| Write p99 under 50 ms meanwhile | Met on one machine, at 25 to 37 ms, but not at 5/8 of goodput. The [last runs on separate machines](#separate-machines-at-earlier-commits) missed it, and predate [the work on it](write-latency.md). |
 | A node back after 30 s away searches within 10 s | **Missed in two runs of three**: 9.2, 11.5 and 12.0 s |
 
 The next two sections are from one virtual machine of 32 cores (AMD EPYC) that ran nothing else. Its host had other tenants,
@@ -39,7 +39,7 @@ None of 1.85 million checked answers was wrong.
 
 The rows are in the order of the run, which begins about 40 s after the bulk load, and the first two are slow with a fault or without.
 With the leader stopped, 22 and 29 writes took over 250 ms. The aim for p99 is then 1.5 s.
-The trial builds are those with [other priorities and with saved postings](../journal/saved-rows.md#what-did-not-help). The search for goodput used the first.
+The trial builds are those with [other priorities and with saved postings](saved-rows.md#what-did-not-help). The search for goodput used the first.
 
 ## Coming back
 
