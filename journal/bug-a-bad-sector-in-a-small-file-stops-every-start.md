@@ -17,3 +17,5 @@ The report also named the manifest, which already had that rule, and the log's f
 **Cost.** Such a start takes 30 s longer for each file.
 
 **Tests.** `BadSectorsTest.aSmallFileIsMendedIfAnotherCanBeRead` and `smallFilesThatAllFailAreNamedAndLeftAlone`.
+
+**Since then.** A segment's [unreadable inode](bug-a-segment-whose-inode-is-unreadable-stops-every-start.md) is judged too, and Ratis's segments [were found to heal](storage-leads-ruled-out.md).

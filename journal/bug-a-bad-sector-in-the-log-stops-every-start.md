@@ -12,3 +12,5 @@ The file is replaced by a copy with zeros there. The reader then finds damage, s
 **Cost.** A start reads its log twice, the second time mostly from the page cache.
 
 **Tests.** `BadSectorsTest`, and `LogTest.theSoundFramesAfterADamagedSectorAreSaved`.
+
+**Since then.** The original file is [kept and read again](bug-a-log-that-cannot-be-read-for-a-minute-is-thrown-away.md).

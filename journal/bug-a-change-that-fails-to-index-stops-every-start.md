@@ -17,3 +17,5 @@ The change is tried once more in a new buffer, in case the fault was another's.
 **Cost.** None while nothing fails. A search on that replica misses the document, and is not marked partial.
 
 **Tests.** `UnindexedTest` and `PreparerTest`.
+
+**Since then.** That replica [declines searches of the shard](bug-a-search-misses-an-unindexed-put-and-is-not-partial.md), so no answer misses the document unmarked.

@@ -13,7 +13,7 @@ scout of a few shards would overlap the whole result of a costly query, which wo
 
 `RoutingTest.aQueryThatIsSlowEverywhereIsNotHedged` demanded no hedge at all on six nodes. Until something answers, that query and this fault send the
 coordinator the same messages, so no fix for slow nodes in general could pass it. `aQueryThatIsSlowEverywhereRepeatsTwoLeavesAtMostAndIsNeverTripled`
-stands beside it, and the old test is kept as [an open bug](bug-a-costly-query-is-hedged-though-no-replica-is-slow.md). The new one allows the scouts, and it adds three nodes, relays and long timeouts. On three nodes the old code hedged a costly query again every 38
+stands beside it, and the old test was kept as an open bug until [that was fixed](bug-a-costly-query-is-hedged-though-no-replica-is-slow.md). The new one allows the scouts, and it adds three nodes, relays and long timeouts. On three nodes the old code hedged a costly query again every 38
 ms.
 
 The first fix had a fault of its own. With two of three nodes slow, every scout could go to the second slow one, so that none won and nothing was
@@ -25,3 +25,5 @@ now. They now count for less than having failed this query (`aFaultThatMovesFrom
 slow replica is not tried on the third. That takes two slow nodes of the three.
 
 **Test.** `SlowReplicaTest.aQueryThatReachesOnlyTheSlowRackIsHedged`, in simulated time.
+
+**Since then.** [Trials](bug-two-slow-nodes-of-three-cost-the-first-searches.md) find the third node, and a costly query that is being computed gets no scout.

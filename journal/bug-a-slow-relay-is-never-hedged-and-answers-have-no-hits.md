@@ -15,3 +15,5 @@ the coordinator is sound, and whose links to all its leaves are slow, is still n
 **Cost.** A small record for each probe.
 
 **Test.** `SlowReplicaTest.aRelayOnASlowLinkIsHedged`, in simulated time.
+
+**Since then.** A relay with slow links to its leaves [is hedged too](bug-a-relay-with-slow-links-to-its-leaves-is-not-hedged.md).

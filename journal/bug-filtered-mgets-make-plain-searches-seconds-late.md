@@ -9,3 +9,5 @@
 **Cost.** Up to 28 worker threads where there were 12. Idle ones end. A gzipped search that names a longer `timeout` only in its body is refused if no worker inflates it within the usual one.
 
 **Tests.** `LanesTest.aSearchIsAnsweredInFullWhileTheWorkersOfAnotherLaneAreBlocked` and `aSearchIsRefusedAtItsDeadlineWhileItsOwnWorkersAreBlocked`.
+
+**Since then.** A gzipped search is [inflated by threads of its own](bug-a-long-request-waits-for-a-worker-past-its-timeout.md).

@@ -15,3 +15,5 @@ Case: `health-stays-green-while-lagging-replicas-take-no-searches-or-writes`. Fo
 **Cost.** A few bytes in a data node's heartbeat, in an added component that an older controller skips. Green returns up to 3 s later after a long pause.
 
 **Test.** `HealthTest.oneLaggingReplicaIsYellowAndTwoAreRed`, `FitnessTest`, and in `FreshnessTest`, `aReplicaThatStaysBehindSaysSo`, `briefMarksRaiseNoAlarmHoweverManyThereAre` and `replicasNameAPeerThatTheyCannotReachThoughNothingIsWritten`.
+
+**Since then.** Coordinators [report the replicas that their writes do not reach](bug-health-is-green-while-all-replicas-lag-and-no-write-succeeds.md).

@@ -6,7 +6,7 @@ Case: `mistyped-setting-is-kept-and-stops-every-later-start`. Found by the teste
 
 **Cause.** Any name and value were written to the nodes' files unchecked.
 
-**Fix.** The settings are parsed as a node would parse them before any file changes, in `cluster plan` too. Lead L7 was in the same code: a mapping is now read once, so a pipe works, and a node that has joined starts without its mapping file.
+**Fix.** The settings are parsed as a node would parse them before any file changes, in `cluster plan` too. Another fault was in the same code: a mapping is now read once, so a pipe works, and a node that has joined starts without its mapping file.
 
 **Cost.** Nothing.
 

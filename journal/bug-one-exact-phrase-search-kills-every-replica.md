@@ -7,7 +7,7 @@ Case: `one-exact-phrase-search-kills-every-replica`. Found by the stress tester,
 
 **Cause.** Each word of a phrase kept its own array of all its positions in the document. A search counted
 only its hits' text and its buckets, and a dead node's work went to the next replica. The starts of 64
-documents were also gathered at once (lead L13).
+documents were also gathered at once.
 
 **Fix.** A search now has one `SearchAccount`, which it charges before it allocates and polls in its loops. A
 search that needs more than a quarter of the heap, or 384 MiB, is rejected, and so is not rerouted. All

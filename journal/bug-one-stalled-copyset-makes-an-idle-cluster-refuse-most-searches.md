@@ -19,3 +19,5 @@ refused.
 behind relays.
 
 **Test.** `SlowReplicaTest.aStuckCopysetRefusesNoSearch`, in simulated time.
+
+**Since then.** The window [grows while a copyset is held up](bug-one-slow-copyset-makes-an-idle-cluster-refuse-searches.md), which ends those refusals.

@@ -46,3 +46,5 @@ which takes no bytes on a sound node.
 `DamagedSegmentsTest.threeReplicasDamagedInDifferentPlacesLoseNothing`. Two tests of `DurabilityTest`
 asserted the deletion. One now expects the file to stay until its shard is dropped. The other, that no
 shard comes back in part, is replaced by `aDamagedShardAnswersNothingAndComesBackWithAllThatIsSound`.
+
+**Since then.** Rows are found [without the segment's end](bug-damage-at-a-segments-end-loses-its-sound-documents.md), and a replica that gets all its versions back [needs no override](bug-a-minute-of-read-errors-leaves-every-shard-waiting-for-an-override.md).

@@ -6,7 +6,7 @@ Case: `searches-with-many-ids-clauses-kill-every-replica`. Found by the answers 
 collection of 600,000 documents.
 
 **Cause.** Each `ids` clause made a bitmap of the whole segment, even for one id, and nothing counted it. So
-did each `terms` clause of over eight values (lead L13).
+did each `terms` clause of over eight values.
 
 **Fix.** An `ids` clause keeps a sorted list of its documents, so such a search is cheap and is served. The
 bitmaps of `terms`, patterns and ranges of terms are charged to the account, and finding ids polls it.

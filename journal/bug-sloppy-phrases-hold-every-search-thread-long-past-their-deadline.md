@@ -19,3 +19,5 @@ other costly searches.
 
 **Test.** `SearchLimitsTest.longStepsLeaveThreadsForOtherSearchesAndStopOnceAbandoned`, and
 `SearchLimitsTableTest`.
+
+**Since then.** Such searches have [threads of their own](bug-a-long-step-holds-up-other-costly-searches.md).
