@@ -34,7 +34,7 @@ public final class Intake {
   private static final long LOG_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /**
-   * So has an index that has finished no frame for this long. It may wait out a fold or a merge.
+   * So has an index that has finished no frame for this long. It may wait out a flush or a merge.
    */
   private static final long INDEX_STALL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
