@@ -70,12 +70,7 @@ class SlowLinkTest {
   @ParameterizedTest
   @ValueSource(strings = {"a", "b"})
   void aRecoveryLeavesASourceThatStillTalksButHasStoppedHearing(String deaf) {
-    trio.mustWrite(Trio.puts("d", DOCUMENTS));
-    trio.machine(C).crash();
-    trio.drive(C).wipe();
-    throttle(C, 20_000);
-    trio.start(C);
-    trio.await("the copy has begun", () -> trio.measured("quillstone.replica.imported.shards") > 0);
+    beginRecovery();
 
     trio.world.fabric().cut(C, new NodeId(deaf));
     for (int i = 0; i < 200 && trio.replica(C).status().serving().isEmpty(); i++) {
@@ -84,6 +79,35 @@ class SlowLinkTest {
     }
 
     assertThat(trio.replica(C).status().serving()).isEqualTo(ALL);
+  }
+
+  @Test
+  void aLongWaitForOneSourceDoesNotKeepARecoveryWithAnotherThatHasDied() {
+    Fabric.Rule cut = trio.world.fabric().cut(B, C);
+    beginRecovery();
+    trio.machine(A).pause();
+    trio.world.runFor(300 * SECONDS);
+    cut.lift();
+    awaitMoreFiles();
+
+    trio.machine(B).crash();
+    trio.machine(A).resume();
+
+    assertThat(trio.world.runUntil(this::hasRecovered, 15 * SECONDS)).isTrue();
+  }
+
+  @Test
+  void answersThatOneStallHeldUpDoNotKeepARecoveryWithThatSourceOnceItHasDied() {
+    Fabric.Rule cut = trio.world.fabric().cut(B, C);
+    beginRecovery();
+    linkFreeNanos += 600 * SECONDS;
+    trio.world.runFor(600 * SECONDS);
+    awaitMoreFiles();
+
+    trio.machine(A).crash();
+    cut.lift();
+
+    assertThat(trio.world.runUntil(this::hasRecovered, 60 * SECONDS)).isTrue();
   }
 
   @Test
@@ -119,6 +143,27 @@ class SlowLinkTest {
     lag.lift();
     trio.world.runFor(2 * SECONDS);
     assertThat(trio.controllers.unreached()).isEmpty();
+  }
+
+  private void beginRecovery() {
+    trio.mustWrite(Trio.puts("d", DOCUMENTS));
+    trio.machine(C).crash();
+    trio.drive(C).wipe();
+    throttle(C, 20_000);
+    trio.start(C);
+    awaitMoreFiles();
+  }
+
+  /** Returns in the middle of the copy. */
+  private void awaitMoreFiles() {
+    String meter = "quillstone.replica.imported.shards";
+    double before = trio.measured(meter);
+    trio.await("another shard is copied", () -> trio.measured(meter) > before);
+    assertThat(trio.measured(meter)).isLessThan(ALL.size() - 1);
+  }
+
+  private boolean hasRecovered() {
+    return trio.replica(C).status().serving().equals(ALL);
   }
 
   /** Allows some times what the documents alone would take. */

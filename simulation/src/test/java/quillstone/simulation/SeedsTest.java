@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quillstone.simulation.cluster.Scale;
-import quillstone.testkit.KnownBug;
 
 class SeedsTest {
   @ParameterizedTest(name = "{1} {0} seeds")
@@ -23,12 +22,6 @@ class SeedsTest {
                     .formatted(scale, failure.seed(), failure.summary()))
         .isEmpty();
     assertThat(result.seeds()).isEqualTo(seeds);
-  }
-
-  @Test
-  @KnownBug("a-newcomer-can-stay-stuck-copying-from-a-former-member")
-  void aNewcomerThatLosesItsCopyDuringAHandoverRecovers() throws InterruptedException {
-    assertThat(new Campaign(Scale.SMALL, 127_245, 1, 1).run(1).failures()).isEmpty();
   }
 
   @Test

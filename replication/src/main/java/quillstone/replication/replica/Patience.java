@@ -1,0 +1,39 @@
+package quillstone.replication.replica;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.OptionalLong;
+
+/** How long one source of a copy may leave a question unanswered. It says nothing of any other. */
+final class Patience {
+  static final long FIRST_NANOS = MILLISECONDS.toNanos(1500);
+
+  /** Silence alone earns a peer no more than this. */
+  private static final long LONGEST_NANOS = MILLISECONDS.toNanos(24_000);
+
+  private long nanos = FIRST_NANOS;
+  private OptionalLong lastLateAnswerNanos = OptionalLong.empty();
+
+  long nanos() {
+    return nanos;
+  }
+
+  /** The peer may just be slow, and the only one, so the next try gets longer. */
+  void ranOut() {
+    nanos = Math.max(nanos, Math.min(2 * nanos, LONGEST_NANOS));
+  }
+
+  /**
+   * The link is slow, but carries the copy. Only its own answers show that: a peer that cannot hear
+   * this node may well send it other things. Answers that come together, as after a pause, count as
+   * one, since the link has shown that it needs no such time for each.
+   */
+  void answeredLate(long tookNanos, long nowNanos) {
+    long ownNanos =
+        Math.min(tookNanos, nowNanos - lastLateAnswerNanos.orElse(nowNanos - tookNanos));
+    lastLateAnswerNanos = OptionalLong.of(nowNanos);
+    if (ownNanos >= nanos) {
+      nanos *= 2;
+    }
+  }
+}
