@@ -9,10 +9,12 @@ import java.lang.ProcessBuilder.Redirect;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * The process of one node of a local cluster. Its settings and output lie beside its data folder.
@@ -22,6 +24,7 @@ record NodeProcess(Path folder, ClusterFile.Entry entry) {
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
   private static final long FULL_SIZE_HEAP_BYTES = 2L << 30;
+  private static final Duration EXEC_PATIENCE = Duration.ofSeconds(2);
 
   Path settings() {
     return folder.resolve(entry.name() + ".properties");
@@ -53,11 +56,24 @@ record NodeProcess(Path folder, ClusterFile.Entry entry) {
   }
 
   private Optional<Path> settingsOf(ProcessHandle process) {
-    return process.info().arguments().stream()
+    return infoOf(process).arguments().stream()
         .flatMap(a -> List.of(a).stream())
         .filter(argument -> argument.endsWith("/" + settings().getFileName()))
         .map(Path::of)
         .findFirst();
+  }
+
+  /** While a launcher turns into the next program, Linux shows a program with no command line. */
+  private static ProcessHandle.Info infoOf(ProcessHandle process) {
+    long endNanos = System.nanoTime() + EXEC_PATIENCE.toNanos();
+    ProcessHandle.Info info = process.info();
+    while (info.command().isPresent()
+        && info.commandLine().isEmpty()
+        && System.nanoTime() - endNanos < 0) {
+      LockSupport.parkNanos(100_000);
+      info = process.info();
+    }
+    return info;
   }
 
   /** A node works in its cluster's folder, which tells a renamed folder from a copy. */
