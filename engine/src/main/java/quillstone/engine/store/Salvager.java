@@ -47,6 +47,7 @@ final class Salvager implements AutoCloseable {
   private final ChangeApplier applier;
   private final Committer committer;
   private final Workers thread = new Workers("index-apply-salvage", 1);
+  private final Runnable beginRetries;
 
   /** The damaged files that could not all be read when they were salvaged. The thread owns it. */
   private final Set<String> unreadable = new HashSet<>();
@@ -68,7 +69,7 @@ final class Salvager implements AutoCloseable {
     this.files = files;
     this.applier = applier;
     this.committer = committer;
-    thread.repeat(retryPause, this::retryUnreadable);
+    beginRetries = thread.repeatOnceNeeded(retryPause, this::retryUnreadable);
   }
 
   CompletableFuture<Void> create(ShardSet shards) {
@@ -190,6 +191,7 @@ final class Salvager implements AutoCloseable {
     }
     if (found != Found.ALL && !(readable && isReadable(entry.file()))) {
       unreadable.add(entry.file());
+      beginRetries.run();
     }
     // No log has these versions.
     committer.checkpoint().join();

@@ -17,6 +17,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import quillstone.model.runtime.IdleThreads;
 
 /** What a server's connections share. Thread-safe. */
 final class Resources implements AutoCloseable {
@@ -87,16 +88,14 @@ final class Resources implements AutoCloseable {
   /** Its queue is bounded by the connections and their pipeline depth. Idle threads end. */
   private static ThreadPoolExecutor pool(String name) {
     int threads = Math.min(WORKERS_PER_LANE, Runtime.getRuntime().availableProcessors());
-    var pool =
+    return IdleThreads.endIn(
         new ThreadPoolExecutor(
             threads,
             threads,
-            10,
+            0,
             TimeUnit.SECONDS,
             new LinkedBlockingQueue<>(),
             Thread.ofPlatform().name(name, 0).daemon().factory(),
-            new ThreadPoolExecutor.DiscardPolicy());
-    pool.allowCoreThreadTimeOut(true);
-    return pool;
+            new ThreadPoolExecutor.DiscardPolicy()));
   }
 }

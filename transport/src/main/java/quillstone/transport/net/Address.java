@@ -1,5 +1,6 @@
 package quillstone.transport.net;
 
+import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
 
 /** A host and a port, written {@code host:port}. */
@@ -17,6 +18,11 @@ public record Address(String host, int port) {
       throw new IllegalArgumentException("'" + text + "' is not of the form host:port");
     }
     return new Address(text.substring(0, colon), Integer.parseInt(port));
+  }
+
+  /** Whether the host is an IP address, which needs no look-up. */
+  boolean isNumeric() {
+    return NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
   }
 
   /** Looks the host up, which may block. */

@@ -68,7 +68,8 @@ final class Sockets {
     if (resolver.isShutdown()) {
       return CompletableFuture.failedFuture(new IOException("the network is closed"));
     }
-    return CompletableFuture.supplyAsync(address::resolve, resolver)
+    return CompletableFuture.supplyAsync(
+            address::resolve, address.isNumeric() ? Runnable::run : resolver)
         .thenCompose(resolved -> connect(resolved, peer, lane, loop));
   }
 

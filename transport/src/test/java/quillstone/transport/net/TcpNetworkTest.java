@@ -146,6 +146,19 @@ class TcpNetworkTest {
   }
 
   @Test
+  void aNumericAddressTakesNoThreadToLookUp() throws Exception {
+    Set<Thread> before = Thread.getAllStackTraces().keySet();
+    Peer b = new Peer("b", freeAddress());
+
+    knowing(b).reach(b, 1);
+
+    assertThat(Thread.getAllStackTraces().keySet())
+        .filteredOn(thread -> !before.contains(thread))
+        .extracting(Thread::getName)
+        .doesNotContain("resolver");
+  }
+
+  @Test
   void twoLoopsTalkInOrderOnTheCallersConnectionAndNeedNoSocketThread() throws Exception {
     try (var asking = new ThreadLoop("asking", failures::add)) {
       Peer b = new Peer("b", freeAddress());

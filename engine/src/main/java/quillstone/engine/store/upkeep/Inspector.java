@@ -30,6 +30,7 @@ public final class Inspector implements AutoCloseable {
   private final Committer committer;
   private final Duration patience;
   private final Workers thread = new Workers("index-inspect", 1);
+  private final Runnable beginRetries;
 
   /** The first place in each file that could not be read. The files are not retained. */
   private final Map<SegmentFile, Spot> unreadable = new ConcurrentHashMap<>();
@@ -39,7 +40,9 @@ public final class Inspector implements AutoCloseable {
     this.folder = folder;
     this.committer = committer;
     this.patience = patience;
-    thread.repeat(ReadFailure.pause(patience), () -> unreadable.forEach(this::readAgain));
+    beginRetries =
+        thread.repeatOnceNeeded(
+            ReadFailure.pause(patience), () -> unreadable.forEach(this::readAgain));
   }
 
   /** The names of the segments that cannot be read at present. */
@@ -60,6 +63,7 @@ public final class Inspector implements AutoCloseable {
         var spot = new Spot(from, to, new ReadFailure(folder, file.name(), patience));
         if (unreadable.putIfAbsent(file, spot) == null) {
           LOG.warn("{} is unreadable for now: {}", file.name(), RedactedFailure.describe(e));
+          beginRetries.run();
         }
         throw e;
       }

@@ -8,17 +8,16 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.lucene.store.AlreadyClosedException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.engine.io.CorruptSectionException;
+import quillstone.model.runtime.IdleThreads;
 
 /** A pool of threads that are never interrupted, since that would close the files that they use. */
 public final class Workers implements Executor, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Workers.class);
-
-  /** A thread that has had no work for this long ends. */
-  private static final int IDLE_SECONDS = 300;
 
   /** Work with no result. */
   public interface Chore {
@@ -30,9 +29,7 @@ public final class Workers implements Executor, AutoCloseable {
 
   public Workers(String name, int threads) {
     this.name = name;
-    pool = new ScheduledThreadPoolExecutor(threads, named(name));
-    pool.setKeepAliveTime(IDLE_SECONDS, TimeUnit.SECONDS);
-    pool.allowCoreThreadTimeOut(true);
+    pool = IdleThreads.endIn(new ScheduledThreadPoolExecutor(threads, named(name)));
     pool.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
   }
 
@@ -88,6 +85,23 @@ public final class Workers implements Executor, AutoCloseable {
     long nanos = pause.toNanos();
     var _ =
         pool.scheduleWithFixedDelay(() -> logFailure(chore), nanos, nanos, TimeUnit.NANOSECONDS);
+  }
+
+  /**
+   * Returns what begins to {@link #repeat} the chore the first time that it is run. Until then the
+   * chore keeps no thread alive.
+   */
+  public Runnable repeatOnceNeeded(Duration pause, Chore chore) {
+    var begun = new AtomicBoolean();
+    return () -> {
+      try {
+        if (!begun.getAndSet(true)) {
+          repeat(pause, chore);
+        }
+      } catch (RejectedExecutionException _) {
+        // The node is stopping.
+      }
+    };
   }
 
   /** Runs the chore soon, and logs its failure. */

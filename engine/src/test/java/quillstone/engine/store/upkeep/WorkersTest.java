@@ -1,7 +1,11 @@
 package quillstone.engine.store.upkeep;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import quillstone.engine.io.CorruptSectionException;
 
@@ -18,6 +22,20 @@ class WorkersTest {
     var error = new OutOfMemoryError();
 
     assertThatThrownBy(() -> failWith(error)).hasCause(error);
+  }
+
+  @Test
+  void aThreadWithoutWorkEndsThoughAChoreMayBeNeededLater() throws InterruptedException {
+    try (var workers = new Workers("test", 1)) {
+      var runs = new CountDownLatch(2);
+      Runnable begin = workers.repeatOnceNeeded(Duration.ofMillis(1), runs::countDown);
+
+      assertThat(workers.call(Thread::currentThread).join().join(Duration.ofMinutes(1))).isTrue();
+      assertThat(runs.getCount()).isEqualTo(2);
+
+      begin.run();
+      assertThat(runs.await(1, TimeUnit.MINUTES)).isTrue();
+    }
   }
 
   private static void failWith(Error error) {
