@@ -1,5 +1,6 @@
 package quillstone.control;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static quillstone.control.Fleet.dataNodes;
@@ -298,11 +299,41 @@ class ControllerTest extends SoloCluster {
   }
 
   @Test
+  void theStatusSaysWhatWipingADiskWouldLose() {
+    found(6, 12);
+    serveAll(6);
+    world.machine(node(1)).crash();
+    world.runFor(90 * SECOND);
+    Group group = client(0).state().groups().list().getFirst();
+    long boot = requireNonNull(client(0).state().groups().list().getLast().seatOf(node(4))).boot();
+    submit(new ShardCommand.TakeSeat(node(4), boot, group.view(), group.shards()));
+    long view = client(0).state().groups().list().getFirst().view();
+    submit(new ShardCommand.Recovered(node(4), view, group.shards(), LogPosition.START));
+    String warning = "an override may have left out writes that only it has";
+    assertThat(adviceOnWiping()).as("it is older than the record").contains(warning);
+
+    submit(new ShardCommand.Predates(node(1), group.shards()));
+    assertThat(adviceOnWiping()).as("it is left out").contains(warning);
+
+    view = client(0).state().groups().list().getFirst().view();
+    submit(new ShardCommand.Pooled(node(1), view, group.shards()));
+    assertThat(adviceOnWiping()).doesNotContain(warning);
+  }
+
+  @Test
   void trafficGrowsNoFasterThanTheNodes() {
     long small = new ControllerTest().bytesPerNodeWhileAllRestart(30);
     long large = new ControllerTest().bytesPerNodeWhileAllRestart(300);
 
     assertThat(large).isLessThan(small * 3 / 2);
+  }
+
+  private void submit(ShardCommand command) {
+    world.await(client(0).submit(command, SECOND));
+  }
+
+  private String adviceOnWiping() {
+    return status(0).waits().stream().filter(w -> w.contains("wiped n1")).findAny().orElseThrow();
   }
 
   private long bytesPerNodeWhileAllRestart(int nodes) {

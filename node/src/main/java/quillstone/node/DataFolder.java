@@ -106,6 +106,11 @@ public final class DataFolder implements AutoCloseable {
     return root.resolve("index");
   }
 
+  /** An empty file, there once the controllers know of any override that left this data out. */
+  Path overridesOnRecord() {
+    return root.resolve("overrides-on-record");
+  }
+
   @Override
   public void close() throws IOException {
     lock.close();

@@ -61,6 +61,12 @@ final class DataRole {
             controllers,
             ReplicationSettings.forHeap(Runtime.getRuntime().maxMemory()),
             metrics);
+    var _ =
+        replica
+            .overridesOnRecord()
+            .thenRunAsync(
+                () -> RetiredData.noteOverridesOnRecord(machine.folder()),
+                Thread::startVirtualThread);
     controllers.explainWaitsWith(() -> replica.status().waits());
     controllers.reportProblemsFrom(
         () -> replica.status().alarms().stream().map(HealthProblem::yellow).toList());

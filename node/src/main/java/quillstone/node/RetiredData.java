@@ -10,6 +10,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import quillstone.control.Controllers;
 import quillstone.control.shards.Groups;
 import quillstone.model.cluster.HealthProblem;
@@ -19,9 +21,34 @@ import quillstone.model.runtime.DurableFiles;
 import quillstone.records.erasure.Purger;
 
 /** The index and the log that a node without the data role may have kept from when it had it. */
-record RetiredData(NodeId self, DataFolder folder, Controllers controllers)
-    implements Purger.Leftovers {
+final class RetiredData implements Purger.Leftovers {
+  private static final Logger LOG = LoggerFactory.getLogger(RetiredData.class);
   private static final long READ_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final NodeId self;
+  private final DataFolder folder;
+  private final Controllers controllers;
+
+  /** Whether the last purge found files from before the controllers remembered overrides. */
+  private volatile boolean unaccountedFor;
+
+  RetiredData(NodeId self, DataFolder folder, Controllers controllers) {
+    this.self = self;
+    this.folder = folder;
+    this.controllers = controllers;
+  }
+
+  /** A data node calls it, so that its files may go if it is ever started without that role. */
+  static void noteOverridesOnRecord(DataFolder folder) {
+    Path note = folder.overridesOnRecord();
+    try {
+      if (!Files.exists(note)) {
+        DurableFiles.replace(note, new byte[0]);
+      }
+    } catch (IOException e) {
+      LOG.warn("cannot write {} until the next start: {}", note, e.getMessage());
+    }
+  }
 
   /**
    * They go together, and so only once every replica has been rebuilt elsewhere. The state at hand
@@ -33,7 +60,8 @@ record RetiredData(NodeId self, DataFolder folder, Controllers controllers)
         .read(READ_NANOS)
         .thenApplyAsync(
             state -> {
-              if (isNeededBy(state.groups())) {
+              unaccountedFor = !Files.exists(folder.overridesOnRecord()) && mayExistIn(folder);
+              if (unaccountedFor || isNeededBy(state.groups())) {
                 return ShardSet.EMPTY;
               }
               remove();
@@ -45,13 +73,20 @@ record RetiredData(NodeId self, DataFolder folder, Controllers controllers)
   /** Any thread may call it. */
   List<HealthProblem> problems() {
     ShardSet leftOut = controllers.state().groups().leftOutAt(self);
-    return leftOut.isEmpty()
-        ? List.of()
-        : List.of(
-            HealthProblem.yellow(
-                ("%s and %s may have writes of shards %s that an override left out. Start this node"
-                        + " with the data role and drain it, or empty those folders")
-                    .formatted(folder.index(), folder.log(), leftOut)));
+    if (!leftOut.isEmpty()) {
+      return keptFor("writes of shards %s that an override left out".formatted(leftOut));
+    }
+    return unaccountedFor
+        ? keptFor("writes that an override left out before the upgrade, or during it")
+        : List.of();
+  }
+
+  private List<HealthProblem> keptFor(String what) {
+    return List.of(
+        HealthProblem.yellow(
+            ("%s and %s may have %s, and receipts wait for them. Start this node with the data role"
+                    + " and drain it, or empty those folders")
+                .formatted(folder.index(), folder.log(), what)));
   }
 
   private boolean isNeededBy(Groups groups) {

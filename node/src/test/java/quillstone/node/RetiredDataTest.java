@@ -12,6 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.control.Controllers;
 import quillstone.control.log.Position;
 import quillstone.control.shards.Group;
@@ -24,7 +26,6 @@ import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.Archive;
 import quillstone.model.schema.Mapping;
-import quillstone.testkit.KnownBug;
 
 class RetiredDataTest {
   private static final NodeId SELF = new NodeId("n1");
@@ -74,16 +75,23 @@ class RetiredDataTest {
     }
   }
 
-  @Test
-  @KnownBug("node-that-misses-an-override-deletes-its-unreadable-files")
-  void soDoThoseOfAnOverrideThatTheControllersDoNotRemember() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureVersion.REMEMBERED_OVERRIDES - 1, FeatureVersion.LATEST})
+  void soDoThoseOfAnOverrideThatTheControllersDoNotRemember(int featureVersion) throws IOException {
     try (var folder = new DataFolder(root, SELF)) {
       Path file = fileIn(folder);
-      ClusterState state = stateOf(OTHER, List.of(), FeatureVersion.REMEMBERED_OVERRIDES - 1);
+      Files.delete(folder.overridesOnRecord());
+      ClusterState state = stateOf(OTHER, List.of(), featureVersion);
+      var retired = retired(folder, state, state);
 
-      retired(folder, state, state).purge(SHARDS).join();
-
+      assertThat(retired.purge(SHARDS).join()).isEqualTo(ShardSet.EMPTY);
       assertThat(file).exists();
+      assertThat(retired.problems()).singleElement().asString().contains("before the upgrade");
+
+      Files.delete(file);
+
+      assertThat(retired.purge(SHARDS).join()).isEqualTo(SHARDS);
+      assertThat(retired.problems()).isEmpty();
     }
   }
 
@@ -99,6 +107,7 @@ class RetiredDataTest {
   }
 
   private static Path fileIn(DataFolder folder) throws IOException {
+    RetiredData.noteOverridesOnRecord(folder);
     return Files.createFile(Files.createDirectories(folder.index()).resolve("1.segment"));
   }
 

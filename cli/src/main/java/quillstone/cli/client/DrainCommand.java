@@ -67,7 +67,7 @@ public final class DrainCommand implements Callable<Integer> {
       System.out.println(node + " holds no replicas.");
       if (duties.path("unpurged").asBoolean()) {
         System.out.println(
-            "It is away, so its disk still has text, and receipts wait for it. Start it once, or wipe the disk and run `quillstone override wiped %s`."
+            "It is away, so its disk still has text, and receipts wait for it. Start it once, or wipe the disk and run `quillstone override wiped %s`. After an `override trust`, wiping gives up any writes that only it has."
                 .formatted(node));
       }
       if (controller) {

@@ -79,7 +79,7 @@ public final class StatusReport {
       ledger.shards().formerHolders().byNode().keySet().stream()
           .filter(node -> !attendance.isAlive(node))
           .limit(MAX_OF_A_KIND)
-          .forEach(node -> all.add(describeAbsence(node)));
+          .forEach(node -> all.add(describeAbsence(node, ledger)));
     }
     return new ClusterStatus(leader, nodes, all, problems);
   }
@@ -206,9 +206,13 @@ public final class StatusReport {
                         .formatted(member.id(), spoken)));
   }
 
-  private static String describeAbsence(NodeId node) {
-    return "%1$s is away, and new receipts of shards that it once held do not say erased while its disk may have the text: start it, or wipe its disk and run `quillstone override wiped %1$s`"
-        .formatted(node);
+  private static String describeAbsence(NodeId node, Ledger ledger) {
+    String remedy =
+        ledger.shards().mayHaveLeftOut(node)
+            ? "start it with the data role, since an override may have left out writes that only it has. To give those up,"
+            : "start it, or";
+    return "%1$s is away, and new receipts of shards that it once held do not say erased while its disk may have the text: %2$s wipe its disk and run `quillstone override wiped %1$s`"
+        .formatted(node, remedy);
   }
 
   private Stream<String> waitsOf(NodeId node) {

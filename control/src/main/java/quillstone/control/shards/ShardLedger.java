@@ -65,6 +65,11 @@ public record ShardLedger(
     return logOf(node).isOutdatedBy(logEnd);
   }
 
+  /** Whether an override has left out the node's copies, or may have before any was recorded. */
+  public boolean mayHaveLeftOut(NodeId node) {
+    return !logOf(node).declared() || !groups.leftOutAt(node).isEmpty();
+  }
+
   NodeLog logOf(NodeId node) {
     return logs.getOrDefault(node, NodeLog.UNSEEN);
   }

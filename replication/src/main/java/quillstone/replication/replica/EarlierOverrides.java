@@ -1,6 +1,7 @@
 package quillstone.replication.replica;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.Groups;
@@ -21,11 +22,11 @@ import quillstone.model.freshness.LogPosition;
  */
 final class EarlierOverrides {
   private final Local local;
+  private final CompletableFuture<Void> onRecord = new CompletableFuture<>();
   private ShardSet doubtful;
 
   private boolean heldBack;
   private boolean asking;
-  private boolean onRecord;
 
   EarlierOverrides(Local local) {
     this.local = local;
@@ -38,7 +39,7 @@ final class EarlierOverrides {
 
   /** Call it whenever the groups have changed, before any shard is dropped, and now and then. */
   void review(Runnable onceOnRecord) {
-    if (onRecord || asking) {
+    if (isOnRecord() || asking) {
       return;
     }
     heldBack = local.featureVersion() < FeatureVersion.REMEMBERED_OVERRIDES;
@@ -52,7 +53,7 @@ final class EarlierOverrides {
         answered -> {
           asking = false;
           if (answered) {
-            onRecord = true;
+            onRecord.complete(null);
             doubtful = ShardSet.EMPTY;
             onceOnRecord.run();
           }
@@ -71,6 +72,10 @@ final class EarlierOverrides {
   }
 
   boolean isOnRecord() {
+    return onRecord.isDone();
+  }
+
+  CompletableFuture<Void> onRecord() {
     return onRecord;
   }
 
@@ -81,7 +86,7 @@ final class EarlierOverrides {
 
   /** Whether the controllers are about to say where this node is left out. */
   boolean awaitsAnswer() {
-    return !heldBack && !onRecord;
+    return !heldBack && !isOnRecord();
   }
 
   private ShardSet where(Predicate<Group> test) {

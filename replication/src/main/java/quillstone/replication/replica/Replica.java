@@ -103,6 +103,14 @@ public final class Replica implements Prover {
         || (started.isDone() && !started.join().keptLogs.gone().isDone());
   }
 
+  /**
+   * Completes once the controllers' record of overrides covers this node's copies. Any thread may
+   * call it.
+   */
+  public CompletableFuture<Void> overridesOnRecord() {
+    return started.thenCompose(local -> local.earlierOverrides.onRecord());
+  }
+
   @Override
   public void prove(ShardSet shards, Evidence evidence, long patienceNanos, Verdict verdict) {
     if (duties == null) {
