@@ -10,6 +10,6 @@ Case: `a-proxy-turns-one-id-into-another`. A lead from a tester, a model, shown 
 
 **Not chosen.** Checking the answer's `_id` comes too late. A put cannot go as a bulk without changing a source that has line breaks.
 
-**Cost.** One header, which older nodes ignore. Behind such a proxy, `get`, `put` and `delete` of an id with a slash get a 400, and `takedown` lists such an id as absent once it is taken down. Other clients are not protected.
+**Cost.** One header, which older nodes ignore. Behind such a proxy, `get`, `put` and `delete` of an id with a slash get a 400, and `takedown` [listed such an id as absent](bug-a-repeated-takedown-behind-a-proxy-calls-its-id-absent.md) once it was taken down. Other clients are not protected.
 
 **Test.** `ClientTest.anIdThatAProxyCouldMisreadIsTakenDownInABody` and `anEscapedIdIsRepeatedInAHeader`, `DocumentApiTest.aPathThatAProxyHasTurnedIntoAnothersIsRefused`, `ProxyPagesTest.theReceiptOfAnotherIdDoesNotCount`.

@@ -1,9 +1,15 @@
-# Behind a proxy, a repeated takedown calls its id absent
+# Behind a proxy, a repeated takedown called its id absent
 
-**Open. Found by** the tester of the fixes to the commands, a model. Through nginx with a URI in `proxy_pass`, a second `takedown /a` says that no document has the id, and exits 1, though a takedown is safe to repeat. The document stays down.
+Case: `a-repeated-takedown-behind-a-proxy-calls-its-id-absent`. Found by the tester of the fixes to the commands, a model.
 
-**Cause.** `IdLookup` tells a taken-down id from an absent one by its receipt, and a receipt is read by a path, which [such a proxy changes](bug-a-proxy-turns-one-id-into-another.md).
+**How it showed.** Through nginx with a URI in `proxy_pass`, a second `takedown /a` said that no document has the id, and exited 1, though a takedown is safe to repeat. The document stayed down.
 
-**Not fixed.** No fix has been tried. One way is to look for such ids in the list of receipts, which has them in its body, at the price of reading all of it.
+**Cause.** `IdLookup` tells a taken-down id from an absent one by its receipt, and a receipt was read only by a path, which [such a proxy changes](bug-a-proxy-turns-one-id-into-another.md).
 
-**Test.** `ProxyPagesTest.aTakedownOfAnIdWithASlashCanBeRepeated`, which is expected to fail.
+**Fix.** A node also gives a receipt at `GET /archive/_takedown?id=…`, and the command asks so for any id that needs escaping. A node of an earlier release refuses that, and is then asked by the path.
+
+**Not chosen.** The list of receipts has the ids in its body, but all of it would be read for one mistyped id, and it is refused while any shard is away.
+
+**Cost.** One more route. With nodes of an earlier release, such an id takes two requests, and the old answer remains behind such a proxy.
+
+**Test.** `ProxyPagesTest.aTakedownOfAnIdWithASlashCanBeRepeated`, and `RecordsTest` for the route. The first one's fake node had the receipt in its list, and now has it at the new route. Its assertion is unchanged.

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import quillstone.testkit.KnownBug;
 
 /** Commands behind a proxy that tidies paths, and answers each at first with pages of its own. */
 class ProxyPagesTest {
@@ -59,10 +58,9 @@ class ProxyPagesTest {
   }
 
   @Test
-  @KnownBug("a-repeated-takedown-behind-a-proxy-calls-its-id-absent")
   void aTakedownOfAnIdWithASlashCanBeRepeated() {
     answers.put("/archive/_takedown/b", "{\"_id\":\"b\",\"found\":false}");
-    answers.put("/archive/_takedowns", "{\"receipts\":[{\"_id\":\"/b\"}],\"next\":null}");
+    answers.put("/archive/_takedown?id=/b", "{\"_id\":\"/b\",\"found\":true}");
 
     assertThat(quillstone("takedown", "/b", url).output()).contains("/b is taken down");
   }
@@ -70,6 +68,14 @@ class ProxyPagesTest {
   private void answer(HttpExchange exchange) throws IOException {
     try (exchange) {
       String path = exchange.getRequestURI().getPath().replace("//", "/");
+      if (path.endsWith("/_takedown")) {
+        path += "?" + exchange.getRequestURI().getQuery();
+        if (!answers.containsKey(path)) {
+          // As a node of an earlier release does.
+          exchange.sendResponseHeaders(400, -1);
+          return;
+        }
+      }
       int earlier = tries.merge(path, 1, Integer::sum) - 1;
       boolean page = earlier < PAGES.size();
       exchange.sendResponseHeaders(page ? PAGES.get(earlier) : 200, 0);

@@ -52,6 +52,10 @@ class RecordsTest {
       ObjectNode found =
           (ObjectNode) cluster.http("n2").get("/archive/_takedown/a%2Fb?timeout=20s").json();
       assertThat(found.retain("time", "reason", "by", "erased")).isEqualTo(first.get("receipt"));
+      assertThat(api.get("/archive/_takedown?id=a%2Fb&timeout=20s").json().get("time"))
+          .isEqualTo(found.get("time"));
+      assertThat(api.get("/archive/_takedown?id=b&timeout=20s").status()).isEqualTo(404);
+      assertThat(api.get("/archive/_takedown").status()).isEqualTo(400);
       assertThat(api.get("/archive/_takedowns?after=4:").status()).isEqualTo(400);
 
       Path bad = Files.writeString(folder.resolve("bad.txt"), "kept\nd1 \n");

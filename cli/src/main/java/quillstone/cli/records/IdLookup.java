@@ -43,8 +43,7 @@ record IdLookup(Client client) {
     var receipts = new ArrayList<CompletableFuture<Response>>();
     for (int i = 0; i < ids.size(); i++) {
       if (isAbsent(docs.path(i))) {
-        String path = client.collectionPath() + "/_takedown/" + Request.escape(ids.get(i));
-        receipts.add(client.send(Request.read(path)));
+        receipts.add(receipt(ids.get(i)));
       }
     }
     var answers = receipts.iterator();
@@ -57,6 +56,22 @@ record IdLookup(Client client) {
       }
     }
     return states;
+  }
+
+  /** A proxy may decode and tidy a path, but leaves a query alone. Older nodes know only paths. */
+  private CompletableFuture<Response> receipt(String id) {
+    String escaped = Request.escape(id);
+    Request byPath = Request.read(client.collectionPath() + "/_takedown/" + escaped);
+    if (escaped.equals(id)) {
+      return client.send(byPath);
+    }
+    return client
+        .send(Request.read(client.collectionPath() + "/_takedown?id=" + escaped))
+        .thenCompose(
+            response ->
+                response.status() == BAD_REQUEST
+                    ? client.send(byPath)
+                    : CompletableFuture.completedFuture(response));
   }
 
   private static boolean isAbsent(JsonNode answer) {

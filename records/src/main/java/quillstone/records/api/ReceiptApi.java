@@ -39,6 +39,7 @@ public final class ReceiptApi {
   public List<Route> routes() {
     return List.of(
         Route.of("GET", "/{index}/_takedown/{id}", Access.TAKEDOWN, this::lookUp).taking("timeout"),
+        Route.of("GET", "/{index}/_takedown", Access.TAKEDOWN, this::lookUp).taking("id timeout"),
         Route.of("GET", "/{index}/_takedowns", Access.TAKEDOWN, this::list)
             .taking(Paging.PARAMETERS + " incomplete"),
         Route.of(
