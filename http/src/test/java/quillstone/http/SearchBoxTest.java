@@ -68,6 +68,11 @@ class SearchBoxTest {
           warden) () habeas => h
           warden-hab* => h
           warden/pat* OR habeas => h p
+          warden-hab*, => h
+          hab*; warden => h
+          warden -hab*. => m p
+          pat*?! => p
+          pat*\u3002 => p
           habeas^2 OR (warden patent)^0.5 => h p
           "habeas warden"~2 => h
           warden * -habeas => m p
@@ -129,6 +134,15 @@ class SearchBoxTest {
           """
           body:pat?nt => p
           body:p*t => p
+          body:pat*, warden => p
+          body:(warden-pat*.) => p
+          body:pat*~ => p
+          kind:fil*, => ''
+          body:~patent => p
+          body:warden~patent => p
+          body:[patent] => p
+          body:{warden patent} => p
+          body:~ patent => p
           kind:filing h?beas => h
           kind:filing !habeas => m p
           kind:filing && (habeas || patent) => h p
@@ -158,6 +172,8 @@ class SearchBoxTest {
           kind:"The \\"Big\\" Co" => t
           kind:"a\\\\b" => t
           kind:OR => t
+          kind:~ann => t
+          kind:[draft] => t
           OR => t
           10^6 => t
           10^7 => ''
@@ -169,7 +185,8 @@ class SearchBoxTest {
   void aValueMayLookLikeOperators(String words, String ids) throws IOException {
     String source =
         """
-        {"title":"title 10^6","kind":["The \\"Big\\" Co","a\\\\b","OR"],"published":"2005-06-01"}
+        {"title":"title 10^6","kind":["The \\"Big\\" Co","a\\\\b","OR","~ann","[draft]"],
+        "published":"2005-06-01"}
         """;
     assertThat(served.client.call("PUT /archive/_doc/t", source).status()).isEqualTo(201);
 
@@ -238,6 +255,27 @@ class SearchBoxTest {
 
     assertThat(reply.status()).isEqualTo(400);
     assertThat(reply.body()).contains("cannot query field");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      textBlock =
+          """
+          body:patent~ => fuzzy terms
+          body:anti-trust~2 => fuzzy terms
+          NOT~ => fuzzy terms
+          body:OR~ => fuzzy terms
+          OR:patent => the mapping has no field
+          kind:[a to z] => write a range as
+          kind:[a TO] => write a range as
+          kind:[a b TO c] => write a range as
+          """)
+  void aRefusalSaysWhatIsWrong(String words, String reason) throws IOException {
+    Reply reply = search(words);
+
+    assertThat(reply.status()).isEqualTo(400);
+    assertThat(reply.body()).contains(reason);
   }
 
   @Test

@@ -4,6 +4,8 @@ import static quillstone.http.query.Queries.embed;
 
 import java.util.List;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.lucene.queryparser.classic.ParseException;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
@@ -16,6 +18,7 @@ import quillstone.http.query.ValueQueries.Bound;
 import quillstone.http.server.ApiException;
 import quillstone.http.server.Parameters;
 import quillstone.http.server.Values;
+import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
 import quillstone.model.search.Query.Boost;
 
@@ -29,6 +32,10 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   private static final int CONJ_OR = 2;
 
   private static final int MOD_NOT = 10;
+
+  /** A keyword may end in such signs, but no word of a text does. */
+  private static final Pattern PREFIX_AND_SIGNS =
+      Pattern.compile("((?:[^*?\\\\]|\\\\.)++)\\*(?:\\\\" + SearchBox.AFTER_PREFIX + ")++");
 
   private final Context context;
   private final Fields defaultFields;
@@ -194,10 +201,15 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   @Override
   protected @Nullable Query getWildcardQuery(@Nullable String name, String pattern) {
     if (!pattern.equals("*")) {
+      Matcher prefix = PREFIX_AND_SIGNS.matcher(pattern);
+      boolean isPrefix = typed && prefix.matches();
       return best(
           fieldsOf(name),
           pattern.length(),
-          each -> ValueQueries.wildcard(each, TextQueries.normalize(each, pattern)));
+          each ->
+              isPrefix && each.type() == Mapping.Type.TEXT
+                  ? context.text().typedPrefix(each, prefix.group(1).replaceAll("\\\\(.)", "$1"))
+                  : ValueQueries.wildcard(each, TextQueries.normalize(each, pattern)));
     }
     if (name == null) {
       return best(defaultFields, 0, each -> ValueQueries.exists(context, each.name()));

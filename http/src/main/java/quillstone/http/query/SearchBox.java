@@ -5,6 +5,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import quillstone.http.input.Options;
+import quillstone.http.server.ApiException;
 import quillstone.model.search.Query;
 
 /**
@@ -13,6 +14,9 @@ import quillstone.model.search.Query;
  * that no punctuation is an error.
  */
 final class SearchBox {
+  /** A sign that a sentence may have after a prefix, as in {@code e-mai*,}. */
+  static final String AFTER_PREFIX = "[\\p{Po}\\p{Pe}\\p{Pf}~&&[^*\\\\]]";
+
   private static final String WORD_END = "(?![^\\s()\"|])";
   private static final String BOOST = "\\^[0-9]{1,6}+(?:\\.[0-9]++)?+" + WORD_END;
 
@@ -40,7 +44,10 @@ final class SearchBox {
   private static final Pattern BANG = pattern("(?<![^\\s(])!(?=[\\p{L}\\p{N}(\"])");
   private static final Pattern OPEN = pattern("\\(");
   private static final Pattern CLOSE = pattern("\\)");
-  private static final Pattern RANGE = pattern("[\\[{][^\\]}]*+[\\]}]");
+  private static final Pattern BRACKETED = pattern("[\\[{][^\\]}]*+[\\]}]");
+  private static final Pattern TO = pattern("(?i)[ \\[{]to[ \\]}]");
+  private static final Pattern RANGE =
+      pattern(". *+%1$s ++TO ++%1$s *+.".formatted("(?:\"(?:\\\\\"|[^\"])++\"|[^ \\]}]++)"));
   private static final Pattern BOOSTED = pattern(BOOST);
 
   /** A quote starts one only where it has no partner. */
@@ -51,13 +58,15 @@ final class SearchBox {
   private static final Pattern VALUE =
       pattern("\"|(?:%s|%s|(?!%s)[^\\s()\"|])++".formatted(ESCAPE, DATE_MATH, BOOST));
 
-  private static final Pattern SPELLED = pattern("AND|OR|NOT");
+  private static final Pattern SPELLED = pattern("(?:AND|OR|NOT)(?![^:~])");
   private static final Pattern SPACE = pattern("\\s");
   private static final Pattern SIGNS_ONLY = pattern("[^\\p{L}\\p{N}]*+");
   private static final Pattern SIGN = pattern("(?:\\\\(?=[^\\p{L}\\p{N}]))?([^\\p{L}\\p{N}])");
   private static final Pattern FUZZY = pattern("\\p{L}++~\\d?");
+  private static final Pattern FUZZY_VALUE = pattern("[^~]*+(?<=[\\p{L}\\p{N}])~[0-9.]*+");
   private static final Pattern WILDCARD = pattern("\\p{L}++(?:[*?]++\\p{L}++){1,64}+\\*?");
-  private static final Pattern PREFIX = pattern("(?=.*[\\p{L}\\p{N}]).*[^*\\\\]\\*");
+  private static final Pattern PREFIX =
+      pattern("(?=.*[\\p{L}\\p{N}])(.*[^*\\\\])\\*" + AFTER_PREFIX + "*+");
 
   private final String text;
 
@@ -99,7 +108,7 @@ final class SearchBox {
       at = 0;
       read = clauses(/* nested= */ false, /* inField= */ false);
     }
-    return read.isEmpty() && !namesField ? escaped(text.strip(), "") : read;
+    return read.isEmpty() && !namesField ? unspelled(escaped(text.strip(), "")) : read;
   }
 
   /** Reads up to the closing parenthesis or the end. An operator with no operand is left out. */
@@ -122,7 +131,7 @@ final class SearchBox {
         String operand = operand(inField || !field.isEmpty());
         if (!operand.isEmpty()) {
           out.append(out.isEmpty() ? "" : or ? " OR " : " ").append(not ? "-" : "");
-          out.append(field).append(operand).append(take(BOOSTED) ? taken.group() : "");
+          out.append(unspelled(field)).append(operand).append(take(BOOSTED) ? taken.group() : "");
         }
         or = false;
         not = false;
@@ -144,15 +153,26 @@ final class SearchBox {
           ? escaped(words, "")
           : "\"" + escaped(words, " ") + "\"" + slop;
     }
-    if (inField && at < lastRangeEnd && take(RANGE)) {
-      return SPACE.matcher(taken.group()).replaceAll(" ");
+    if (inField && at < lastRangeEnd && take(BRACKETED)) {
+      return rangeOrPhrase(SPACE.matcher(taken.group()).replaceAll(" "));
     }
-    return take(inField ? VALUE : WORD) ? word(taken.group(), inField) : "";
+    return take(inField ? VALUE : WORD) ? unspelled(word(taken.group(), inField)) : "";
+  }
+
+  private static String rangeOrPhrase(String bracketed) {
+    if (RANGE.matcher(bracketed).matches()) {
+      return bracketed;
+    }
+    if (TO.matcher(bracketed).find()) {
+      throw ApiException.badRequest(
+          "cannot read " + bracketed + ": write a range as [a TO b], or put the text in quotes");
+    }
+    return "\"" + escaped(bracketed, " ") + "\"";
   }
 
   private String word(String word, boolean inField) {
     if (inField) {
-      return escaped(word, "*?~");
+      return escaped(word, FUZZY_VALUE.matcher(word).matches() ? "*?~" : "*?");
     }
     if (word.equals("*")) {
       return "*:*";
@@ -160,16 +180,17 @@ final class SearchBox {
     if (FUZZY.matcher(word).matches() || (namesField && WILDCARD.matcher(word).matches())) {
       return word;
     }
-    return PREFIX.matcher(word).matches()
-        ? escaped(word.substring(0, word.length() - 1), "") + "*"
-        : escaped(word, "");
+    Matcher prefix = PREFIX.matcher(word);
+    return prefix.matches() ? escaped(prefix.group(1), "") + "*" : escaped(word, "");
   }
 
-  /** Escapes every sign but these, unless it is escaped already, and a word such as {@code OR}. */
+  /** Escapes a word or a field's name such as {@code OR}. */
+  private static String unspelled(String word) {
+    return SPELLED.matcher(word).lookingAt() ? "\\" + word : word;
+  }
+
+  /** Escapes every sign but these, unless it is escaped already. */
   private static String escaped(String word, String operators) {
-    if (SPELLED.matcher(word).matches()) {
-      return "\\" + word;
-    }
     return SIGN.matcher(word)
         .replaceAll(sign -> operators.contains(sign.group()) ? "$1" : "\\\\$1");
   }
