@@ -2,6 +2,8 @@
 
 **`FaultsTest`** asks six processes for complete answers in 250 ms, which a starved machine cannot give. We tried a `timeout` of a minute, with an allowance for the time that Linux kept the nodes from a processor.
 A model that had not written it judged it laxer, and the old test is back: the allowance had no bound, it excused waits that the nodes cause themselves, and no real search met its cutoff with a node stopped. So it still needs a machine with time to spare.
+It is now tagged `alone`, and the build runs it unchanged after the other system tests, with none beside it. That costs one more test's time, about a minute.
+On four cores, with heaps of 768 MB, its slowest search took 52 ms, and 68 ms while another cluster started there. With 16 busy loops as well, each in a session of its own, 16 of 720 searches were partial or refused. Loops that share a session hardly slow it, since Linux gives each session one share, and each node has its own.
 The simulation's `StoppedNodeTest` has the same steps, and no machine's speed can fail it.
 
 **`LeadershipTest`** chose the leader and then struck it. One late heartbeat in between makes another the leader, and the test then fails or proves nothing. `LiveCluster.pinLeader` drops the others' requests for votes until the fault is in place.

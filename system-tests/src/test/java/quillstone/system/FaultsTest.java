@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.model.document.Key;
@@ -99,6 +100,7 @@ class FaultsTest {
   }
 
   @Test
+  @Tag("alone")
   void anyOneStoppedNodeLeavesAnswersCompleteAndInTime() {
     for (String stopped : cluster.names()) {
       Http coordinator = cluster.http(stopped.equals("n4") ? "n1" : "n4");
