@@ -10,7 +10,7 @@ A full replica that served had the same fault with any removal that it had misse
 
 **Fix,** in two parts.
 
-- Every 2 s that a pull waits for room, `Removals` takes the peer's deletes and takedowns. It keeps a place of its own in memory, and moves no cursor here or at the peer.
+- Every 2 s that a pull waits for room, `Room` takes the peer's deletes and takedowns. It keeps a place of its own in memory, and moves no cursor here or at the peer.
 - While both other members serve and answer, a recovery leaves the room for erasure, or seven eighths of the room that it has had if that is less.
 
 Receipts are as before: they say `erased` only after a pass by a copy that serves.
@@ -21,7 +21,6 @@ One run in three then still went down to the floor, probably because it started 
 **Cost.** A nearly full node that restarts may now stay in recovery where it used to spend its room for erasure. If a peer dies meanwhile, it takes some 7 s to notice and go on.
 A waiting pull with no place in the peer's log reads all of the peer's ids once more. No format or message changed.
 
-**Still open.** While a peer is away, a recovery may still go down to the floor, since the shards need it for a majority. If it does not fit even so, it may be unable to erase until it gets more disk.
-Its receipts stay open, and health is yellow.
+**What it left.** A recovery beside an absent peer, a copy of files and a move: see [the next bug](bug-a-recovery-spends-its-room-for-erasure.md).
 
-**Tests.** In `SmallDiskTest`, `aReplicaThatCannotRecoverForLackOfRoomStillTakesTakedowns` and the four after it failed first. The next two cover the room for erasure, and were written with the fix. The `@KnownBug` test after them shows what is open.
+**Tests.** In `SmallDiskTest`, `aReplicaThatCannotRecoverForLackOfRoomStillTakesTakedowns` and the four after it failed first. The next two cover the room for erasure, and were written with the fix.

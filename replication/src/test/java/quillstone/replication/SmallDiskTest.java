@@ -15,11 +15,13 @@ import static quillstone.testkit.world.Delay.SECONDS;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.control.shards.ShardCommand.BeginMove;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Action;
 import quillstone.model.document.Outcome;
-import quillstone.testkit.KnownBug;
+import quillstone.model.document.Write;
 
 /** Disks that fill sooner than they are measured, and sooner than their logs are trimmed. */
 class SmallDiskTest {
@@ -238,7 +240,6 @@ class SmallDiskTest {
   }
 
   @Test
-  @KnownBug("a-full-replica-that-restarts-takes-no-takedowns-or-deletes")
   void aRecoveryThatCannotFinishWhileAPeerIsAwayKeepsItsRoomForErasure() {
     var small = new Trio(Trio.SMALL);
     small.machine(C).crash();
@@ -252,19 +253,119 @@ class SmallDiskTest {
 
     small.start(C);
     small.machine(C).boot().store().setErasureBytes(800_000);
-    small.world.runFor(30 * SECONDS);
+    small.world.runFor(300 * SECONDS);
 
     // Each of these documents reaches into that room.
     assertThat(small.documentsOn(C)).isZero();
   }
 
+  @ParameterizedTest(name = "with all of them: {0}")
+  @ValueSource(booleans = {false, true})
+  void aRecoveringReplicaKeepsItsRoomForErasureWhileAPeerRestarts(boolean all) {
+    restartWithRoomOnlyToErase();
+    trio.world.runFor(5 * SECONDS);
+
+    trio.machine(B).crash();
+    if (all) {
+      trio.machine(A).crash();
+      trio.start(A);
+    }
+    trio.world.runFor(20 * SECONDS);
+    trio.start(B);
+    trio.awaitServing(A, B);
+    trio.world.runFor(60 * SECONDS);
+
+    assertThat(trio.documentsOn(C)).isZero();
+  }
+
+  @Test
+  void aRestartTakesNothingOfTheRoomForErasureIfThatWouldNotEndTheRecovery() {
+    var small = new Trio(Trio.SMALL);
+    small.machine(C).crash();
+    for (int i = 0; i < 50; i++) {
+      small.mustWrite(put("d" + i, "x".repeat(5_000)));
+    }
+
+    restartWithRoomOnlyToErase(small, 1_000_000);
+    small.world.runFor(30 * SECONDS);
+
+    assertThat(small.documentsOn(C)).isZero();
+  }
+
+  @Test
+  void aRestartMayTakeALittleOfTheRoomForErasureToEndTheRecovery() {
+    var small = new Trio(Trio.SMALL);
+    small.machine(C).crash();
+    // Only the last of these has to fit.
+    for (int i = 0; i < 50; i++) {
+      small.mustWrite(put("d", "x".repeat(5_000)));
+    }
+
+    restartWithRoomOnlyToErase(small, 1_000_000);
+
+    small.awaitServing(C);
+  }
+
+  @Test
+  void anEmptyReplicaCopiesNoFilesIntoItsRoomForErasure() {
+    var small = new Trio(Trio.SMALL);
+    small.mustWrite(puts("d", 500));
+    small.machine(C).crash();
+    small.drive(C).wipe();
+
+    restartWithRoomOnlyToErase(small, 400_000);
+    small.world.runFor(30 * SECONDS);
+
+    assertThat(small.documentsOn(C)).isZero();
+    small.drive(C).makeRoom();
+    small.awaitServing(C);
+    assertThat(small.documentsOn(C)).isEqualTo(500);
+  }
+
+  @ParameterizedTest(name = "{0} documents")
+  @ValueSource(ints = {100, 500})
+  void aMoveThatWaitsForRoomStillTakesTakedowns(int documents) {
+    var small = new Trio(Trio.SMALL);
+    List<Write> writes = puts("d", documents);
+    small.mustWrite(writes);
+    small.start(D);
+    small.controllers.apply(new BeginMove(ALL, C, D));
+    small.await("D has the shards", () -> small.machine(D).boot().store().shards().equals(ALL));
+    small.await("a part has moved", () -> !heldBy(small, D, writes).isEmpty());
+    String id = heldBy(small, D, writes).getFirst();
+    small.drive(D).fillUp(1 << 30);
+    var cut = small.world.fabric().isolate(D);
+    small.world.runFor(3 * SECONDS);
+    cut.lift();
+    small.world.runFor(10 * SECONDS);
+
+    small.mustWrite(takedown(id));
+
+    small.await("the takedown", () -> small.heldBy(D, id).version().takenDown());
+    assertThat(small.groups().getFirst().members()).isEqualTo(MEMBERS);
+    small.drive(D).makeRoom();
+    small.awaitServing(D);
+    assertThat(small.documentsOn(D)).isEqualTo(documents);
+  }
+
+  private static List<String> heldBy(Trio trio, NodeId node, List<Write> writes) {
+    return writes.stream()
+        .map(Write::id)
+        .filter(id -> trio.heldBy(node, id).action() == Action.PUT)
+        .toList();
+  }
+
   private void restartWithRoomOnlyToErase() {
     trio.machine(C).crash();
     trio.mustWrite(put("large", "x".repeat(45_000)));
+    restartWithRoomOnlyToErase(trio, 400_000);
+  }
+
+  private static void restartWithRoomOnlyToErase(Trio trio, long freeBytes) {
     trio.drive(C).setCapacity(4_000_000);
-    trio.drive(C).fillUp(400_000);
+    trio.drive(C).fillUp(freeBytes);
     trio.start(C);
-    trio.machine(C).boot().store().setErasureBytes(800_000);
+    trio.machine(C).boot().store().setErasureBytes(2 * freeBytes);
   }
 
   /** Leaves C without a document for which it has no room. */

@@ -3,11 +3,7 @@ package quillstone.replication.replica;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import quillstone.control.shards.Group;
-import quillstone.control.shards.Seat;
-import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
@@ -19,36 +15,32 @@ import quillstone.replication.replica.Conversation.Purpose;
 
 /** Sees to it that this node has each of a peer's heads, or a greater, durable and searchable. */
 final class Backfill {
-  private static final int KEYS_PER_FETCH = 512;
-
-  /** A shorter wait for room, as for a trim of the log, is not worth a search for removals. */
-  private static final int WAITS_PER_SEARCH = 20;
+  static final int KEYS_PER_FETCH = 512;
 
   private final Conversation talk;
   private final Local local;
   private final ShardSet shards;
 
-  /** What to take while there is no room. Null if this itself takes only removals. */
-  private final @Nullable Removals meanwhile;
+  /** Null if this takes only removals. */
+  private final @Nullable Room room;
 
   private final Runnable onDone;
   private final ArrayDeque<Head> missing = new ArrayDeque<>();
   private long ticket;
   private long waits;
 
-  private Backfill(
-      Conversation talk, ShardSet shards, @Nullable Removals meanwhile, Runnable onDone) {
+  private Backfill(Conversation talk, ShardSet shards, @Nullable Room room, Runnable onDone) {
     this.talk = talk;
     this.local = talk.local;
     this.shards = shards;
-    this.meanwhile = meanwhile;
+    this.room = room;
     this.onDone = onDone;
   }
 
   /** Heads of other shards are passed over. */
   static void run(
-      Conversation talk, ShardSet shards, List<Head> heads, Removals meanwhile, Runnable onDone) {
-    new Backfill(talk, shards, meanwhile, onDone).start(heads);
+      Conversation talk, ShardSet shards, List<Head> heads, Room room, Runnable onDone) {
+    new Backfill(talk, shards, room, onDone).start(heads);
   }
 
   /** The same for the deletes and takedowns among the heads, which need no room. */
@@ -101,12 +93,12 @@ final class Backfill {
   private void take(List<Change> fetched) {
     // An id may have been put again since the peer named its delete.
     List<Change> changes =
-        meanwhile == null
+        room == null
             ? fetched.stream().filter(change -> change.action() != Action.PUT).toList()
             : fetched;
-    if (!local.watermark.admitsFromPeer(changes, isNeeded())) {
+    if (room != null && !room.admits(changes)) {
       // A log that leaves no room for its own fold could never be trimmed.
-      talk.pause(local.settings.followNanos(), () -> waited(fetched));
+      room.await(waits++, () -> waited(fetched));
       return;
     }
     long bytes = 0;
@@ -123,37 +115,12 @@ final class Backfill {
   }
 
   private void waited(List<Change> fetched) {
-    if (meanwhile == null || ++waits % WAITS_PER_SEARCH != 0) {
+    // Puts that have been removed since need no room any more.
+    if (missing.stream().limit(fetched.size()).anyMatch(this::wasTaken)) {
+      fetch();
+    } else {
       take(fetched);
-      return;
     }
-    if (talk.purpose() == Purpose.RECOVER) {
-      // The seat of a node that has died still says that it serves.
-      servingPeers().forEach(peer -> local.sourceProbes.suspect(peer, talk.scope(shards)));
-    }
-    meanwhile.take(
-        () -> {
-          // Puts that have been removed since need no room any more.
-          if (missing.stream().limit(fetched.size()).anyMatch(this::wasTaken)) {
-            fetch();
-          } else {
-            take(fetched);
-          }
-        });
-  }
-
-  private boolean isNeeded() {
-    return servingPeers().filter(peer -> !local.silentSources().contains(peer)).count()
-        < Group.MAJORITY;
-  }
-
-  private Stream<NodeId> servingPeers() {
-    return local.seating().groups().stream()
-        .filter(group -> group.shards().contains(shards.next(0)))
-        .flatMap(group -> group.seats().stream())
-        .filter(Seat::serving)
-        .map(Seat::node)
-        .filter(node -> !node.equals(local.self));
   }
 
   private void log(List<Change> changes, long bytes) {

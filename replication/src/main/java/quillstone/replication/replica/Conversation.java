@@ -106,7 +106,7 @@ final class Conversation {
   /** Goes on after receiving so many bytes, at once unless the rate is limited. */
   void pace(long bytes, Runnable then) {
     if (purpose == Purpose.MOVE) {
-      pause(local.moves.charge(bytes), () -> awaitRoom(then));
+      pause(local.moves.charge(bytes), then);
     } else {
       then.run();
     }
@@ -155,15 +155,6 @@ final class Conversation {
     question.mute();
     onReply = _ -> onLateAnswer.accept(local.loop.nanos() - askedNanos);
     return question;
-  }
-
-  /** A move can wait, and would take the whole reserve. */
-  private void awaitRoom(Runnable then) {
-    if (local.watermark.isReached()) {
-      pause(local.settings.followNanos(), () -> awaitRoom(then));
-    } else {
-      then.run();
-    }
   }
 
   private void resume() {

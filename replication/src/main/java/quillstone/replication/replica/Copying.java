@@ -19,6 +19,7 @@ final class Copying {
   private final Local local;
   private final Scope scope;
   private final Purpose purpose;
+  private final @Nullable Overdraft overdraft;
   private final ArrayDeque<Exchange> abandoned = new ArrayDeque<>();
   private final Map<NodeId, Patience> patiences = new HashMap<>();
   private @Nullable Pull pull;
@@ -28,6 +29,7 @@ final class Copying {
     this.local = local;
     this.scope = scope;
     this.purpose = purpose;
+    this.overdraft = purpose == Purpose.RECOVER ? new Overdraft(local, scope) : null;
   }
 
   /** The peer that is being copied from, or null. */
@@ -46,10 +48,17 @@ final class Copying {
     abandoned.clear();
     if (pull != null) {
       pull.conversation().close();
-      pull = null;
     }
+    leaveSource();
     if (timer != null) {
       timer.cancel();
+    }
+  }
+
+  private void leaveSource() {
+    pull = null;
+    if (overdraft != null) {
+      overdraft.release();
     }
   }
 
@@ -60,6 +69,7 @@ final class Copying {
             new Scope(scope.view(), triage.next()),
             peer,
             purpose,
+            overdraft,
             result -> {
               ShardSet caughtUp = before.union(result.caughtUp());
               triage.pulled(result);
@@ -84,7 +94,7 @@ final class Copying {
       if (abandoned.size() > MAX_ABANDONED) {
         abandoned.removeFirst().close();
       }
-      pull = null;
+      leaveSource();
       onEnd.accept(ShardSet.EMPTY);
     } else {
       timer = local.loop.schedule(Patience.FIRST_NANOS / 4, () -> watch(patience, onEnd));

@@ -14,21 +14,26 @@ import quillstone.replication.replica.Conversation.Purpose;
  */
 final class FileCopy {
   private final Conversation talk;
+  private final Room room;
   private final int shard;
   private final Reply.Exported export;
   private final ShardImport files;
   private final Consumer<Reply.Moment> onCopied;
   private final Runnable otherwise;
+  private long bytesLeft;
 
   private FileCopy(
       Conversation talk,
+      Room room,
       int shard,
       Reply.Exported export,
       Consumer<Reply.Moment> onCopied,
       Runnable otherwise) {
     this.talk = talk;
+    this.room = room;
     this.shard = shard;
     this.export = export;
+    this.bytesLeft = export.files().stream().mapToLong(FileInfo::bytes).sum();
     this.files = talk.local.store.receive(shard);
     this.onCopied = onCopied;
     this.otherwise = otherwise;
@@ -36,12 +41,16 @@ final class FileCopy {
   }
 
   /**
-   * Copies the files if that is safe and they prove sound.
+   * Copies the files if that is safe, and they fit and prove sound.
    *
    * @param onCopied takes the moment that the files are of
    */
   static void attempt(
-      Conversation talk, int shard, Consumer<Reply.Moment> onCopied, Runnable otherwise) {
+      Conversation talk,
+      Room room,
+      int shard,
+      Consumer<Reply.Moment> onCopied,
+      Runnable otherwise) {
     Local local = talk.local;
     boolean relied = talk.purpose() != Purpose.MOVE && !local.seating().blank().contains(shard);
     // A kept file of the log may give the shard changes at any time.
@@ -50,7 +59,8 @@ final class FileCopy {
       return;
     }
     Consumer<Reply> start =
-        reply -> new FileCopy(talk, shard, (Reply.Exported) reply, onCopied, otherwise).copy(0, 0);
+        reply ->
+            new FileCopy(talk, room, shard, (Reply.Exported) reply, onCopied, otherwise).copy(0, 0);
     talk.awaitTicket(
         local.intake.ticketOfAllTaken(),
         () ->
@@ -70,6 +80,11 @@ final class FileCopy {
       finish();
       return;
     }
+    if (!room.admitsFiles(bytesLeft)) {
+      // Unfinished files could not wait for room: no takedown reaches them.
+      giveUp();
+      return;
+    }
     FileInfo file = export.files().get(index);
     talk.ask(
         ShardSet.of(shard),
@@ -78,13 +93,18 @@ final class FileCopy {
           byte[] bytes = ((Reply.FileBytes) reply).bytes();
           long end = offset + bytes.length;
           if (bytes.length == 0 && end < file.bytes()) {
-            files.abort();
-            otherwise.run();
+            giveUp();
             return;
           }
+          bytesLeft -= bytes.length;
           Runnable next = end < file.bytes() ? () -> copy(index, end) : () -> copy(index + 1, 0);
           talk.await(files.write(file.name(), bytes), _ -> talk.pace(bytes.length, next));
         });
+  }
+
+  private void giveUp() {
+    files.abort();
+    otherwise.run();
   }
 
   private void finish() {

@@ -90,7 +90,14 @@ final class Follower {
     idle = false;
     long latestQuery = proofs.latestQuery();
     var part = new Scope(scope.view(), triage.next());
-    pull = new Pull(local, part, peer, purpose, result -> pulled(latestQuery, result));
+    pull =
+        new Pull(
+            local,
+            part,
+            peer,
+            purpose,
+            /* overdraft= */ null,
+            result -> pulled(latestQuery, result));
     pull.start(caughtUp);
   }
 

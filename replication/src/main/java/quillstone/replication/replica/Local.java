@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import quillstone.control.Controllers;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.Groups;
@@ -62,6 +63,9 @@ final class Local {
   final LostCopies lostCopies;
   final PeerPlaces peerPlaces;
   final EarlierOverrides earlierOverrides;
+
+  /** The one recovery that may take room for erasure. Two would each count on the same room. */
+  @Nullable Overdraft overdrawing;
 
   private final Controllers controllers;
   private List<NodeId> silentSources = List.of();

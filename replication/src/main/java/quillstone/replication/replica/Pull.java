@@ -38,18 +38,24 @@ final class Pull {
   private final Holdings holdings;
   private final NodeId peer;
   private final ShardSet shards;
-  private final Removals removals;
+  private final Room room;
   private final Consumer<Result> onEnd;
   private ShardSet caughtUp = ShardSet.EMPTY;
   private ShardSet withServingPeer = ShardSet.EMPTY;
   private int changes;
 
-  Pull(Local local, Scope scope, NodeId peer, Purpose purpose, Consumer<Result> onEnd) {
+  Pull(
+      Local local,
+      Scope scope,
+      NodeId peer,
+      Purpose purpose,
+      @Nullable Overdraft overdraft,
+      Consumer<Result> onEnd) {
     this.talk = new Conversation(local, peer, scope.view(), purpose, () -> end(/* failed= */ true));
     this.holdings = local.holdings;
     this.peer = peer;
     this.shards = scope.shards();
-    this.removals = new Removals(talk, shards);
+    this.room = new Room(talk, shards, overdraft);
     this.onEnd = onEnd;
   }
 
@@ -76,7 +82,7 @@ final class Pull {
     if (page.finished().isEmpty()) {
       // More than a page: copying the files beats indexing it all again, where that is safe.
       int shard = unplaced.next(0);
-      FileCopy.attempt(talk, shard, moment -> copied(ShardSet.of(shard), moment), compare);
+      FileCopy.attempt(talk, room, shard, moment -> copied(ShardSet.of(shard), moment), compare);
     } else {
       compare.run();
     }
@@ -93,7 +99,7 @@ final class Pull {
         talk,
         unplaced,
         page.heads(),
-        removals,
+        room,
         () -> {
           if (page.finished().isEmpty()) {
             var next = new Request.Scan(page.heads().getLast().key().id());
@@ -135,7 +141,7 @@ final class Pull {
         talk,
         followed,
         heads,
-        removals,
+        room,
         () -> {
           holdings.advancePlace(peer, followed, page.reached());
           if (page.reached().isBefore(goal.logEnd())) {

@@ -4,7 +4,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.runtime.Disk;
@@ -42,8 +41,19 @@ public final class Watermark {
 
   private static final double LEFT_BY_CATCHING_UP = 5.0 / 8;
 
-  /** The share of the room it has had that a recovery leaves, so a short absence can be made up. */
+  /** The share of the room it has had that a recovery leaves when it may take a little. */
   private static final double LEFT_BY_RECOVERY = 7.0 / 8;
+
+  /** How much of the room for erasure may go to what is copied from a peer. */
+  public enum Allowance {
+    /** None, nor any of the reserve. A move can wait, and would take it all. */
+    ABOVE_RESERVE,
+    /** None that an erasure must have. */
+    NONE,
+    /** Enough to make up a short absence. */
+    LITTLE,
+    ALL
+  }
 
   private record Measured(Space space, long logBytes, long erasureBytes) {
     /** On a disk with large segments, an erasure needs more than the usual reserve. */
@@ -94,37 +104,45 @@ public final class Watermark {
    * the reserve, but not into the last of it, nor into what an erasure must have.
    */
   public boolean admits(List<Change> changes) {
-    return admits(changes, LEFT_BY_PUTS, Long.MAX_VALUE);
+    return measured == null || admits(changes, measured, leftBytes(LEFT_BY_PUTS, measured));
   }
 
-  /**
-   * Likewise for what a peer has. A copy that has yet to recover may take the room for erasure if
-   * it is needed, and a little of it in any case.
-   *
-   * @param needed whether the shards may lack a majority without this copy
-   */
-  public boolean admitsFromPeer(List<Change> changes, boolean needed) {
-    ShardSet shards = ShardSet.of(changes, change -> change.key().shard());
-    if (holdings.knowledge().recovered().containsAll(shards)) {
-      return admits(changes, LEFT_BY_CATCHING_UP, Long.MAX_VALUE);
-    }
-    return admits(
-        changes, LEFT_BY_CATCHING_UP, needed ? 0 : (long) (LEFT_BY_RECOVERY * mostRoomBytes));
+  /** Likewise for what a peer has. */
+  public boolean admitsFromPeer(List<Change> changes, Allowance allowance) {
+    return measured == null || admits(changes, measured, leftBytes(allowance, measured));
   }
 
-  private boolean admits(List<Change> changes, double erasureShare, long mostLeftBytes) {
-    if (measured == null) {
-      return true;
-    }
+  /** How much the index may yet grow by what peers have. It may be negative. */
+  public long roomBytes(Allowance allowance) {
+    return measured == null
+        ? Long.MAX_VALUE
+        : roomAfter(0, measured) - leftBytes(allowance, measured);
+  }
+
+  private long leftBytes(Allowance allowance, Measured last) {
+    long floorBytes = last.space.floorBytes();
+    return switch (allowance) {
+      case ABOVE_RESERVE -> last.reserveBytes();
+      case NONE -> leftBytes(LEFT_BY_CATCHING_UP, last);
+      case LITTLE ->
+          Math.min(
+              leftBytes(LEFT_BY_CATCHING_UP, last),
+              floorBytes + (long) (LEFT_BY_RECOVERY * mostRoomBytes));
+      case ALL -> floorBytes;
+    };
+  }
+
+  private static long leftBytes(double erasureShare, Measured last) {
+    return last.space.floorBytes() + (long) (erasureShare * last.erasureBytes);
+  }
+
+  private boolean admits(List<Change> changes, Measured last, long leftBytes) {
     long bytes = 0;
     for (Change change : changes) {
       bytes += change.action() == Action.PUT ? change.body().length : 0;
     }
-    Space space = measured.space;
-    long leftBytes =
-        space.floorBytes() + Math.min((long) (erasureShare * measured.erasureBytes), mostLeftBytes);
-    boolean fits = bytes == 0 || roomAfter(bytes, measured) >= leftBytes;
-    if (!fits || Math.abs(log.bytes() - measured.logBytes) > space.reserveBytes() / SMALL_PART) {
+    boolean fits = bytes == 0 || roomAfter(bytes, last) >= leftBytes;
+    if (!fits || Math.abs(log.bytes() - last.logBytes) > last.space.reserveBytes() / SMALL_PART) {
       measure();
     }
     return fits;

@@ -1,0 +1,31 @@
+# A recovery spent its room for erasure, and a waiting move took no takedowns
+
+Cases: `a-recovery-beside-an-absent-peer-spends-its-room-for-erasure`, by the fixer of recoveries, a model, from a known issue,
+and `a-rebuilt-replica-streams-shards-into-its-room-for-erasure`, by the core tester, a model. The fixer showed the other two ways below in a simulated world only.
+
+**How it showed.** A node whose disk was too small restarted while a peer was away, or was rebuilt from nothing. It filled its disk to the floor and still did not recover.
+The text of later takedowns stayed in its files. No receipt said `erased`, and health was yellow.
+
+**Cause.** Four ways round the same rule.
+
+- A recovery went down to the floor the moment a peer did not serve, as in any restart, whether or not that would let it finish.
+- Each restart might take another eighth of the room, likewise.
+- `FileCopy` did not ask for room at all in a recovery.
+- A move waited for room in a place of its own, where it took no removals.
+
+**Fix.** Every pull asks its `Room`, and waits there.
+
+- A recovery gets part of the room for erasure only from its `Overdraft`. That first adds up what is missing (`Shortfall`), and grants nothing unless it all fits. One recovery of a node has a grant at a time.
+- It gets more than an eighth only once its shards have lacked two serving peers for 30 s.
+- Files are copied only while the rest of them fits. Otherwise the copy is discarded, and the shard is compared.
+
+**Cost.** All of it falls on a node that is down to its room for erasure. If a peer dies, the shards wait some 37 s for that node's vote, where it was 7 s.
+What is missing is fetched twice, and a node that stays stuck spends up to a tenth of its time counting again.
+Documents count at their own size, so a recovery that would have fitted only by compression now waits for its peer or for more disk. No format or message changed.
+
+**What remains, by choice.** A copy that does fit above the floor, and that its shards have needed for 30 s, still takes the room: they could confirm no takedown without it.
+So does one whose index turns out larger than its documents. It may then be unable to erase until it gets more disk. Its receipts stay open, and health is yellow.
+
+**Tests.** In `SmallDiskTest`, these failed first: `aRecoveryThatCannotFinishWhileAPeerIsAwayKeepsItsRoomForErasure`, which now watches for 300 s instead of 30,
+`aRecoveringReplicaKeepsItsRoomForErasureWhileAPeerRestarts`, `aRestartTakesNothingOfTheRoomForErasureIfThatWouldNotEndTheRecovery`, `anEmptyReplicaCopiesNoFilesIntoItsRoomForErasure`
+and `aMoveThatWaitsForRoomStillTakesTakedowns`. The mutants `move-takes-the-reserve` and `catching-up-takes-the-reserve` were rewritten for the new code.

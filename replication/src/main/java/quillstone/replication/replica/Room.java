@@ -1,0 +1,75 @@
+package quillstone.replication.replica;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Change;
+import quillstone.replication.replica.Conversation.Purpose;
+import quillstone.replication.storage.Watermark;
+import quillstone.replication.storage.Watermark.Allowance;
+
+/**
+ * The disk's room for one {@link Pull}. While there is none for the puts, it takes the peer's
+ * deletes and takedowns ahead of them. Their text must go, and nothing else may ever make that
+ * room.
+ */
+final class Room {
+  /** A shorter wait for room, as for a trim of the log, is not worth a search for removals. */
+  private static final int WAITS_PER_SEARCH = 20;
+
+  private final Conversation talk;
+  private final Watermark watermark;
+  private final Lookahead removals;
+
+  /** Null unless the pull is part of a recovery. */
+  private final @Nullable Overdraft overdraft;
+
+  Room(Conversation talk, ShardSet shards, @Nullable Overdraft overdraft) {
+    this.talk = talk;
+    this.watermark = talk.local.watermark;
+    this.overdraft = overdraft;
+    this.removals =
+        new Lookahead(
+            talk, shards, (some, heads, next) -> Backfill.runForRemovals(talk, some, heads, next));
+  }
+
+  boolean admits(List<Change> changes) {
+    return watermark.admitsFromPeer(changes, allowance());
+  }
+
+  /** Whether a shard's files of this size fit. If not, it may yet fit document by document. */
+  boolean admitsFiles(long bytes) {
+    watermark.measure();
+    return bytes <= watermark.roomBytes(allowance());
+  }
+
+  /** Waits a little, after so many earlier waits, and then it is worth asking again. */
+  void await(long waits, Runnable then) {
+    talk.pause(
+        talk.local.settings.followNanos(),
+        () -> {
+          if ((waits + 1) % WAITS_PER_SEARCH == 0) {
+            removals.walk(_ -> review(then));
+          } else if (waits == 0 && overdraft != null && !overdraft.isGranted()) {
+            review(then);
+          } else {
+            then.run();
+          }
+        });
+  }
+
+  private void review(Runnable then) {
+    if (overdraft == null) {
+      then.run();
+    } else {
+      overdraft.review(talk, then);
+    }
+  }
+
+  private Allowance allowance() {
+    if (overdraft != null) {
+      return overdraft.allowance();
+    }
+    return talk.purpose() == Purpose.MOVE ? Allowance.ABOVE_RESERVE : Allowance.NONE;
+  }
+}
