@@ -191,6 +191,11 @@ public final class ControlClient implements Controllers {
     return onLoop(result -> inspections.begin(result, timeoutNanos));
   }
 
+  /** The {@link #status} for an override. It names a leader only on that leader's own word. */
+  CompletableFuture<ClusterStatus> leadersStatus(long timeoutNanos) {
+    return onLoop(result -> inspections.beginWithLeader(result, timeoutNanos));
+  }
+
   /**
    * The {@link #status} for health. It is free of problems only if every controller has answered.
    * In a large cluster it may be a second old.

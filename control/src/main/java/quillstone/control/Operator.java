@@ -130,12 +130,12 @@ public record Operator(ControlClient client, Requester requester) {
   private CompletableFuture<ClusterStatus> statusForOverride() {
     return client
         .read(PATIENCE_NANOS)
-        .thenCompose(_ -> client.status(PATIENCE_NANOS))
+        .thenCompose(_ -> client.leadersStatus(PATIENCE_NANOS))
         .thenApply(
             status -> {
               if (status.leader() == null) {
                 throw new IllegalArgumentException(
-                    "the controllers cannot tell yet which nodes are up, so nothing was overridden: look at the status, and run it again if it still asks for that");
+                    "the controllers cannot tell yet which nodes are up, or their leader does not answer this node, so nothing was overridden: look at the status, and run it again if it still asks for that");
               }
               return status;
             });

@@ -26,6 +26,7 @@ public final class Inspections {
     NOBODY(1),
     /** A silent controller may be one that does not vote, so its silence is no good news. */
     ALL_IF_ALL_SEEMS_WELL(3),
+    LEADER(4),
     ALL(4);
 
     /** Each is twice as long as the last, so by default they end after 100, 700 and 1,500 ms. */
@@ -44,6 +45,12 @@ public final class Inspections {
       CompletableFuture<ClusterStatus> result) {
     List<NodeId> silent() {
       return questions.keySet().stream().filter(node -> !answers.containsKey(node)).toList();
+    }
+
+    boolean hasLeadersAnswer() {
+      return answers.entrySet().stream()
+          .anyMatch(
+              answer -> answer.getKey().equals(answer.getValue().status().summary().leader()));
     }
   }
 
@@ -66,6 +73,20 @@ public final class Inspections {
 
   public void begin(CompletableFuture<ClusterStatus> result, long timeoutNanos) {
     var _ = inspect(/* mayReuse= */ false, Awaited.NOBODY, result, timeoutNanos);
+  }
+
+  /** Gives the leader's own picture, or else one that names no leader. */
+  public void beginWithLeader(CompletableFuture<ClusterStatus> result, long timeoutNanos) {
+    var looked = new CompletableFuture<ClusterStatus>();
+    Pending look = inspect(/* mayReuse= */ false, Awaited.LEADER, looked, timeoutNanos);
+    loop.when(
+        looked,
+        status ->
+            result.complete(
+                look.hasLeadersAnswer()
+                    ? status
+                    : new ClusterStatus(null, status.nodes(), status.waits(), status.problems())),
+        result::completeExceptionally);
   }
 
   /** In a large cluster, this shares the answer to an inspection begun a moment ago. */
@@ -133,7 +154,8 @@ public final class Inspections {
     if (!inspection.answers.isEmpty()) {
       ClusterStatus status = join(inspection);
       boolean forHealth = inspection.awaited == Awaited.ALL_IF_ALL_SEEMS_WELL;
-      if (forHealth && !status.problems().isEmpty()) {
+      if ((forHealth && !status.problems().isEmpty())
+          || (inspection.awaited == Awaited.LEADER && inspection.hasLeadersAnswer())) {
         finish(inspection, status);
         return;
       }

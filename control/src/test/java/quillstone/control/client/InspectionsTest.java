@@ -7,6 +7,7 @@ import static quillstone.testkit.world.Delay.SECONDS;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import quillstone.control.status.ClusterStatus;
@@ -45,9 +46,33 @@ class InspectionsTest {
     assertThat(health()).singleElement().asString().contains("n3 does not answer");
   }
 
+  @Test
+  void anOverrideWaitsForALateLeader() {
+    List.of(1, 2, 3)
+        .forEach(controller -> answer(controller, node(1), "as n" + controller + " sees it"));
+    world.machine(node(1)).pauseFor(300 * MILLIS);
+
+    ClusterStatus status = inspect((asker, result) -> asker.beginWithLeader(result, 5 * SECONDS));
+
+    assertThat(status.leader()).isEqualTo(node(1));
+    assertThat(status.waits()).containsExactly("as n1 sees it");
+  }
+
+  @Test
+  void anOverrideDoesNotGoByTheFollowersAlone() {
+    List.of(2, 3).forEach(controller -> answer(controller, node(1)));
+
+    assertThat(inspect((asker, result) -> asker.beginWithLeader(result, 5 * SECONDS)).leader())
+        .isNull();
+  }
+
   private List<HealthProblem> health() {
     answer(1, node(1));
     answer(2, node(1));
+    return inspect((asker, result) -> asker.beginOrShare(result, SECONDS)).problems();
+  }
+
+  private ClusterStatus inspect(BiConsumer<Inspections, CompletableFuture<ClusterStatus>> begin) {
     Boot boot = world.machine(node(0)).start();
     var link = new Link(boot.loop(), boot.network(), CONTROLLERS);
     var inspections = new Inspections(boot.loop(), link, 100 * MILLIS);
@@ -57,8 +82,8 @@ class InspectionsTest {
             boot.loop(),
             (from, reply) -> inspections.answered(from, (Reply.Inspection) reply));
     var result = new CompletableFuture<ClusterStatus>();
-    boot.loop().execute(() -> inspections.beginOrShare(result, SECONDS));
-    return world.await(result).problems();
+    boot.loop().execute(() -> begin.accept(inspections, result));
+    return world.await(result);
   }
 
   private void answer(int controller, @Nullable NodeId leader, String... waits) {
