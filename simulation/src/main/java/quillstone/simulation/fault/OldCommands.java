@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static quillstone.simulation.oracle.Promise.COMMANDS_KEEP_THEIR_ORDER;
 import static quillstone.testkit.world.Delay.MILLIS;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import quillstone.control.Operator;
 import quillstone.control.state.Command;
@@ -50,9 +52,9 @@ public final class OldCommands {
       for (NodeId controller : cluster.shape().withRole(Role.CONTROLLER)) {
         world.fabric().carry(new Envelope(old.from(), controller, old.protocol(), old.message()));
       }
-      world.runFor(SETTLING_NANOS);
+      Set<NodeId> listed = settle(earlier);
       // A command that was given meanwhile may rightly have changed something.
-      if (sent.size() == before + 1 && !agree(earlier, ledger())) {
+      if (sent.size() == before + 1 && !agree(earlier, ledger(), listed)) {
         throw COMMANDS_KEEP_THEIR_ORDER.broken(old.message() + " took effect again");
       }
     }
@@ -66,14 +68,26 @@ public final class OldCommands {
     return requireNonNull(cluster.register().ledger());
   }
 
-  /** Nodes may join or leave the list at any time, so only those in both are compared. */
-  private static boolean agree(Ledger before, Ledger after) {
+  /** Gives the nodes that stayed listed. A drained one may leave, and return as a new node. */
+  private Set<NodeId> settle(Ledger earlier) {
+    var listed = new HashSet<>(earlier.roster().keySet());
+    var _ =
+        world.runUntil(
+            () -> {
+              listed.retainAll(ledger().roster().keySet());
+              return false;
+            },
+            SETTLING_NANOS);
+    return listed;
+  }
+
+  private static boolean agree(Ledger before, Ledger after, Set<NodeId> listed) {
     return before.settings().equals(after.settings())
-        && before.roster().entrySet().stream()
-            .allMatch(
-                was ->
-                    after.roster().getOrDefault(was.getKey(), was.getValue()).draining()
-                        == was.getValue().draining());
+        && listed.stream().allMatch(node -> isDraining(node, before) == isDraining(node, after));
+  }
+
+  private static boolean isDraining(NodeId node, Ledger ledger) {
+    return requireNonNull(ledger.roster().get(node)).draining();
   }
 
   private void note(Envelope envelope) {
