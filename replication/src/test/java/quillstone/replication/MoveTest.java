@@ -18,10 +18,17 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.ShardCommand.BeginMove;
+import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Outcome;
 import quillstone.model.store.ShardStore;
+import quillstone.replication.message.Protocols;
+import quillstone.replication.message.Request;
+import quillstone.testkit.world.Fabric;
 
 /** Replicas that change nodes. */
 class MoveTest {
@@ -47,6 +54,36 @@ class MoveTest {
     assertThat(trio.fresh(D)).isEqualTo(ALL);
     assertThat(trio.fresh(C)).isEmpty();
     assertThat(trio.machine(C).boot().store().shards()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void aMemberThatDiesDuringAHandoverHoldsUpWritesForUnderASecond(String name) {
+    var trio = new Trio();
+    var dying = new NodeId(name);
+    trio.mustWrite(puts("d", 100));
+    trio.start(D);
+    trio.controllers.apply(new BeginMove(ALL, C, D));
+    trio.await("the handover", () -> trio.groups().getFirst().leaving() != null);
+    // The former member answers last, so that the newcomer turns to both the others.
+    Fabric.Rule late = trio.world.fabric().hold(sent -> sent.from().equals(C));
+    Fabric.Rule asked =
+        trio.world
+            .fabric()
+            .drop(
+                sent ->
+                    sent.from().equals(D)
+                        && sent.to().equals(dying)
+                        && sent.message() instanceof Protocols.Call call
+                        && call.request() instanceof Request.Follow(_, boolean toRecover)
+                        && toRecover);
+    trio.await("the newcomer asks " + dying, () -> asked.count() > 0);
+
+    trio.machine(dying).crash();
+    late.lift();
+
+    assertThat(trio.world.await(trio.documents.write(List.of(put("after", "x")), SECONDS)))
+        .hasOnlyElementsOfType(Outcome.Written.class);
   }
 
   @Test

@@ -19,16 +19,18 @@ final class Copying {
   private final Local local;
   private final Scope scope;
   private final Purpose purpose;
+  private final long firstPatienceNanos;
   private final @Nullable Overdraft overdraft;
   private final ArrayDeque<Exchange> abandoned = new ArrayDeque<>();
   private final Map<NodeId, Patience> patiences = new HashMap<>();
   private @Nullable Pull pull;
   private Loop.@Nullable Timer timer;
 
-  Copying(Local local, Scope scope, Purpose purpose) {
+  Copying(Local local, Scope scope, Purpose purpose, long firstPatienceNanos) {
     this.local = local;
     this.scope = scope;
     this.purpose = purpose;
+    this.firstPatienceNanos = firstPatienceNanos;
     this.overdraft = purpose == Purpose.RECOVER ? new Overdraft(local, scope) : null;
   }
 
@@ -40,7 +42,7 @@ final class Copying {
   /** Starts to copy, and in the end names the shards copied: none if the peer fell silent. */
   void from(NodeId peer, Consumer<ShardSet> onEnd) {
     pull(peer, new Triage(scope.shards()), ShardSet.EMPTY, onEnd);
-    watch(patiences.computeIfAbsent(peer, _ -> new Patience()), onEnd);
+    watch(patiences.computeIfAbsent(peer, _ -> new Patience(firstPatienceNanos)), onEnd);
   }
 
   void stop() {
@@ -97,7 +99,7 @@ final class Copying {
       leaveSource();
       onEnd.accept(ShardSet.EMPTY);
     } else {
-      timer = local.loop.schedule(Patience.FIRST_NANOS / 4, () -> watch(patience, onEnd));
+      timer = local.loop.schedule(firstPatienceNanos / 4, () -> watch(patience, onEnd));
     }
   }
 }

@@ -31,7 +31,7 @@ final class MovingIn implements Duty {
     this.local = local;
     this.scope = scope;
     this.group = group;
-    this.copying = new Copying(local, scope, Purpose.MOVE);
+    this.copying = new Copying(local, scope, Purpose.MOVE, Patience.FIRST_NANOS);
     this.timer = local.loop.schedule(0, this::copy);
   }
 

@@ -8,11 +8,18 @@ import java.util.OptionalLong;
 final class Patience {
   static final long FIRST_NANOS = MILLISECONDS.toNanos(1500);
 
+  /** A newcomer has only moments to make up, and until then its shards have no replica to spare. */
+  static final long FIRST_OF_A_NEWCOMER_NANOS = MILLISECONDS.toNanos(375);
+
   /** Silence alone earns a peer no more than this. */
   private static final long LONGEST_NANOS = MILLISECONDS.toNanos(24_000);
 
-  private long nanos = FIRST_NANOS;
+  private long nanos;
   private OptionalLong lastLateAnswerNanos = OptionalLong.empty();
+
+  Patience(long firstNanos) {
+    this.nanos = firstNanos;
+  }
 
   long nanos() {
     return nanos;

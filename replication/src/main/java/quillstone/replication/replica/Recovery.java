@@ -44,7 +44,9 @@ final class Recovery implements Duty {
     this.scope = scope;
     this.group = group;
     this.testimony = new Testimony(local.self, scope.shards(), group);
-    this.copying = new Copying(local, scope, Purpose.RECOVER);
+    long patienceNanos =
+        testimony.isNewcomerIn(group) ? Patience.FIRST_OF_A_NEWCOMER_NANOS : Patience.FIRST_NANOS;
+    this.copying = new Copying(local, scope, Purpose.RECOVER, patienceNanos);
     this.hello =
         local.exchanges.open(
             sources(),

@@ -72,8 +72,11 @@ final class Testimony {
     }
     // A newcomer may be judged on evidence that marks the member before it, so it starts clean.
     witnessed = witnessed.intersect(reachingMarkOf(own, cursors));
-    boolean newcomer = group.leaving() != null && group.leaving().successor().equals(self);
-    return newcomer ? witnessed.intersect(takenOver(cursors)) : witnessed;
+    return isNewcomerIn(group) ? witnessed.intersect(takenOver(cursors)) : witnessed;
+  }
+
+  boolean isNewcomerIn(Group group) {
+    return group.leaving() != null && group.leaving().successor().equals(self);
   }
 
   /**
