@@ -9,4 +9,4 @@ In those 10 ms it was dropped from the list and joined as a new node, as it may.
 
 **Fix.** It looks at the list after every step, and compares the nodes that stayed on it. No command that it repeats takes a node off the list.
 
-**Test.** The seed passes on c7ce977c with only this change to the check.
+**Test.** The seed passes on c7ce977c with only this change to the check. With the controllers' guard removed, the comparison of who is draining still fails within 8 seeds.
