@@ -10,8 +10,10 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -147,6 +149,46 @@ class PipelinedWriteTest {
         served.client.read();
       }
       assertThat(served.client.read().status()).isEqualTo(429);
+    }
+  }
+
+  /** Each client sends a write for each answer, and keeps more in the socket than a read takes. */
+  @Test
+  void aWriteInASteadyPipelineIsNotAsOldAsThePipeline() throws Exception {
+    try (var served = Served.withRoom(256 << 20, Duration.ofSeconds(30))) {
+      var later = CompletableFuture.delayedExecutor(10, TimeUnit.MILLISECONDS);
+      Route.Handler tellsSilence =
+          request -> {
+            long nanos = request.sender().silentNanos();
+            return CompletableFuture.supplyAsync(
+                () -> Response.json(200, json -> json.writeNumberField("silent", nanos)), later);
+          };
+      served.server.serve(List.of(Route.of("POST", "/_silence", Access.WRITE, tellsSilence)));
+      var clients = new ArrayDeque<RawClient>();
+      for (int i = 0; i < 6; i++) {
+        clients.add(served.connect());
+      }
+      var sentNanos = new ArrayDeque<Long>();
+      long mostExcessNanos = 0;
+
+      for (int i = 0; i < 1_200; i++) {
+        sentNanos.add(System.nanoTime());
+        for (RawClient client : clients) {
+          client.write(request("POST /_silence", " ".repeat(15_000)));
+        }
+        if (sentNanos.size() > 100) {
+          long sent = sentNanos.remove();
+          for (RawClient client : clients) {
+            long silentNanos = client.read().at("/silent").asLong();
+            mostExcessNanos = Math.max(mostExcessNanos, silentNanos - (System.nanoTime() - sent));
+          }
+        }
+      }
+      for (RawClient client : clients) {
+        client.close();
+      }
+
+      assertThat(Duration.ofNanos(mostExcessNanos)).isLessThan(Duration.ofSeconds(6));
     }
   }
 

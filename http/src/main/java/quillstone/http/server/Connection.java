@@ -55,6 +55,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private final Duration stall;
   private final ArrivalClock arrivalClock;
   private final Holdups holdups;
+  private final ReadAhead readAhead;
   private final Deque<Exchange> unanswered = new ArrayDeque<>();
 
   /** The exchanges whose answers the channel has, and has not yet sent in full. */
@@ -71,6 +72,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   /** When the channel was last given an answer, and so the next request's turn came. */
   private long turnNanos = Long.MIN_VALUE;
 
+  /** Whether it has had a single write, which too long a silence refuses. */
+  private boolean hasWritten;
+
   private boolean closing;
   private boolean advancing;
   private boolean advanceAgain;
@@ -84,6 +88,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     this.resources = resources;
     this.arrivalClock = new ArrivalClock(channel);
     this.holdups = holdups;
+    this.readAhead = new ReadAhead(resources.readAheadRoom);
   }
 
   @Override
@@ -97,6 +102,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       admit(open(head), head);
     } else if (incoming != null) {
       receive(incoming, (HttpContent) message);
+    }
+    if (isDeep()) {
+      readAhead.hold(unanswered.getLast(), message);
     }
     advance();
   }
@@ -119,6 +127,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     closing = true;
     // Each leaves the queue first, since a call that hears of the hang-up may answer at once.
     for (Exchange exchange; (exchange = unanswered.poll()) != null; ) {
+      readAhead.release(exchange);
       exchange.end();
     }
   }
@@ -209,6 +218,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private void admit(Exchange exchange, HttpRequest head) {
     try {
       HeadCheck.Pass pass = headCheck.admit(head);
+      hasWritten |= isSingleWrite(pass.route());
       var upload = new Upload(head, pass, resources, this::advanceLater);
       exchange.admit(pass, upload, resources.answers(pass.route().lane()));
     } catch (ApiException refusal) {
@@ -303,11 +313,25 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (!closing && channel.isWritable()) {
       startWhatMayRun();
     }
-    boolean reads = unanswered.size() <= Limits.PIPELINE_DEPTH && !awaitsRoom();
+    boolean reads = (!isDeep() || emptiesSocket()) && !awaitsRoom();
     if (!reads && sending.isEmpty()) {
       leastRate.excuse();
     }
+    holdups.noteReadingAhead(reads && isDeep());
     channel.config().setAutoRead(reads);
+  }
+
+  private boolean isDeep() {
+    return unanswered.size() > Limits.PIPELINE_DEPTH;
+  }
+
+  /** A client that sends a request for each answer would otherwise never let it run dry. */
+  private boolean emptiesSocket() {
+    return hasWritten && channel.isWritable() && holdups.hasOldBacklog() && readAhead.hasRoom();
+  }
+
+  private static boolean isSingleWrite(Route route) {
+    return !route.isSafe() && route.lane() != Lane.BULKS;
   }
 
   /** Writes what the oldest exchange has to say, and tells whether there was anything. */
@@ -327,7 +351,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       // Closing with input unread would reset the connection before the client saw the answer.
       return false;
     }
-    unanswered.remove();
+    readAhead.release(unanswered.remove());
     turnNanos = System.nanoTime();
     FullHttpResponse response = whole;
     if (first.headOnly) {
@@ -374,9 +398,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
    * keeps its own, since no length of silence refuses it.
    */
   private Waiting timed(Route route, Waiting arrival) {
-    return route.isSafe() || route.lane() == Lane.BULKS
-        ? arrival
-        : new Waiting(Math.max(arrival.arrivalNanos(), turnNanos), arrival.silentSinceNanos());
+    return isSingleWrite(route)
+        ? new Waiting(Math.max(arrival.arrivalNanos(), turnNanos), arrival.silentSinceNanos())
+        : arrival;
   }
 
   /** An answer that is made before its turn holds room until then, so it needs room to spare. */

@@ -53,6 +53,9 @@ final class Exchange {
   /** Any thread may read it. */
   volatile Behind behind = Behind.UNKNOWN;
 
+  /** What {@link ReadAhead} holds for it until it is answered. */
+  long readAheadBytes;
+
   private Stage stage = new Receiving();
   private @Nullable Admitted admitted;
   private @Nullable Call call;

@@ -1,5 +1,6 @@
 package quillstone.http.server;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -21,6 +22,12 @@ final class Holdups extends ChannelDuplexHandler {
   /** A client that is sending, however slowly, seldom leaves a gap as long as this. */
   private static final long GAP_NANOS = SECONDS.toNanos(2);
 
+  /** A write may be charged with about this much silence that was not its own. */
+  private static final long OLD_BACKLOG_NANOS = SECONDS.toNanos(1);
+
+  /** A sender that a full socket held back has sent the rest once it has been read for so long. */
+  private static final long REFILL_NANOS = MILLISECONDS.toNanos(500);
+
   private enum Phase {
     IDLE,
     /** The request that waited for the handshake follows soon, or else none did. */
@@ -38,6 +45,12 @@ final class Holdups extends ChannelDuplexHandler {
   private long readNanos;
   private long pausedAtReadNanos;
   private boolean waits;
+
+  /** Whether the bytes being handled are the last that the socket had. */
+  private boolean handlesLast;
+
+  private boolean readsAhead;
+  private long aheadSinceNanos;
 
   /** Whether more than empty lines have come since the last request ended. */
   private boolean hasText;
@@ -73,9 +86,28 @@ final class Holdups extends ChannelDuplexHandler {
     readNanos = nowNanos;
     pausedAtReadNanos = pausedNanos;
     boolean emptied = !(bytes instanceof ByteBuf buffer) || buffer.isWritable();
+    boolean ahead = readsAhead;
+    emptied &= !ahead || nowNanos - aheadSinceNanos >= REFILL_NANOS;
+    handlesLast = emptied;
     context.fireChannelRead(bytes);
+    handlesLast = false;
     waits = !context.channel().config().isAutoRead();
-    backlog.noteRead(clock.getAsLong(), emptied, waits);
+    // Reading ahead may stop without another read.
+    backlog.noteRead(clock.getAsLong(), emptied, waits || ahead);
+  }
+
+  /** Notes whether the socket is read only because it {@link #hasOldBacklog}. */
+  void noteReadingAhead(boolean ahead) {
+    if (ahead && !readsAhead) {
+      aheadSinceNanos = clock.getAsLong();
+    }
+    readsAhead = ahead;
+  }
+
+  /** Whether the socket should be emptied, lest new requests seem as old as its backlog. */
+  boolean hasOldBacklog() {
+    long nowNanos = clock.getAsLong();
+    return !handlesLast && nowNanos - backlog.sinceNanos(nowNanos) >= OLD_BACKLOG_NANOS;
   }
 
   /**

@@ -32,5 +32,8 @@ public final class Limits {
   /** Reads that run at once for one connection. Further pipelined requests wait their turn. */
   static final int PIPELINE_DEPTH = 32;
 
+  /** What a connection may hold of requests beyond those, in order to date its writes. */
+  static final int READ_AHEAD_BYTES = 4 << 20;
+
   private Limits() {}
 }

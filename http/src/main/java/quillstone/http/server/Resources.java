@@ -17,6 +17,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import quillstone.model.runtime.IdleThreads;
 
 /** What a server's connections share. Thread-safe. */
@@ -30,6 +31,9 @@ final class Resources implements AutoCloseable {
   final Counter turnedAway;
 
   final TreeBudget trees;
+
+  /** The bytes that are left for the {@link ReadAhead} of all connections. */
+  final AtomicLong readAheadRoom;
 
   /** For gzipped searches, whose timeouts must be known before they wait for a worker. */
   final ThreadPoolExecutor inflaters = pool("http-inflaters-");
@@ -51,6 +55,7 @@ final class Resources implements AutoCloseable {
     searchAnswers = new AnswerBudget("search responses", bytesInFlight, meters);
     otherAnswers = new AnswerBudget("responses", bytesInFlight, meters);
     trees = new TreeBudget(bytesInFlight);
+    readAheadRoom = new AtomicLong(bytesInFlight / 4);
     turnedAway = meters.counter("quillstone.http.turned.away");
     meters.gauge("quillstone.http.running", running);
   }

@@ -121,6 +121,20 @@ class HoldupsTest {
     assertThat(silentSecondsAfterLastRead()).isZero();
   }
 
+  @Test
+  void readingAheadEndsABacklogOnlyOnceItsSenderHasHadTimeToSendTheRest() {
+    readRequestsAndStop(false, 4);
+    assertThat(holdups.hasOldBacklog()).isTrue();
+    holdups.noteReadingAhead(true);
+
+    assertThat(silentSecondsAfterLastRead()).isEqualTo(4);
+    idle(1);
+    assertThat(silentSecondsAfterLastRead()).isEqualTo(5);
+
+    assertThat(holdups.hasOldBacklog()).isFalse();
+    assertThat(silentSecondsAfterLastRead()).isZero();
+  }
+
   private void readRequestsAndStop(boolean emptiesSocket, int seconds) {
     channel.config().setAutoRead(false);
     channel.writeInbound(Unpooled.buffer(2).writeZero(emptiesSocket ? 1 : 2));
