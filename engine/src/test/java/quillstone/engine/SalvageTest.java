@@ -26,6 +26,8 @@ import quillstone.engine.store.disk.DecodedFiles;
 import quillstone.engine.store.state.NotHeldException;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
+import quillstone.model.document.Stamp;
+import quillstone.model.document.Version;
 import quillstone.model.runtime.Disk.Space;
 import quillstone.model.search.Query;
 import quillstone.model.search.Task;
@@ -71,6 +73,23 @@ class SalvageTest {
     await(index.store().create(index.all));
     assertHolds(allBut("d7"));
     assertThat(index.ids(SEALED)).hasSize(98);
+  }
+
+  @Test
+  void aPlainWriteMadeAfterAnOverrideOutlastsAHigherNumberThatIsSalvaged() throws IOException {
+    var fifth = new Version(false, 5, new Stamp(1, 500, 0));
+    var plain = new Version(false, 0, Stamp.of(2, 1, 0, /* provisional= */ true));
+    index.close();
+    index = new TestIndex(folder = root.resolve("other"), changes.archive, TestIndex.ROOMY);
+    index.apply(List.of(at(fifth, put("a", "old")), at(plain, put("b", "new")), put("c", "xq7z")));
+    index.checkpoint();
+    restartWithSourceSpoiled(7);
+    index.apply(List.of(at(plain, put("a", "new")), at(fifth, put("b", "old"))));
+
+    await(index.store().create(index.all));
+
+    var renumbered = new Version(false, 5, plain.stamp());
+    assertHolds(List.of(at(renumbered, put("a", "new")), at(renumbered, put("b", "new"))));
   }
 
   @Test
@@ -235,6 +254,10 @@ class SalvageTest {
   private void write(List<Change> more) {
     index.apply(more);
     written.addAll(more);
+  }
+
+  private static Change at(Version version, Change change) {
+    return new Change(change.key(), version, change.body());
   }
 
   private List<Change> allBut(String id) {

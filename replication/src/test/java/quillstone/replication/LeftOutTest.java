@@ -15,7 +15,6 @@ import quillstone.control.shards.Group;
 import quillstone.control.shards.ShardCommand;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Action;
-import quillstone.testkit.KnownBug;
 
 /** An override has gone on from a, while c, which is away, has the last copies of some writes. */
 class LeftOutTest {
@@ -93,7 +92,6 @@ class LeftOutTest {
   }
 
   @Test
-  @KnownBug("replaced-node-undoes-a-delete-made-after-an-override")
   void aDeleteMadeSinceOutlastsAHigherExternalVersionThatWasLeftOut() {
     trio.start(C);
     trio.await("nobody is left out", () -> leftOut().isEmpty());

@@ -21,13 +21,18 @@ import quillstone.engine.store.disk.Manifest;
 import quillstone.engine.store.disk.SegmentFiles;
 import quillstone.engine.store.disk.SegmentRemains;
 import quillstone.engine.store.disk.SegmentRemains.Found;
+import quillstone.engine.store.disk.VersionKey;
 import quillstone.engine.store.legacy.LegacySegment;
+import quillstone.engine.store.state.Catalog;
+import quillstone.engine.store.state.IndexSnapshot;
 import quillstone.engine.store.state.IndexState;
 import quillstone.engine.store.upkeep.Committer;
 import quillstone.engine.store.upkeep.Workers;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
+import quillstone.model.document.Key;
+import quillstone.model.document.Version;
 import quillstone.model.runtime.Disk.Space;
 
 /**
@@ -230,6 +235,27 @@ final class Salvager implements AutoCloseable {
     }
   }
 
+  /** The change, unless it or what is held must {@linkplain Version#outlasts outlast} the other. */
+  private Change renumbered(Change salvaged) {
+    Version version = salvaged.version();
+    if (version.external() == 0 && !version.isProvisional()) {
+      return salvaged;
+    }
+    try (IndexSnapshot snapshot = state.pin()) {
+      Catalog catalog = snapshot.catalog();
+      Key key = salvaged.key();
+      Catalog.Located held =
+          catalog.held().contains(key.shard()) ? catalog.locate(VersionKey.of(key)) : null;
+      if (held == null) {
+        return salvaged;
+      }
+      Version own = held.stored().version();
+      return own.outlasts(version)
+          ? new Change(key, own, held.stored().body()).outlasting(version)
+          : salvaged.outlasting(own);
+    }
+  }
+
   private final class Batch implements IOConsumer<Change> {
     private final List<Change> changes = new ArrayList<>();
     private long bytes;
@@ -250,7 +276,7 @@ final class Salvager implements AutoCloseable {
         // This fails for lack of room. Full buffers would wait for it, and hold up every put.
         committer.checkpoint().join();
       }
-      applier.applyInBulk(changes).join();
+      applier.applyInBulk(changes.stream().map(Salvager.this::renumbered).toList()).join();
       total += changes.size();
       changes.clear();
       bytes = 0;

@@ -18,6 +18,13 @@ public record Change(Key key, Version version, byte[] body) {
     return body.length == 0 ? Action.DELETE : Action.PUT;
   }
 
+  /** This change, with the other's external number if it {@linkplain Version#outlasts must}. */
+  public Change outlasting(Version other) {
+    return version.outlasts(other)
+        ? new Change(key, new Version(false, other.external(), version.stamp()), body)
+        : this;
+  }
+
   public Head head() {
     return new Head(key, version, action() == Action.PUT);
   }

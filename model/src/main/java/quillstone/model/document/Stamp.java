@@ -12,6 +12,27 @@ public record Stamp(long view, long clock, long unique) implements Comparable<St
           .thenComparingLong(Stamp::clock)
           .thenComparingLong(Stamp::unique);
 
+  /** Part of every stored format: a provisional stamp's unique number begins with these 24 bits. */
+  private static final long PROVISIONAL = 0x9e3779L << 40;
+
+  private static final long PREFIX = -1L << 40;
+
+  /**
+   * The stamp of a new write.
+   *
+   * @param provisional see {@link Version#isProvisional}
+   */
+  public static Stamp of(long view, long clock, long random, boolean provisional) {
+    if (provisional) {
+      return new Stamp(view, clock, PROVISIONAL | (random & ~PREFIX));
+    }
+    return new Stamp(view, clock, (random & PREFIX) == PROVISIONAL ? ~random : random);
+  }
+
+  boolean isProvisional() {
+    return (unique & PREFIX) == PROVISIONAL;
+  }
+
   /** This stamp, moved below every one that a client's write can get: views begin at 1. */
   public Stamp beforeAllViews() {
     return new Stamp(0, clock, unique);

@@ -86,6 +86,10 @@ final class Operation {
     return last.write.action() == Action.PUT ? Intent.PUT : Intent.REMOVE;
   }
 
+  boolean isPlainWrite() {
+    return last.write != null && last.write.isPlain();
+  }
+
   int bodyBytes() {
     return last.write == null ? 0 : last.write.body().length;
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Change;
@@ -18,6 +19,7 @@ import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Outcome.Reason;
 import quillstone.model.document.Stamp;
+import quillstone.model.document.Version;
 import quillstone.model.runtime.Loop;
 import quillstone.replication.coordinator.Batcher.Batch;
 import quillstone.replication.message.Exchanges;
@@ -160,7 +162,7 @@ final class Surveying {
     waiting.removeIf(
         i -> {
           Head read = greatest(i);
-          boolean free = !batch.items().get(i).restsOn(read.version());
+          boolean free = outlasting(i) == null && !batch.items().get(i).restsOn(read.version());
           if (free) {
             write(batch.items().get(i), read);
           }
@@ -178,7 +180,8 @@ final class Surveying {
     var items = new ArrayList<Settling.Item>();
     for (int i : waiting) {
       Operation operation = batch.items().get(i);
-      Head read = greatest(i);
+      Head outlasting = outlasting(i);
+      Head read = outlasting == null ? greatest(i) : outlasting;
       List<NodeId> holders =
           replies.entrySet().stream()
               .filter(reply -> reply.getValue().heads().get(i).equals(read))
@@ -187,9 +190,11 @@ final class Surveying {
       boolean everywhere =
           holders.size() == replies.size()
               && replies.values().stream().allMatch(reply -> reply.isEverywhere(i));
-      items.add(
-          new Settling.Item(
-              operation, read, holders, everywhere, c -> conclude(operation, read, c)));
+      // Replicas renumber such a version as they store it, so the next survey finds it the
+      // greatest.
+      Consumer<Change> then =
+          outlasting == null ? c -> conclude(operation, read, c) : _ -> quorums.survey(operation);
+      items.add(new Settling.Item(operation, read, holders, everywhere, then));
     }
     end();
     Settling.start(quorums, batch.scope(), items);
@@ -212,7 +217,9 @@ final class Surveying {
       operation.finish(refusal);
       return;
     }
-    var stamp = new Stamp(batch.scope().view(), clock, quorums.loop.random().nextLong());
+    boolean provisional = operation.isPlainWrite() && !batch.group().leftOut().isEmpty();
+    long random = quorums.loop.random().nextLong();
+    var stamp = Stamp.of(batch.scope().view(), clock, random, provisional);
     Change change = operation.change(read.version(), stamp);
     quorums.store(
         new Storing.Item(
@@ -228,6 +235,17 @@ final class Surveying {
       }
     }
     return greatest;
+  }
+
+  /** A reported version that outlasts the greatest, which an override had left out. */
+  private @Nullable Head outlasting(int index) {
+    Version greatest = greatest(index).version();
+    for (Surveyed reply : replies.values()) {
+      if (reply.heads().get(index).version().outlasts(greatest)) {
+        return reply.heads().get(index);
+      }
+    }
+    return null;
   }
 
   private void end() {

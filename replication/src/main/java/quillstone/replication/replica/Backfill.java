@@ -68,7 +68,7 @@ final class Backfill {
   private void compare(List<Head> theirs, List<Head> own) {
     ticket = Math.max(ticket, local.intake.ticketOfAllShown());
     for (int i = 0; i < theirs.size(); i++) {
-      if (theirs.get(i).version().isAbove(own.get(i).version())) {
+      if (theirs.get(i).version().addsTo(own.get(i).version())) {
         missing.add(theirs.get(i));
       }
     }
@@ -111,7 +111,8 @@ final class Backfill {
     }
     local.fetched.increment(changes.size());
     long fetchedBytes = bytes;
-    local.screen.screen(changes, kept -> talk.ifOpen(() -> log(kept, fetchedBytes)), talk::fail);
+    local.renumbering.screen(
+        shards, changes, kept -> talk.ifOpen(() -> log(kept, fetchedBytes)), talk::fail);
   }
 
   private void waited(List<Change> fetched) {

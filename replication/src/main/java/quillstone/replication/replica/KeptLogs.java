@@ -227,16 +227,20 @@ final class KeptLogs {
     }
 
     private void take(List<Change> changes, List<Head> heads, Runnable then) {
-      if (!local.holdings.held().containsAll(shards)) {
-        onFailure.run();
-        return;
-      }
       List<Change> lacking =
           IntStream.range(0, changes.size())
-              .filter(i -> changes.get(i).version().isAbove(heads.get(i).version()))
+              .filter(i -> changes.get(i).version().addsTo(heads.get(i).version()))
               .mapToObj(changes::get)
               .toList();
-      local.intake.after(local.intake.take(shards, lacking, /* inBulk= */ true), then);
+      local.renumbering.screen(shards, lacking, kept -> log(kept, then), onFailure);
+    }
+
+    private void log(List<Change> changes, Runnable then) {
+      if (local.holdings.held().containsAll(shards)) {
+        local.intake.after(local.intake.take(shards, changes, /* inBulk= */ true), then);
+      } else {
+        onFailure.run();
+      }
     }
   }
 }

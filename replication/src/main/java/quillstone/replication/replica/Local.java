@@ -51,6 +51,7 @@ final class Local {
   final History history;
   final Intake intake;
   final PutScreen screen;
+  final Renumbering renumbering;
   final Fence fence;
   final Trimmer trimmer;
   final Watermark watermark;
@@ -91,6 +92,7 @@ final class Local {
             loop, exchanges, placement, new Request.Hello(), silent -> silentSources = silent);
     this.intake = new Intake(loop, opened, boot, holdings, history, settings);
     this.screen = new PutScreen(loop, store);
+    this.renumbering = new Renumbering(this);
     this.fence = new Fence(outside.disk());
     this.keptLogs = new KeptLogs(this, outside.disk(), opened.unreadable());
     this.trimmer = new Trimmer(loop, intake, opened.writer(), keptLogs.gone(), store, settings);

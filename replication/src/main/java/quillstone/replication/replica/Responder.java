@@ -77,7 +77,7 @@ final class Responder {
           var _ = clocks.raise(keys, clock);
           reply(new Reply.Done());
         }
-        case Request.Store store when store.onlyRemoves() -> remove(store.changes());
+        case Request.Store store when store.onlyRemoves() -> screenRemovals(store.changes());
         case Request.Store store -> screen(store);
         case Request.Read(List<Key> keys) -> readBodies(keys);
         case Request.Fetch(List<Key> keys) -> readBodies(keys);
@@ -150,8 +150,21 @@ final class Responder {
       decline(local.intake.isMoving() ? Obstacle.INDEX_BEHIND : Obstacle.BUSY);
     }
 
+    private void screenRemovals(List<Change> changes) {
+      if (!local.renumbering.concerns(changes)) {
+        remove(changes);
+      } else if (mayLookUp(
+          Lookups.shareOf(Intent.REMOVE, changes.stream().map(Change::key).toList()))) {
+        local.renumbering.screen(shards, changes, this::remove, () -> decline(Obstacle.NOT_READY));
+      }
+    }
+
     private void remove(List<Change> changes) {
-      if (local.intake.removalBytes() > 2 * local.settings.intakeBytes()) {
+      lookedUp();
+      Obstacle obstacle = unfit();
+      if (obstacle != null) {
+        decline(obstacle);
+      } else if (local.intake.removalBytes() > 2 * local.settings.intakeBytes()) {
         declineAsBusy();
       } else {
         local.intake.takeRemovals(
@@ -163,8 +176,11 @@ final class Responder {
 
     private void screen(Request.Store puts) {
       if (mayLookUp(Lookups.shareOf(puts))) {
-        local.screen.screen(
-            puts.changes(), kept -> store(kept, puts.inBulk()), () -> decline(Obstacle.NOT_READY));
+        local.renumbering.screen(
+            shards,
+            puts.changes(),
+            kept -> store(kept, puts.inBulk()),
+            () -> decline(Obstacle.NOT_READY));
       }
     }
 

@@ -1,0 +1,143 @@
+package quillstone.replication.replica;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import quillstone.control.shards.Group;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Change;
+import quillstone.model.document.Head;
+import quillstone.model.document.Key;
+import quillstone.model.document.Version;
+import quillstone.replication.storage.PutScreen;
+
+/**
+ * Lets a plain write {@linkplain Version#outlasts outlast} a version that an override had left out.
+ * Whichever of the two arrives second, the plain write is logged with the other's external number,
+ * and so is the greater in the log, in the index and at every peer.
+ *
+ * <p>Changes that may be either of the two take turns by id, from their look-up until the index
+ * shows them. Otherwise both could pass unseen by each other.
+ */
+final class Renumbering {
+  private final Local local;
+
+  /** The end of the latest turn at each id, while that has not come. */
+  private final Map<Key, CompletableFuture<Void>> turns = new HashMap<>();
+
+  Renumbering(Local local) {
+    this.local = local;
+  }
+
+  /** Whether any of these may outlast a version, or be outlasted. */
+  boolean concerns(List<Change> changes) {
+    return changes.stream().anyMatch(this::concerns);
+  }
+
+  /** Renumbers what it must, and then does as {@link PutScreen#screen}. */
+  void screen(ShardSet shards, List<Change> changes, Consumer<List<Change>> then, Runnable failed) {
+    if (concerns(changes)) {
+      new Turn(shards, changes, then, failed).await();
+    } else {
+      local.screen.screen(changes, then, failed);
+    }
+  }
+
+  private boolean concerns(Change change) {
+    Version version = change.version();
+    if (version.takenDown() || version.external() == 0 || version.isProvisional()) {
+      return version.isProvisional();
+    }
+    int index = local.placement.indexOf(change.key().shard());
+    Group group = index < 0 ? null : local.placement.groups().list().get(index);
+    return group != null && !group.leftOut().isEmpty() && version.stamp().view() < group.view();
+  }
+
+  private final class Turn {
+    private final ShardSet shards;
+    private final List<Change> changes;
+    private final List<Key> keys;
+    private final Consumer<List<Change>> then;
+    private final Runnable failed;
+    private final CompletableFuture<Void> ended = new CompletableFuture<>();
+
+    Turn(ShardSet shards, List<Change> changes, Consumer<List<Change>> then, Runnable failed) {
+      this.shards = shards;
+      this.changes = changes;
+      this.keys =
+          changes.stream().filter(Renumbering.this::concerns).map(Change::key).distinct().toList();
+      this.then = then;
+      this.failed = failed;
+    }
+
+    void await() {
+      CompletableFuture<?>[] earlier =
+          keys.stream()
+              .map(key -> turns.put(key, ended))
+              .filter(Objects::nonNull)
+              .toArray(CompletableFuture<?>[]::new);
+      when(CompletableFuture.allOf(earlier), _ -> lookUp());
+    }
+
+    private void lookUp() {
+      when(local.store.heads(keys), this::compare);
+    }
+
+    private void compare(List<Head> own) {
+      var greatest = new HashMap<Key, Version>();
+      own.forEach(head -> greatest.put(head.key(), head.version()));
+      for (Change change : changes) {
+        greatest.merge(change.key(), change.version(), (a, b) -> a.isAbove(b) ? a : b);
+      }
+      List<Key> outranked =
+          own.stream()
+              .filter(head -> head.version().outlasts(requireNonNull(greatest.get(head.key()))))
+              .map(Head::key)
+              .toList();
+      if (outranked.isEmpty()) {
+        local.screen.screen(renumbered(changes, greatest), this::finish, this::fail);
+      } else {
+        when(
+            local.store.read(outranked, local.settings.batchBytes()),
+            held -> local.screen.screen(renumbered(held, greatest), this::logAgain, this::fail));
+      }
+    }
+
+    private static List<Change> renumbered(List<Change> some, Map<Key, Version> greatest) {
+      return some.stream().map(c -> c.outlasting(requireNonNull(greatest.get(c.key())))).toList();
+    }
+
+    /** The read may have stopped short of the last id, so the look-up is repeated. */
+    private void logAgain(List<Change> own) {
+      if (local.holdings.held().containsAll(shards)) {
+        local.intake.after(local.intake.take(shards, own, /* inBulk= */ false), this::lookUp);
+      } else {
+        fail();
+      }
+    }
+
+    private void finish(List<Change> kept) {
+      then.accept(kept);
+      local.intake.after(local.intake.ticketOfAllTaken(), this::end);
+    }
+
+    private <T> void when(CompletableFuture<T> work, Consumer<T> next) {
+      local.loop.when(work, next, _ -> fail());
+    }
+
+    private void fail() {
+      end();
+      failed.run();
+    }
+
+    private void end() {
+      keys.forEach(key -> turns.remove(key, ended));
+      ended.complete(null);
+    }
+  }
+}
