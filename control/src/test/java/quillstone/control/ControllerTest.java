@@ -23,6 +23,7 @@ import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.Role;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.LogPosition;
 
 class ControllerTest extends SoloCluster {
@@ -296,6 +297,20 @@ class ControllerTest extends SoloCluster {
 
     assertThat(world.await(operator.trust(node(5))).isEmpty()).isTrue();
     assertThat(world.await(operator.trust(node(3))).toString()).isEqualTo("0-5");
+  }
+
+  @Test
+  void afterAnAcceptedLossANodeKeepsCopiesThatNoGroupGivesIt() {
+    found(6, 12);
+    submit(new ShardCommand.Predates(node(4), ShardSet.EMPTY));
+    clients.keySet().forEach(node -> world.machine(node).crash());
+    log.enterNextEra();
+    world.machine(CONTROLLER).boot().loop().execute(() -> log.propose(new byte[0]));
+    world.await(start(FRONT).joined());
+
+    submit(new ShardCommand.Predates(node(4), ShardSet.of(0)));
+
+    assertThat(client(0).state().groups().leftOutAt(node(4))).isEqualTo(ShardSet.of(0));
   }
 
   @Test

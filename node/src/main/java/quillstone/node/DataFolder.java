@@ -106,7 +106,7 @@ public final class DataFolder implements AutoCloseable {
     return root.resolve("index");
   }
 
-  /** An empty file, there once the controllers know of any override that left this data out. */
+  /** Has the era in which the controllers know of any override that left this data out. */
   Path overridesOnRecord() {
     return root.resolve("overrides-on-record");
   }

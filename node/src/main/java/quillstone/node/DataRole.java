@@ -61,11 +61,12 @@ final class DataRole {
             controllers,
             ReplicationSettings.forHeap(Runtime.getRuntime().maxMemory()),
             metrics);
+    long era = controllers.state().position().era();
     var _ =
         replica
             .overridesOnRecord()
             .thenRunAsync(
-                () -> RetiredData.noteOverridesOnRecord(machine.folder()),
+                () -> RetiredData.noteOverridesOnRecord(machine.folder(), era),
                 Thread::startVirtualThread);
     controllers.explainWaitsWith(() -> replica.status().waits());
     controllers.reportProblemsFrom(

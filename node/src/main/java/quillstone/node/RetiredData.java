@@ -1,10 +1,13 @@
 package quillstone.node;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +32,7 @@ final class RetiredData implements Purger.Leftovers {
   private final DataFolder folder;
   private final Controllers controllers;
 
-  /** Whether the last purge found files from before the controllers remembered overrides. */
+  /** Whether the last purge found files that an override may have left out unrecorded. */
   private volatile boolean unaccountedFor;
 
   RetiredData(NodeId self, DataFolder folder, Controllers controllers) {
@@ -39,11 +42,11 @@ final class RetiredData implements Purger.Leftovers {
   }
 
   /** A data node calls it, so that its files may go if it is ever started without that role. */
-  static void noteOverridesOnRecord(DataFolder folder) {
+  static void noteOverridesOnRecord(DataFolder folder, long era) {
     Path note = folder.overridesOnRecord();
     try {
-      if (!Files.exists(note)) {
-        DurableFiles.replace(note, new byte[0]);
+      if (!overridesAreOnRecord(folder, era)) {
+        DurableFiles.replace(note, noteOf(era));
       }
     } catch (IOException e) {
       LOG.warn("cannot write {} until the next start: {}", note, e.getMessage());
@@ -60,7 +63,8 @@ final class RetiredData implements Purger.Leftovers {
         .read(READ_NANOS)
         .thenApplyAsync(
             state -> {
-              unaccountedFor = !Files.exists(folder.overridesOnRecord()) && mayExistIn(folder);
+              unaccountedFor =
+                  !overridesAreOnRecord(folder, state.position().era()) && mayExistIn(folder);
               if (unaccountedFor || isNeededBy(state.groups())) {
                 return ShardSet.EMPTY;
               }
@@ -77,7 +81,8 @@ final class RetiredData implements Purger.Leftovers {
       return keptFor("writes of shards %s that an override left out".formatted(leftOut));
     }
     return unaccountedFor
-        ? keptFor("writes that an override left out before the upgrade, or during it")
+        ? keptFor(
+            "writes that `accept-loss` left out, or an override from before the upgrade ended")
         : List.of();
   }
 
@@ -87,6 +92,18 @@ final class RetiredData implements Purger.Leftovers {
             ("%s and %s may have %s, and receipts wait for them. Start this node with the data role"
                     + " and drain it, or empty those folders")
                 .formatted(folder.index(), folder.log(), what)));
+  }
+
+  private static boolean overridesAreOnRecord(DataFolder folder, long era) {
+    try {
+      return Arrays.equals(Files.readAllBytes(folder.overridesOnRecord()), noteOf(era));
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private static byte[] noteOf(long era) {
+    return Long.toString(era).getBytes(US_ASCII);
   }
 
   private boolean isNeededBy(Groups groups) {

@@ -96,6 +96,18 @@ class RetiredDataTest {
   }
 
   @Test
+  void andThoseOfAnotherEra() throws IOException {
+    try (var folder = new DataFolder(root, SELF)) {
+      Path file = fileIn(folder);
+      ClusterState state = stateOf(OTHER, List.of());
+      RetiredData.noteOverridesOnRecord(folder, state.position().era() + 1);
+
+      assertThat(retired(folder, state, state).purge(SHARDS).join()).isEqualTo(ShardSet.EMPTY);
+      assertThat(file).exists();
+    }
+  }
+
+  @Test
   void otherFilesGo() throws IOException {
     try (var folder = new DataFolder(root, SELF)) {
       Path file = fileIn(folder);
@@ -107,7 +119,7 @@ class RetiredDataTest {
   }
 
   private static Path fileIn(DataFolder folder) throws IOException {
-    RetiredData.noteOverridesOnRecord(folder);
+    RetiredData.noteOverridesOnRecord(folder, Position.START.era());
     return Files.createFile(Files.createDirectories(folder.index()).resolve("1.segment"));
   }
 

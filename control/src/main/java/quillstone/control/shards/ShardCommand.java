@@ -80,7 +80,7 @@ public sealed interface ShardCommand {
 
   /**
    * The node has had these shards since before the controllers remembered overrides, so one may
-   * have left it out. Only a node's first counts: every later override is on record.
+   * have left it out. Only a node's first in an era counts: every later override is on record.
    */
   @Tag(6)
   record Predates(NodeId node, ShardSet shards) implements ShardCommand {}

@@ -65,6 +65,16 @@ public record ShardLedger(
     return logOf(node).isOutdatedBy(logEnd);
   }
 
+  /**
+   * Lost entries may have moved shards to any node. So the record of holders begins anew, and each
+   * node must declare its copies again, which may be the only ones with the latest writes.
+   */
+  public ShardLedger afterLostEntries(Groups renewed) {
+    var undeclared = new TreeMap<>(logs);
+    undeclared.replaceAll((_, log) -> new NodeLog(log.boot(), log.reported(), log.purged(), false));
+    return new ShardLedger(renewed, Collections.unmodifiableMap(undeclared), null);
+  }
+
   /** Whether an override has left out the node's copies, or may have before any was recorded. */
   public boolean mayHaveLeftOut(NodeId node) {
     return !logOf(node).declared() || !groups.leftOutAt(node).isEmpty();

@@ -109,8 +109,7 @@ public record Ledger(
   public Ledger inEra(long era) {
     long view = era << VIEWS_PER_ERA_SHIFT;
     List<Group> renewed = groups().list().stream().map(g -> g.inView(view)).toList();
-    // Those entries may also have moved shards to nodes, so the record of holders begins anew.
-    return with(new ShardLedger(new Groups(view, renewed), shards.logs(), null));
+    return with(shards.afterLostEntries(new Groups(view, renewed)));
   }
 
   private Applied beginRestore(Command.BeginRestore begin) {

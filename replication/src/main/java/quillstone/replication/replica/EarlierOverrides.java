@@ -18,7 +18,7 @@ import quillstone.model.freshness.LogPosition;
  * ends.
  *
  * <p>No disk says which release last wrote it, so this is done at every start. The controllers heed
- * only the first.
+ * only the first, and the first after an accepted loss, which may have undone moves to this node.
  */
 final class EarlierOverrides {
   private final Local local;
