@@ -80,7 +80,8 @@ class SalvageTest {
     var fifth = new Version(false, 5, new Stamp(1, 500, 0));
     var plain = new Version(false, 0, Stamp.of(2, 1, 0, /* provisional= */ true));
     index.close();
-    index = new TestIndex(folder = root.resolve("other"), changes.archive, TestIndex.ROOMY);
+    folder = root.resolve("other");
+    index = new TestIndex(folder, changes.archive, TestIndex.ROOMY);
     index.apply(List.of(at(fifth, put("a", "old")), at(plain, put("b", "new")), put("c", "xq7z")));
     index.checkpoint();
     restartWithSourceSpoiled(7);

@@ -67,7 +67,7 @@ class RenumberingTest {
       String text = round % 3 == 0 ? "" : "round" + round;
       trio.mustWrite(
           IDS.stream().map(id -> text.isEmpty() ? Trio.delete(id) : Trio.put(id, text)).toList());
-      trio.world.runFor(round % 5 * 10 * MILLIS);
+      trio.world.runFor(10 * MILLIS * (round % 5));
       assertThat(IDS).allSatisfy(id -> assertThat(trio.get(id).body()).asString().isEqualTo(text));
     }
 
