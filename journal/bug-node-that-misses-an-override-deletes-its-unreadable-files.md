@@ -29,10 +29,10 @@ We did not let the controllers leave out every holder at that step. They would m
 Looking only at the version would miss the last node to be upgraded, for which it has risen before it starts.
 
 That costs one command at each start. A true bad sector from before or during the upgrade heals from the peers, but its file holds up `erased` until the operator deletes it: nothing can prove that there was no override.
-A node that lost shards while it was away keeps them, and holds up their receipts, until the upgrade has ended. The record moved to feature version 3, since builds without it already claim 2.
+A node that lost shards while it was away keeps them, and holds up their receipts, until the upgrade has ended. Its log called those "recovering", and no longer does. The record moved to feature version 3, since builds without it already claim 2.
 
 **Nodes without the data role.** Such a node sends no `Predates`, and removed its folders after an override that was not recorded. With f9b1651 as the release that overrode, that lost the last copy of a document.
-A third fixer, a model, had a data node write the empty file `overrides-on-record` once its `Predates` is answered. Without that file a node that lacks the role removes nothing, and says so in health.
+A third fixer, a model, had a data node write the file `overrides-on-record` once its `Predates` is answered. Without that file a node that lacks the role removes nothing, and says so in health.
 Given the role back, it hands its copies over like any other. We did not let it send `Predates` itself: it does not know which shards its files have, and only a node's first counts.
 
 That costs an operator's step for each node that lost the role before this release and still has files, even if there was no override. Its former shards' receipts wait until then.

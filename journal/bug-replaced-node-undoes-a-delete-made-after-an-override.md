@@ -25,4 +25,4 @@ While a copy is left out, as for some seconds after an upgrade, a plain write co
 **Still open.** A write that was made while the controllers had no record of the override is not provisional: under an earlier release, or until the upgrade has ended. Nothing stored says whether its writer named the number, so it cannot be decided.
 We did not mark every write during an upgrade. Nodes of the earlier release would not renumber, and could show the two versions by turns. `RenumberingTest.aPlainWriteAlsoStaysIfTheOverrideWasNotRecorded` shows it.
 
-**Tests.** `LeftOutTest`, `RenumberingTest` and `SalvageTest`. A longer form of `noWriteIsUndoneWhileTheCopyIsMergedIn` passed in 300 seeds, and without the turns lost a write in one. No kept test fails without the turns.
+**Tests.** `LeftOutTest`, `RenumberingTest` and `SalvageTest`. A longer form of `noWriteIsUndoneWhileTheCopyIsMergedIn` passed in 300 seeds, and without the turns lost a write in one. `norIsOneWhoseLookUpOverlapsThatOfTheLeftOutVersion` forces that race.

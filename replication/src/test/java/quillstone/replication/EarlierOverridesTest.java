@@ -41,6 +41,7 @@ class EarlierOverridesTest {
       trio.world.runFor(20 * SECONDS);
       assertThat(storedByC()).isEqualTo(ALL);
       assertThat(trio.replica(C).status().waits()).singleElement().asString().contains("upgraded");
+      assertThat(trio.replica(C).status().recovering()).isEqualTo(ShardSet.EMPTY);
     }
     trio.controllers.setFeatureVersion(FeatureVersion.LATEST);
     if (isUpgradedLast) {

@@ -10,7 +10,10 @@ import static quillstone.replication.Trio.D;
 import static quillstone.testkit.world.Delay.MILLIS;
 import static quillstone.testkit.world.Delay.SECONDS;
 
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +25,7 @@ import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
+import quillstone.model.store.ShardStore;
 import quillstone.replication.message.Protocols.Return;
 import quillstone.replication.message.Reply;
 import quillstone.testkit.KnownBug;
@@ -29,6 +33,7 @@ import quillstone.testkit.KnownBug;
 /** Only c, which is away, has version 5 of some ids when an override goes on from version 1. */
 class RenumberingTest {
   private static final List<String> IDS = IntStream.range(0, 40).mapToObj(i -> "d" + i).toList();
+  private static final long LOOK_UP_NANOS = 400 * MILLIS;
 
   private Trio trio = new Trio(Trio.SMALL);
 
@@ -76,6 +81,28 @@ class RenumberingTest {
   }
 
   @Test
+  void norIsOneWhoseLookUpOverlapsThatOfTheLeftOutVersion() {
+    trio.stores = this::withLateLookUps;
+    override(true);
+    replaceC();
+    var fetched =
+        trio.world
+            .fabric()
+            .hold(e -> e.from().equals(C) && e.message() instanceof Return(_, Reply.Bodies _));
+    trio.start(C);
+    trio.world.runFor(20 * SECONDS);
+
+    var outcomes = trio.documents.write(IDS.stream().map(Trio::delete).toList(), 10 * SECONDS);
+    trio.world.runFor(
+        LOOK_UP_NANOS * 3 / 2); // The survey has ended, and the next look-up has begun.
+    fetched.lift();
+
+    assertThat(trio.world.await(outcomes)).hasOnlyElementsOfType(Outcome.Written.class);
+    awaitPooled();
+    assertThat(IDS).map(id -> shown(trio.get(id))).containsOnly(" 5");
+  }
+
+  @Test
   void aReadOfOneReplicaWithEachVersionShowsThePlainWrite() {
     override(true);
     trio.world.fabric().cut(C, A);
@@ -108,6 +135,22 @@ class RenumberingTest {
     bringBackC(false);
 
     assertThat(trio.get("d0").action()).isEqualTo(Action.DELETE);
+  }
+
+  private ShardStore withLateLookUps(ShardStore store) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          Object result = method.invoke(store, arguments);
+          if (!method.getName().equals("heads")) {
+            return result;
+          }
+          var late = new CompletableFuture<Void>();
+          var _ = trio.world.after(LOOK_UP_NANOS, () -> late.complete(null));
+          return late.thenCompose(_ -> (CompletableFuture<?>) result);
+        };
+    return (ShardStore)
+        Proxy.newProxyInstance(
+            ShardStore.class.getClassLoader(), new Class<?>[] {ShardStore.class}, handler);
   }
 
   private static boolean isFollowed(Object message) {

@@ -171,9 +171,8 @@ final class Duties {
     local.keptLogs.noteOverridden(overridden);
     local.store.noteRecovered(local.repaired());
     pooling.review();
-    onStatus.accept(
-        new ReplicaStatus(
-            serving, local.seating().wanted().minus(serving), waits, alarms(), silentPeers()));
+    ShardSet recovering = local.seating().wanted().minus(serving).minus(handingOver);
+    onStatus.accept(new ReplicaStatus(serving, recovering, waits, alarms(), silentPeers()));
   }
 
   private List<String> alarms() {
