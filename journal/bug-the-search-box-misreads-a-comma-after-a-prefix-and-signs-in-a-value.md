@@ -1,6 +1,6 @@
 # The search box misread a comma after a prefix, and signs in a value
 
-Two leads from an earlier helper, a model, shown on three nodes by the developer who took them, a model. 12,000 random texts showed the rest.
+Two leads from another model, shown on three nodes by the developer who took them, a model. 12,000 random texts showed the rest.
 
 **How it showed.** `e-mai*,` and `title:hab*,` found nothing, in complete answers. `title:~5`, `title:[PDF]`, `kind:[a to z]` and `OR:x` got a 400 in the words of Lucene's parser. `kind:~ann` could not be searched.
 
