@@ -9,3 +9,6 @@ The simulation's `StoppedNodeTest` has the same steps, and no machine's speed ca
 **`LeadershipTest`** chose the leader and then struck it. One late heartbeat in between makes another the leader, and the test then fails or proves nothing. `LiveCluster.pinLeader` drops the others' requests for votes until the fault is in place.
 Another must lead as soon as the change is committed, and in a later term. The test of undecided marks sets its scene again if the leader stepped down before it sent the entry, and judges once.
 Each link's losses have a seed. Ratis's own timeouts are still random, and the threads still decide which message meets a loss.
+
+**`TcpNetworkTest`**, in the test of a name that two processes claim, sent its first note every 20 ms until one arrived, and then cleared the queue. After a slow handshake the repeats came later, and were taken for notes of the process that should be refused.
+Alone in a new JVM on busy cores it failed 106 of 141 runs. It now sends that note once and waits for it, and passed all 91 runs beside those.

@@ -342,8 +342,8 @@ class TcpNetworkTest {
     Peer b = new Peer("b", freeAddress());
     Peer first = knowing(b);
     Peer second = knowing(b);
-    first.reach(b, 1);
-    b.received.clear();
+    first.send(b, 1);
+    assertThat(b.next()).isEqualTo(1);
 
     second.failToReach(b);
     assertThat(b.tcp.nameClashes())
