@@ -61,7 +61,7 @@ final class Call {
     this.deadlineNanos = System.nanoTime() + request.timeout().toNanos();
   }
 
-  /** Has the timeout start again whenever some of the answer comes. Called before the start. */
+  /** Has the timeout start again whenever bytes leave or come. Called before the start. */
   void timeOnlySilence() {
     timesOnlySilence = true;
   }
@@ -275,7 +275,7 @@ final class Call {
     }
 
     @Override
-    public void heard() {
+    public void moved() {
       if (timesOnlySilence) {
         deadlineNanos = System.nanoTime() + request.timeout().toNanos();
       }

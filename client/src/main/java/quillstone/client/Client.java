@@ -92,9 +92,10 @@ public final class Client implements AutoCloseable {
   }
 
   /**
-   * For a request whose answer begins early, and shows by its bytes that the cluster is at work.
+   * Counts only silence against the timeout. It is for a request whose answer begins early, and
+   * shows by its bytes that the cluster is at work.
    */
-  CompletableFuture<Response> sendPatiently(Request request) {
+  public CompletableFuture<Response> sendPatiently(Request request) {
     var result = new CompletableFuture<Response>();
     var call = new Call(request, new BitSet(), result, router, null, pools, loop);
     call.timeOnlySilence();

@@ -1,6 +1,7 @@
 package quillstone.client;
 
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -10,6 +11,8 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
@@ -20,6 +23,7 @@ import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -50,6 +54,7 @@ final class ConnectionPool {
   private static final int MAX_WAITING = 16_384;
 
   private static final int MAX_RESPONSE_BYTES = 512 << 20;
+  private static final int PIECE_BYTES = 64 << 10;
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
 
   private final Bootstrap sockets;
@@ -208,11 +213,37 @@ final class ConnectionPool {
         try {
           FullHttpRequest message = encode(exchange);
           sent = true;
-          var _ = channel.writeAndFlush(message, channel.voidPromise());
+          if (message.content().readableBytes() > PIECE_BYTES) {
+            writeInPieces(channel, exchange, message);
+          } else {
+            var _ = channel.writeAndFlush(message, channel.voidPromise());
+          }
         } catch (IllegalArgumentException e) {
           fail(e);
         }
       }
+    }
+
+    /** So that the exchange hears of each piece that the socket takes, through TLS too. */
+    private static void writeInPieces(Channel channel, Exchange exchange, FullHttpRequest message) {
+      var head =
+          new DefaultHttpRequest(
+              message.protocolVersion(), message.method(), message.uri(), message.headers());
+      var _ = channel.write(head, channel.voidPromise());
+      ByteBuf body = message.content();
+      while (body.isReadable()) {
+        ByteBuf piece = body.readRetainedSlice(Math.min(PIECE_BYTES, body.readableBytes()));
+        channel
+            .write(new DefaultHttpContent(piece))
+            .addListener(
+                written -> {
+                  if (written.isSuccess()) {
+                    exchange.moved();
+                  }
+                });
+      }
+      body.release();
+      var _ = channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT, channel.voidPromise());
     }
 
     @Override
@@ -253,7 +284,7 @@ final class ConnectionPool {
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
       if (exchange != null) {
-        exchange.heard();
+        exchange.moved();
       }
     }
 

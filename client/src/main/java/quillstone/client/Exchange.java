@@ -11,8 +11,8 @@ interface Exchange {
     return 0;
   }
 
-  /** Some bytes of the answer have come. This may be called many times before a callback. */
-  default void heard() {}
+  /** Some of the request has left, or some of the answer has come. It may be called many times. */
+  default void moved() {}
 
   void answered(Response response);
 

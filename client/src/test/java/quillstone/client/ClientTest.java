@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -19,11 +20,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -121,6 +125,34 @@ class ClientTest {
     var bulk = client.sendPatiently(Request.write("POST", "/_bulk", SOURCE).withTimeout(timeout));
 
     assertThat(bulk.join().text()).endsWith(" {}");
+  }
+
+  @Test
+  void aBulkOutlastsItsTimeoutWhileItsBodyIsBeingRead() throws IOException {
+    Duration timeout = Duration.ofSeconds(5);
+    byte[] body = new byte[(48 << 20) + 1];
+    new Random(1).nextBytes(body);
+    var sum = new CRC32();
+    sum.update(body);
+    HttpHandler readsSlowly =
+        exchange -> {
+          var read = new CheckedInputStream(exchange.getRequestBody(), new CRC32());
+          for (int piece = 0; piece < 60; piece++) {
+            read.skipNBytes(1 << 19);
+            LockSupport.parkNanos(100_000_000);
+          }
+          read.transferTo(OutputStream.nullOutputStream());
+          boolean whole = read.getChecksum().getValue() == sum.getValue();
+          exchange.sendResponseHeaders(whole ? 200 : 400, -1);
+          exchange.close();
+        };
+    URI address = server(SILENCE);
+    servers.getLast().createContext("/_bulk", readsSlowly);
+    client = new Client(ClientOptions.of(List.of(address)));
+
+    var bulk = client.sendPatiently(Request.write("POST", "/_bulk", body).withTimeout(timeout));
+
+    assertThat(bulk.join().status()).isEqualTo(200);
   }
 
   @Test
