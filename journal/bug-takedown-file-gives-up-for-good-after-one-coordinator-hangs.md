@@ -8,6 +8,6 @@ Case: `takedown-file-gives-up-for-good-after-one-coordinator-hangs`. Found by th
 
 **Fix.** Silence, and the minute without progress, count from the first failure.
 
-**Cost.** Where no coordinator answers at all, the command waits out one more try. A bulk at a node that stays frozen still holds the list up for 5 minutes, since a busy node may leave one unread for long.
+**Cost.** Where no coordinator answers at all, the command waits out one more try. A bulk at a node that stayed frozen [still held the list up](bug-a-frozen-node-holds-a-takedown-list-for-five-minutes.md).
 
 **Test.** `BulksOfCommandsTest.aTakedownIsTriedAgainAfterABulkHasHungForLong`, which takes a minute.

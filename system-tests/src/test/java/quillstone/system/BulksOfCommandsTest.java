@@ -12,6 +12,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -63,6 +64,24 @@ class BulksOfCommandsTest {
 
     assertThat(run("takedown", "--include-absent", "--file", file).expectSuccess())
         .contains("1 taken down");
+  }
+
+  @Test
+  void aTakedownDoesNotWaitForMinutesAtAFrozenNode() throws IOException {
+    var frozen = new AtomicBoolean(true);
+    server.createContext(
+        "/archive/_bulk",
+        exchange -> {
+          if (!frozen.getAndSet(false)) {
+            answer(exchange);
+          }
+        });
+    Path file = Files.writeString(folder.resolve("ids"), "filing-7\n");
+    long startNanos = System.nanoTime();
+
+    assertThat(run("takedown", "--include-absent", "--file", file).expectSuccess())
+        .contains("1 taken down");
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofMinutes(3));
   }
 
   private Path file(String first, String idField) throws IOException {

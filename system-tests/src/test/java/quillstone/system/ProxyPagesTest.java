@@ -65,6 +65,22 @@ class ProxyPagesTest {
     assertThat(quillstone("takedown", "/b", url).output()).contains("/b is taken down");
   }
 
+  @Test
+  void aReceiptThatIsRefusedHoldsUpNoOtherId() {
+    answers.put("/archive/_mget", "{\"docs\":[{\"found\":false},{\"found\":false}]}");
+    server.createContext(
+        "/archive/_takedown/barred",
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(404, 0);
+            exchange.getResponseBody().write("<html>".getBytes(UTF_8));
+          }
+        });
+
+    assertThat(quillstone("takedown", "barred", "a", url).output())
+        .contains("a is taken down", "[barred] was left", "404");
+  }
+
   private void answer(HttpExchange exchange) throws IOException {
     try (exchange) {
       String path = exchange.getRequestURI().getPath().replace("//", "/");

@@ -39,8 +39,7 @@ public final class BulkSender implements AutoCloseable {
   /** The request that carries the lines of some actions. */
   public static Request bulk(Client client, String lines) {
     return Request.write(
-            "POST", client.collectionPath() + "/_bulk?timeout=20s", lines.getBytes(UTF_8))
-        .withTimeout(LONGEST_WAIT);
+        "POST", client.collectionPath() + "/_bulk?timeout=20s", lines.getBytes(UTF_8));
   }
 
   /** What to send in place of a bulk that is too large, perhaps for a proxy. */
@@ -78,8 +77,8 @@ public final class BulkSender implements AutoCloseable {
   private List<Item> attempt(List<Item> items) throws IOException {
     Response response;
     try {
-      response =
-          client.send(bulk(client, items.stream().map(Item::lines).collect(joining()))).join();
+      Request bulk = bulk(client, items.stream().map(Item::lines).collect(joining()));
+      response = client.send(bulk.withTimeout(LONGEST_WAIT)).join();
     } catch (CompletionException e) {
       if (e.getCause() instanceof NoAnswerException silence) {
         throw new IOException(

@@ -3,6 +3,7 @@ package quillstone.cli.client;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import quillstone.client.Client;
 import quillstone.client.Request;
 import quillstone.client.Response;
@@ -12,8 +13,17 @@ public final class Patience {
   public static final Duration LIMIT = Duration.ofSeconds(60);
   private static final Set<Integer> PASSING_STATUSES = Set.of(429, 500, 502, 503, 504);
 
-  private long sinceNanos = System.nanoTime();
+  private final LongSupplier clock;
+  private long sinceNanos;
   private long pauseMillis;
+
+  public Patience() {
+    this(System::nanoTime);
+  }
+
+  Patience(LongSupplier clock) {
+    this.clock = clock;
+  }
 
   /** Whether the same request may succeed a little later. Only a proxy sends 502 or 504. */
   public static boolean isPassing(int status) {
@@ -38,7 +48,11 @@ public final class Patience {
 
   /** Waits before the next try, or gives up for this reason. */
   public void pause(String reason) throws IOException, InterruptedException {
-    if (System.nanoTime() - sinceNanos > LIMIT.toNanos()) {
+    if (pauseMillis == 0) {
+      // The time counts from the first failure, since one try may hang for all of it.
+      progressed();
+    }
+    if (clock.getAsLong() - sinceNanos > LIMIT.toNanos()) {
       throw new IOException(
           "%s for %d s: see `quillstone status`, then run this again"
               .formatted(reason, LIMIT.toSeconds()));
@@ -48,6 +62,6 @@ public final class Patience {
   }
 
   public void progressed() {
-    sinceNanos = System.nanoTime();
+    sinceNanos = clock.getAsLong();
   }
 }

@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import quillstone.cli.client.Connection;
 import quillstone.cli.client.Patience;
 import quillstone.client.Client;
@@ -27,17 +29,25 @@ record IdLookup(Client client) {
     TAKEN_DOWN,
     ABSENT,
     /** The cluster could not tell just now. */
-    UNKNOWN
+    UNKNOWN,
+    /** No document has the id, and its receipt cannot be read. */
+    REFUSED
   }
 
-  /** The state of each of at most {@link #BATCH} ids. */
-  List<State> states(List<String> ids) throws IOException {
+  record Finding(State state, String refusal) {
+    Finding(State state) {
+      this(state, "");
+    }
+  }
+
+  /** The state of each of at most {@link #BATCH} ids. One receipt's failure is only that id's. */
+  List<Finding> find(List<String> ids) throws IOException {
     var body = JsonNodeFactory.instance.objectNode();
     ids.forEach(body.putArray("ids")::add);
     String target = client.collectionPath() + "/_mget?_source=false";
     Response response = client.send(Request.read(target, body.toString().getBytes(UTF_8))).join();
     if (Patience.isPassing(response.status())) {
-      return Collections.nCopies(ids.size(), State.UNKNOWN);
+      return Collections.nCopies(ids.size(), new Finding(State.UNKNOWN));
     }
     JsonNode docs = Connection.expectOk(response).path("docs");
     var receipts = new ArrayList<CompletableFuture<Response>>();
@@ -47,15 +57,16 @@ record IdLookup(Client client) {
       }
     }
     var answers = receipts.iterator();
-    var states = new ArrayList<State>();
+    var findings = new ArrayList<Finding>();
     for (int i = 0; i < ids.size(); i++) {
       if (isAbsent(docs.path(i))) {
-        states.add(byReceipt(ids.get(i), answers.next().join()));
+        findings.add(byReceipt(ids.get(i), answers.next()));
       } else {
-        states.add(docs.path(i).path("found").asBoolean() ? State.LIVE : State.UNKNOWN);
+        boolean live = docs.path(i).path("found").asBoolean();
+        findings.add(new Finding(live ? State.LIVE : State.UNKNOWN));
       }
     }
-    return states;
+    return findings;
   }
 
   /** A proxy may decode and tidy a path, but leaves a query alone. Older nodes know only paths. */
@@ -78,7 +89,17 @@ record IdLookup(Client client) {
     return !answer.path("found").asBoolean(true);
   }
 
-  private static State byReceipt(String id, Response response) throws IOException {
+  private static Finding byReceipt(String id, CompletableFuture<Response> answer) {
+    try {
+      return new Finding(stateOf(id, answer.join()));
+    } catch (CompletionException _) {
+      return new Finding(State.UNKNOWN);
+    } catch (IOException | UncheckedIOException refusal) {
+      return new Finding(State.REFUSED, String.valueOf(refusal.getMessage()));
+    }
+  }
+
+  private static State stateOf(String id, Response response) throws IOException {
     if (Patience.isPassing(response.status())) {
       return State.UNKNOWN;
     }

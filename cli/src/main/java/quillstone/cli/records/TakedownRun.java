@@ -110,15 +110,14 @@ final class TakedownRun {
             .toList();
     var patience = new Patience();
     try {
-      for (boolean first = true; ; first = false) {
+      while (true) {
         round(open);
         int before = open.size();
         open = open.stream().filter(item -> !item.accountedFor).toList();
         if (open.isEmpty()) {
           return;
         }
-        // The first try may have taken all the time at a coordinator that hangs.
-        if (first || open.size() < before) {
+        if (open.size() < before) {
           patience.progressed();
         }
         patience.pause("the cluster has taken no more of the ids");
@@ -146,13 +145,14 @@ final class TakedownRun {
       return;
     }
     try {
-      var states =
+      var findings =
           new IdLookup(client)
-              .states(items.stream().map(item -> item.entry.id()).toList())
+              .find(items.stream().map(item -> item.entry.id()).toList())
               .iterator();
       silence.answered();
       for (Item item : items) {
-        switch (states.next()) {
+        IdLookup.Finding finding = findings.next();
+        switch (finding.state()) {
           case LIVE -> {
             item.toSend = true;
             item.seenLive = true;
@@ -163,6 +163,10 @@ final class TakedownRun {
             tally.failed(item.entry.place(), whyLeft(item.entry));
           }
           case UNKNOWN -> item.trouble = "the cluster could not look it up";
+          case REFUSED -> {
+            item.trouble = finding.refusal();
+            giveUp(item);
+          }
         }
       }
     } catch (CompletionException | UncheckedIOException e) {
@@ -236,7 +240,7 @@ final class TakedownRun {
       response =
           (singly
                   ? client.takedown(first.id(), reasonOf(first))
-                  : client.send(
+                  : client.sendPatiently(
                       BulkSender.bulk(client, items.stream().map(this::action).collect(joining()))))
               .join();
       if (response.status() == BulkSender.TOO_LARGE && items.size() > 1) {
