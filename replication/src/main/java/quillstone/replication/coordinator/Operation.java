@@ -34,6 +34,7 @@ final class Operation {
   private Item last;
   private @Nullable Operation next;
   private BulkWindows.@Nullable Window window;
+  private Settling.@Nullable AwaitedBody awaitedBody;
   private Reason obstacle = Reason.OVERLOADED;
   private long silentSinceNanos;
   private int surveys;
@@ -128,6 +129,13 @@ final class Operation {
         obstacle == Reason.NO_MAJORITY
             && deadline().nowNanos() - silentSinceNanos < LEAST_SILENCE_NANOS;
     return unproven ? Reason.OVERLOADED : obstacle;
+  }
+
+  Settling.AwaitedBody awaitedBody() {
+    if (awaitedBody == null) {
+      awaitedBody = new Settling.AwaitedBody();
+    }
+    return awaitedBody;
   }
 
   /** Accounts for a body that was read, and refuses the operation if there is no room for it. */

@@ -14,7 +14,9 @@ import quillstone.model.document.Head;
 import quillstone.model.document.Key;
 import quillstone.model.document.Version;
 import quillstone.model.runtime.Loop;
+import quillstone.replication.message.Exchanges;
 import quillstone.replication.message.Exchanges.Exchange;
+import quillstone.replication.message.Reply;
 import quillstone.replication.message.Reply.Bodies;
 import quillstone.replication.message.Request;
 import quillstone.replication.message.Request.Intent;
@@ -29,6 +31,15 @@ final class Settling {
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(200);
 
   private static final byte[] UNREAD_SOURCE = {'{', '}'};
+
+  /** An operation's wait for a body, which outlasts its surveys. */
+  static final class AwaitedBody {
+    /** The holders that have yet to reply. Asking one again would only fill its link. */
+    private final List<NodeId> asked = new ArrayList<>();
+
+    /** What the latest survey found, or null unless the operation waits for just that. */
+    private @Nullable Item item;
+  }
 
   /**
    * A version that was read, and who reported it.
@@ -55,6 +66,19 @@ final class Settling {
               : operation.repeats(read.version());
       return hasBody && (shown || !isSettled(read.version()));
     }
+
+    AwaitedBody awaited() {
+      return operation.awaitedBody();
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    boolean isCurrent() {
+      return awaited().item == this;
+    }
+
+    long patienceNanos() {
+      return PATIENCE_NANOS * operation.surveys();
+    }
   }
 
   private final Quorums quorums;
@@ -75,7 +99,12 @@ final class Settling {
     for (Item item : items) {
       if (item.needsBody()) {
         NodeId holder = item.holders.get((item.operation.surveys() - 1) % item.holders.size());
-        byHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(item);
+        item.awaited().item = item;
+        if (item.awaited().asked.contains(holder)) {
+          quorums.loop.schedule(item.patienceNanos(), () -> surveyAgain(quorums, item));
+        } else {
+          byHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(item);
+        }
       } else {
         // A live version is here only if it is settled, so this body is never stored.
         byte[] body = item.read.live() ? UNREAD_SOURCE : new byte[0];
@@ -96,33 +125,75 @@ final class Settling {
 
   private void read() {
     List<Key> keys = items.stream().map(item -> item.read.key()).toList();
-    Exchange exchange =
-        quorums.exchanges.open(
-            List.of(holder),
-            scope,
-            () -> new Request.Read(keys),
-            (_, reply) -> received(((Bodies) reply).changes()));
+    var listener =
+        new Exchanges.Listener() {
+          @Override
+          public void onReply(NodeId from, Reply reply) {
+            received(((Bodies) reply).changes());
+          }
+
+          @Override
+          public void onViewEnded() {
+            forgetHolder();
+          }
+        };
+    items.forEach(item -> item.awaited().asked.add(holder));
+    awaitReply(
+        quorums.exchanges.open(List.of(holder), scope, () -> new Request.Read(keys), listener));
+  }
+
+  /** A large body may be crossing a slow link, so it is still heard while others are tried. */
+  private void awaitReply(Exchange exchange) {
     timer =
         quorums.loop.schedule(
-            PATIENCE_NANOS * items.getFirst().operation.surveys(),
+            items.getFirst().patienceNanos(),
             () -> {
-              exchange.close();
-              items.forEach(item -> quorums.survey(item.operation));
+              items.forEach(item -> surveyAgain(quorums, item));
+              if (items.stream().allMatch(item -> item.operation.isDone())) {
+                exchange.close();
+              } else if (exchange.isOpen()) {
+                awaitReply(exchange);
+              }
             });
+  }
+
+  private static void surveyAgain(Quorums quorums, Item item) {
+    if (item.isCurrent()) {
+      item.awaited().item = null;
+      quorums.survey(item.operation);
+    }
+  }
+
+  private void forgetHolder() {
+    items.forEach(item -> item.awaited().asked.remove(holder));
   }
 
   private void received(List<Change> changes) {
     if (timer != null) {
       timer.cancel();
     }
+    forgetHolder();
     for (int i = 0; i < changes.size(); i++) {
-      if (items.get(i).operation.mayKeep(changes.get(i))) {
-        settle(quorums, items.get(i), changes.get(i));
-      }
+      take(items.get(i), changes.get(i));
     }
-    items = items.stream().skip(changes.size()).filter(i -> !i.operation.isDone()).toList();
+    items =
+        items.stream()
+            .skip(changes.size())
+            .filter(item -> !item.operation.isDone() && item.awaited().item != null)
+            .toList();
     if (!items.isEmpty()) {
       read();
+    }
+  }
+
+  /** A body that an earlier survey asked for counts only if the latest found that very version. */
+  private void take(Item asked, Change change) {
+    Item waiting = asked.awaited().item;
+    if (waiting != null && (asked.isCurrent() || waiting.read.version().equals(change.version()))) {
+      waiting.awaited().item = null;
+      if (waiting.operation.mayKeep(change)) {
+        settle(quorums, waiting, change);
+      }
     }
   }
 }

@@ -57,11 +57,12 @@ public final class Protocols {
   }
 
   /**
-   * For a peer's request whose reply may be large, one whose reply is small and takes the same
-   * connection. Null for any other.
+   * For a request whose reply may be large, one whose reply is small and takes the same connection.
+   * Null for any other.
    */
   static @Nullable Request trailerOf(Request request) {
     return switch (request) {
+      case Request.Read(List<Key> keys) when !keys.isEmpty() -> new Request.Read(List.of());
       case Request.Follow _ -> new Request.Hello();
       case Request.Scan(String afterId) when !afterId.equals(LAST_ID) -> new Request.Scan(LAST_ID);
       case Request.Fetch(List<Key> keys) when !keys.isEmpty() -> new Request.Fetch(List.of());
