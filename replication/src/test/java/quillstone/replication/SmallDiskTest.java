@@ -1,5 +1,6 @@
 package quillstone.replication;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.replication.Trio.A;
 import static quillstone.replication.Trio.ALL;
@@ -66,6 +67,35 @@ class SmallDiskTest {
     trio.machine(A).crash();
 
     trio.mustWrite(takedown("d0"));
+  }
+
+  @ParameterizedTest(name = "the third is down: {0}")
+  @ValueSource(booleans = {false, true})
+  void aFullReplicaNeedsNoRoomToConfirmADocumentThatItHas(boolean down) {
+    if (down) {
+      trio.machine(C).crash();
+    }
+    trio.drive(C).fillUp(20_000);
+    trio.world.runFor(3 * SECONDS);
+    trio.mustWrite(put("read", "filing"), put("versioned", "filing", 7));
+    trio.drive(B).fillUp(20_000);
+    trio.world.runFor(3 * SECONDS);
+
+    assertThat(trio.get("read").body()).asString(UTF_8).isEqualTo("filing");
+    trio.mustWrite(delete("versioned"));
+  }
+
+  @Test
+  void aFullReplicaConfirmsNoDocumentThatItLacks() {
+    trio.mustWrite(put("d", "first"));
+    trio.drive(C).fillUp(20_000);
+    trio.world.runFor(3 * SECONDS);
+    trio.mustWrite(put("d", "second"));
+    trio.machine(B).crash();
+
+    List<Outcome> read = trio.world.await(trio.documents.get(List.of("d"), Trio.TIMEOUT_NANOS));
+
+    assertThat(read).singleElement().isInstanceOf(Outcome.Refused.class);
   }
 
   @Test

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.shards.Group;
@@ -175,13 +176,30 @@ final class Responder {
     }
 
     private void screen(Request.Store puts) {
-      if (mayLookUp(Lookups.shareOf(puts))) {
-        local.renumbering.screen(
-            shards,
-            puts.changes(),
-            kept -> store(kept, puts.inBulk()),
-            () -> decline(Obstacle.NOT_READY));
+      if (!mayLookUp(Lookups.shareOf(puts))) {
+        return;
       }
+      List<Change> changes = puts.changes();
+      if (local.watermark.admits(changes)) {
+        screen(changes, puts.inBulk());
+      } else {
+        // A version that is only being settled may be here already, and then needs no room.
+        await(
+            local.store.heads(changes.stream().map(Change::key).toList()),
+            own -> screen(addingTo(own, changes), puts.inBulk()));
+      }
+    }
+
+    private static List<Change> addingTo(List<Head> own, List<Change> changes) {
+      return IntStream.range(0, changes.size())
+          .filter(i -> changes.get(i).version().addsTo(own.get(i).version()))
+          .mapToObj(changes::get)
+          .toList();
+    }
+
+    private void screen(List<Change> changes, boolean inBulk) {
+      local.renumbering.screen(
+          shards, changes, kept -> store(kept, inBulk), () -> decline(Obstacle.NOT_READY));
     }
 
     /** Holds the share until the request is answered or logged, or else declines the request. */

@@ -39,7 +39,7 @@ final class Shortfall {
 
   private static List<Head> missing(List<Head> theirs, List<Head> own) {
     return IntStream.range(0, theirs.size())
-        .filter(i -> theirs.get(i).version().isAbove(own.get(i).version()))
+        .filter(i -> theirs.get(i).version().addsTo(own.get(i).version()))
         .mapToObj(theirs::get)
         .toList();
   }
