@@ -12,3 +12,6 @@ Each link's losses have a seed. Ratis's own timeouts are still random, and the t
 
 **`TcpNetworkTest`**, in the test of a name that two processes claim, sent its first note every 20 ms until one arrived, and then cleared the queue. After a slow handshake the repeats came later, and were taken for notes of the process that should be refused.
 Alone in a new JVM on busy cores it failed 106 of 141 runs. It now sends that note once and waits for it, and passed all 91 runs beside those.
+
+**`SearchApiTest` and `SearchBoxTest`** sent large searches that must get a 400 under the default `timeout`. A starved worker takes over 200 ms to read one, and the answer is then rightly a 429, as it was twice on busy cores.
+They now name a `timeout` of a minute, and `Served.quickRefusal` holds the workers to the same 200 ms in processor time. In new JVMs on busy cores they used 84 ms at most.

@@ -134,7 +134,7 @@ class SearchApiTest {
 
   @Test
   void refusesPathsOfSourceThatAreTooLong() throws IOException {
-    assertThat(client.call("POST /_search", "{'_source':'" + "*a".repeat(40_000) + "'}").reason())
+    assertThat(served.quickRefusal("{'_source':'" + "*a".repeat(40_000) + "'}"))
         .contains("65536 characters");
   }
 
@@ -381,9 +381,7 @@ class SearchApiTest {
   }
 
   private String refusal(String query) throws IOException {
-    Reply reply = client.call("POST /_search", "{'query':" + query + "}");
-    assertThat(reply.status()).isEqualTo(400);
-    return reply.reason();
+    return served.quickRefusal("{'query':" + query + "}");
   }
 
   private static List<String> ids(Reply reply) {

@@ -199,8 +199,7 @@ class SearchBoxTest {
     String past = "{'query':{'search_box':{'query':" + quoted(atTheLimit + ".") + "}}}";
 
     assertThat(found(atTheLimit)).containsExactly("h");
-    assertThat(served.client.call("POST /archive/_search", past).body())
-        .contains("at most 32000 characters");
+    assertThat(served.quickRefusal(past)).contains("at most 32000 characters");
   }
 
   @ParameterizedTest

@@ -1,6 +1,7 @@
 package quillstone.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -8,7 +9,9 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.channel.epoll.Epoll;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.UnaryOperator;
@@ -119,6 +122,29 @@ final class Served implements AutoCloseable {
             });
     began.join();
     return () -> released.complete(null);
+  }
+
+  /**
+   * Why the search gets a 400. The workers may spend on it what the default timeout leaves them,
+   * but in processor time, which a busy machine does not stretch.
+   */
+  String quickRefusal(String search) throws IOException {
+    Map<Thread, Long> before = workerNanos();
+    var reply = client.call("POST /archive/_search?timeout=1m", search);
+    long spentNanos =
+        workerNanos().entrySet().stream()
+            .mapToLong(now -> Math.max(0, now.getValue() - before.getOrDefault(now.getKey(), 0L)))
+            .sum();
+    assertThat(reply.status()).as(reply.body()).isEqualTo(400);
+    assertThat(Duration.ofNanos(spentNanos)).isLessThan(Duration.ofMillis(200));
+    return reply.reason();
+  }
+
+  private static Map<Thread, Long> workerNanos() {
+    var clocks = ManagementFactory.getThreadMXBean();
+    return Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().startsWith("http-"))
+        .collect(toMap(thread -> thread, thread -> clocks.getThreadCpuTime(thread.threadId())));
   }
 
   RawClient connect() throws IOException {
