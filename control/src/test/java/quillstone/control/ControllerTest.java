@@ -10,6 +10,7 @@ import static quillstone.control.Fleet.node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -25,6 +26,7 @@ import quillstone.model.cluster.Member;
 import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.LogPosition;
+import quillstone.testkit.KnownBug;
 
 class ControllerTest extends SoloCluster {
   @Test
@@ -97,6 +99,30 @@ class ControllerTest extends SoloCluster {
     Receipt receipt = world.await(client(0).order(late, SECOND));
     assertThat(receipt.outcome()).isInstanceOf(ShardOutcome.Rejected.class);
     assertThat(receipt.state().featureVersion()).isEqualTo(next);
+  }
+
+  @Test
+  @KnownBug("second-upgrade-after-a-rollback-drops-every-log")
+  void anOlderBuildIsNotLetInWhileTheControllerReplaysItsLog() {
+    found(3, 12);
+    byte[] beforeUpgrade = log.snapshot();
+    long entriesBefore = log.entries();
+    var members = new ArrayList<>(dataNodes(3, 3));
+    members.add(FRONT);
+    members.forEach(member -> restartAt(member, FeatureVersion.LATEST + 1));
+    long entriesOfUpgrade = log.entries() - entriesBefore;
+    members.forEach(member -> world.machine(member.id()).crash());
+    world.machine(CONTROLLER).crash();
+    startController(3, 12);
+    world.runFor(SECOND);
+    log.restore(beforeUpgrade, entriesBefore);
+    log.setUnapplied(entriesOfUpgrade);
+
+    world.machine(FRONT.id()).drive().wipe();
+    var joined = start(FRONT).joined();
+    world.runFor(SECOND);
+
+    assertThat(joined.state()).as("its join").isNotEqualTo(Future.State.SUCCESS);
   }
 
   @Test

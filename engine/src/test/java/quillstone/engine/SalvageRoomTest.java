@@ -18,8 +18,9 @@ import quillstone.engine.store.StoreSettings;
 import quillstone.model.document.Change;
 import quillstone.model.runtime.Disk.Space;
 import quillstone.model.runtime.DiskGate;
+import quillstone.testkit.KnownBug;
 
-/** The room that a repair takes. Its content is tested by SalvageTest. */
+/** The room that a repair or a move takes. A repair's content is tested by SalvageTest. */
 class SalvageRoomTest {
   private static final int DOCUMENTS = 3000;
 
@@ -34,13 +35,7 @@ class SalvageRoomTest {
 
   @Test
   void packedSourcesAreSalvagedIntoAboutTheRoomThatTheyHad() throws IOException {
-    List<Change> puts =
-        IntStream.range(0, DOCUMENTS)
-            .mapToObj(i -> changes.putJson("d" + i, "{\"scan\":\"" + FORM + i + "\"}"))
-            .toList();
-    // A migration packs them as a large merge would.
-    FirstReleaseFolder.write(folder, changes.archive, puts);
-    open().close();
+    List<Change> puts = packedFilings();
     long packedBytes = folderBytes();
     assertThat(packedBytes).isLessThan((long) DOCUMENTS * FORM.length() / 3);
     Files.delete(folder.resolve("manifest"));
@@ -51,6 +46,22 @@ class SalvageRoomTest {
     }
 
     assertThat(folderBytes()).isLessThan(packedBytes * 3 / 2);
+  }
+
+  @Test
+  @KnownBug("salvage-needs-several-times-the-disk-and-never-ends")
+  void aCopyTakesAboutTheRoomOfItsOriginal(@TempDir Path empty) throws IOException {
+    List<Change> puts = packedFilings();
+    long packedBytes = folderBytes();
+    folder = empty;
+
+    try (var store = open()) {
+      store.create(changes.archive.shards()).join();
+      store.apply(puts).join();
+      store.checkpoint().join();
+    }
+
+    assertThat(folderBytes()).as("the copy's bytes").isLessThan(packedBytes * 3 / 2);
   }
 
   @Test
@@ -71,6 +82,17 @@ class SalvageRoomTest {
       store.create(changes.archive.shards()).join();
       LoneNode.assertHolds(store, puts);
     }
+  }
+
+  private List<Change> packedFilings() throws IOException {
+    List<Change> puts =
+        IntStream.range(0, DOCUMENTS)
+            .mapToObj(i -> changes.putJson("d" + i, "{\"scan\":\"" + FORM + i + "\"}"))
+            .toList();
+    // A migration packs them as a large merge would.
+    FirstReleaseFolder.write(folder, changes.archive, puts);
+    open().close();
+    return puts;
   }
 
   private SegmentStore open() throws IOException {

@@ -15,6 +15,7 @@ import quillstone.model.document.Outcome;
 import quillstone.model.document.Outcome.Reason;
 import quillstone.model.document.Write;
 import quillstone.model.runtime.Protocol.Traffic;
+import quillstone.testkit.KnownBug;
 
 /** All three replicas are in reach, and time runs out all the same. */
 class SlowAnswersTest {
@@ -44,6 +45,18 @@ class SlowAnswersTest {
 
     assertThat(withoutSource("d").action()).isEqualTo(Action.PUT);
     assertThat(withoutSource("never").action()).isEqualTo(Action.DELETE);
+  }
+
+  @Test
+  @KnownBug("takedown-fetches-the-document-that-it-looks-up")
+  void norDoesItWhileAReplicaLacksTheDocument() {
+    trio.machine(Trio.C).crash();
+    trio.mustWrite(put("d", "x"));
+    starveOfBodies();
+
+    var outcomes = trio.world.await(trio.documents.getWithoutSources(List.of("d"), TIMEOUT_NANOS));
+
+    assertThat(outcomes.getFirst()).isInstanceOf(Outcome.Found.class);
   }
 
   @Test

@@ -23,6 +23,8 @@ import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Action;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
+import quillstone.model.runtime.Disk.Space;
+import quillstone.testkit.KnownBug;
 
 /** Disks that fill sooner than they are measured, and sooner than their logs are trimmed. */
 class SmallDiskTest {
@@ -96,6 +98,24 @@ class SmallDiskTest {
     List<Outcome> read = trio.world.await(trio.documents.get(List.of("d"), Trio.TIMEOUT_NANOS));
 
     assertThat(read).singleElement().isInstanceOf(Outcome.Refused.class);
+  }
+
+  @Test
+  @KnownBug("two-full-disks-refuse-gets-deletes-and-the-takedown-command")
+  void aDocumentThatAFullReplicaLacksHoldsUpNoOtherOfItsRead() {
+    trio.machine(C).crash();
+    trio.mustWrite(put("read", "filing"));
+    trio.drive(B).setCapacity(4_000_000);
+    trio.drive(B).fillUp(400_000);
+    trio.world.runFor(3 * SECONDS);
+    // It is let in, and then only A has room for it.
+    var _ = trio.write(put("large", "x".repeat(150_000)));
+    assertThat(trio.get("read").body()).asString(UTF_8).isEqualTo("filing");
+
+    List<Outcome> read =
+        trio.world.await(trio.documents.get(List.of("read", "large"), Trio.TIMEOUT_NANOS));
+
+    assertThat(read.getFirst()).as("the document that both have").isInstanceOf(Outcome.Found.class);
   }
 
   @Test
@@ -256,6 +276,29 @@ class SmallDiskTest {
 
     trio.awaitServing(C);
     trio.mustWrite(delete("large"));
+  }
+
+  @Test
+  @KnownBug("a-recovery-spends-its-room-for-erasure")
+  void aRecoveryThatItsShardsNeedLeavesRoomToErase() {
+    trio.machine(C).crash();
+    trio.mustWrite(put("large", "x".repeat(45_000)));
+    trio.machine(B).crash();
+    long freeBytes = 400_000;
+    trio.drive(C).setCapacity(4_000_000);
+    trio.drive(C).fillUp(freeBytes);
+    trio.start(C);
+    // At first a copy of this segment, with its margin of a quarter, fits above the floor.
+    long largestSegmentBytes = 230_000;
+    trio.machine(C).boot().store().setErasureBytes(2 * largestSegmentBytes);
+
+    trio.awaitServing(C);
+
+    // The modelled index takes no disk.
+    var left = new Space(freeBytes - trio.heldBy(C, "large").body().length, 4_000_000);
+    assertThat(left.freeBytes() - left.floorBytes())
+        .as("the room above the floor")
+        .isGreaterThanOrEqualTo(largestSegmentBytes * 5 / 4);
   }
 
   @Test

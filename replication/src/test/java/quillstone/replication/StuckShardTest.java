@@ -5,6 +5,7 @@ import static quillstone.replication.Trio.A;
 import static quillstone.replication.Trio.ALL;
 import static quillstone.replication.Trio.B;
 import static quillstone.replication.Trio.C;
+import static quillstone.replication.Trio.D;
 import static quillstone.testkit.world.Delay.SECONDS;
 
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import quillstone.control.shards.ShardCommand.BeginMove;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Key;
@@ -59,6 +61,23 @@ class StuckShardTest {
     assertThat(trio.replica(C).status().serving()).isEqualTo(OTHERS);
     assertThat(trio.fresh(C)).isEqualTo(OTHERS);
     assertAllCatchUpOnceItIsMended(missed);
+  }
+
+  @ParameterizedTest(name = "on {0}")
+  @CsvSource({"a", "b"})
+  void aMoveTakesItFromTheOtherSource(String faulty) {
+    restartWithAFaultyStore(new NodeId(faulty));
+    trio.stores = store -> store;
+    trio.mustWrite(Trio.puts("d", 40));
+    trio.machine(C).crash();
+    trio.start(D);
+    trio.world.runFor(SECONDS);
+    failing = true;
+
+    trio.controllers.apply(new BeginMove(ALL, C, D));
+
+    trio.awaitServing(D);
+    assertThat(trio.documentsOn(D)).isEqualTo(40);
   }
 
   private void assertAllCatchUpOnceItIsMended(int documents) {

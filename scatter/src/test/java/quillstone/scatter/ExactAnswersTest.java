@@ -36,6 +36,7 @@ import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
 import quillstone.scatter.message.ShardReply;
 import quillstone.scatter.message.ShardRequest;
+import quillstone.testkit.KnownBug;
 import quillstone.testkit.search.Findings;
 import quillstone.testkit.world.Delay;
 import quillstone.testkit.world.Fabric;
@@ -402,8 +403,33 @@ class ExactAnswersTest {
     var cluster = new SearchCluster(1, 6, 40);
     List<Change> documents = ofFallingScore(40, 100);
     cluster.write(documents);
-    Change edited = documents.get(55);
 
+    var found = secondPageWhileEditing(cluster, documents.get(55));
+
+    assertThat(found.coverage().partial()).isFalse();
+    assertThat(found.ranked().hits().subList(50, 60))
+        .extracting(Hit::source)
+        .containsExactlyElementsOf(documents.subList(50, 60).stream().map(Change::body).toList());
+  }
+
+  @Test
+  @KnownBug("a-later-page-is-empty-while-one-of-its-hits-is-being-edited")
+  void soIsOneBehindMoreTextThanASearchMayCarry() {
+    var cluster = new SearchCluster(1, 3, 1);
+    List<Change> documents = ofFallingScore(1, 60);
+    cluster.write(documents);
+    String scan = "x".repeat((int) (Finding.MAX_TEXT_BYTES / 50));
+    byte[] large = "{\"body\":\"writ\",\"scan\":\"%s\"}".formatted(scan).getBytes(UTF_8);
+    var second = new Version(false, 0, new Stamp(1, 2, 1));
+    cluster.write(
+        documents.stream().limit(50).map(d -> new Change(d.key(), second, large)).toList());
+
+    var found = secondPageWhileEditing(cluster, documents.get(55));
+
+    assertThat(found.coverage().partial()).as("partial").isFalse();
+  }
+
+  private static Answer.Found secondPageWhileEditing(SearchCluster cluster, Change edited) {
     var answer = cluster.start(Search.top(WRIT.query(), 60, Fetch.SOURCE).shownFrom(50));
     for (int edit = 1; !answer.isDone(); edit++) {
       Fabric.Rule textRound = cluster.world.fabric().hold(ExactAnswersTest::readsText);
@@ -414,12 +440,7 @@ class ExactAnswersTest {
       cluster.write(List.of(new Change(edited.key(), version, edited.body())));
       textRound.lift();
     }
-
-    var found = (Answer.Found) cluster.world.await(answer);
-    assertThat(found.coverage().partial()).isFalse();
-    assertThat(found.ranked().hits().subList(50, 60))
-        .extracting(Hit::source)
-        .containsExactlyElementsOf(documents.subList(50, 60).stream().map(Change::body).toList());
+    return (Answer.Found) cluster.world.await(answer);
   }
 
   @Test

@@ -25,6 +25,7 @@ import quillstone.model.search.Query;
 import quillstone.model.search.Search;
 import quillstone.scatter.message.Level;
 import quillstone.scatter.message.ShardRequest;
+import quillstone.testkit.KnownBug;
 import quillstone.testkit.search.MemorySearcher;
 import quillstone.testkit.world.Delay;
 import quillstone.testkit.world.Fabric;
@@ -206,6 +207,24 @@ class RoutingTest {
     three.searchers.get(own).setRanking(SECONDS, 0.1);
 
     three.assertExact(ALL, three.search(ALL));
+  }
+
+  @Test
+  @KnownBug("two-slow-nodes-of-three-cost-the-first-searches")
+  void soAreTwoSuchNodes() {
+    var three = new SearchCluster(1, 3, 48);
+    three.write(three.corpus.add(30));
+    List<NodeId> slow = three.replicasOf(0).subList(0, 2);
+    three.coordinateOn(slow.getFirst());
+    slow.forEach(node -> three.searchers.get(node).setRanking(3 * SECONDS, 0.1));
+
+    int partial = 0;
+    for (int i = 0; i < 30; i++) {
+      partial += three.search(ALL).coverage().partial() ? 1 : 0;
+      three.world.runFor(600 * MILLIS);
+    }
+
+    assertThat(partial).as("partial answers").isZero();
   }
 
   @ParameterizedTest(name = "{0} nodes, relays: {1}, {2} ms")

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.TimeUnit;
@@ -12,6 +14,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import quillstone.model.search.Task;
+import quillstone.testkit.KnownBug;
 
 class SearchSchedulerTest {
   private final AtomicInteger givenUp = new AtomicInteger();
@@ -72,6 +75,26 @@ class SearchSchedulerTest {
       assertThat(inTime).isTrue();
     }
     assertThat(givenUp).hasValue(0);
+  }
+
+  /** The JVM reports such a page late, so a search may have left its own handler by then. */
+  @Test
+  @KnownBug("one-failed-page-read-in-a-write-stops-the-node")
+  void aLateReportOfAnUnreadablePageDoesNotStopTheNode() {
+    var uncaught = new CompletableFuture<Optional<Throwable>>();
+    try (var scheduler = new SearchScheduler(1, 1, new SimpleMeterRegistry())) {
+      scheduler.submit(
+          work(
+              () -> {
+                // A node's own handler ends the process.
+                Thread.currentThread()
+                    .setUncaughtExceptionHandler((_, e) -> uncaught.complete(Optional.of(e)));
+                throw new InternalError("a fault in an unsafe memory access");
+              }));
+      scheduler.submit(work(() -> uncaught.complete(Optional.empty())));
+
+      assertThat(uncaught.orTimeout(2, TimeUnit.MINUTES).join()).isEmpty();
+    }
   }
 
   @Test
