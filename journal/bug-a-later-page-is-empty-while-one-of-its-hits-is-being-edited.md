@@ -13,6 +13,8 @@ a second round, which a changed hit spoils. Its backup took the same two rounds,
 If that is refused for its size, the refusal is dropped and the other backups go on.
 
 **Cost.** Such a search reads the text of the hits that it skips, as every later page did in f9b1651.
-A page with a hit that keeps changing, behind over 100 MiB of text, can still be partial. f9b1651 refused it.
+
+**Still open.** A page with a hit that keeps changing, behind over 100 MiB of text, can still be partial, though a sound cluster promises complete answers. f9b1651 refused it.
+`ExactAnswersTest.soIsOneBehindMoreTextThanASearchMayCarry` shows it, and is marked `@KnownBug`.
 
 **Test.** `ExactAnswersTest.aLaterPageIsCompleteThoughOneOfItsHitsKeepsChanging`, which failed before the fix.

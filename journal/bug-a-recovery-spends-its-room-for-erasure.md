@@ -23,8 +23,10 @@ The text of later takedowns stayed in its files. No receipt said `erased`, and h
 What is missing is fetched twice, and a node that stays stuck spends up to a tenth of its time counting again.
 Documents count at their own size, so a recovery that would have fitted only by compression now waits for its peer or for more disk. No format or message changed.
 
-**What remains, by choice.** A copy that does fit above the floor, and that its shards have needed for 30 s, still takes the room: they could confirm no takedown without it.
+**Still open.** A copy that does fit above the floor, and that its shards have needed for 30 s, still takes the room: they could confirm no takedown without it.
 So does one whose index turns out larger than its documents. It may then be unable to erase until it gets more disk. Its receipts stay open, and health is yellow.
+That breaks the promise of erasure in time, and refusing the room would break the promise that writes go on with one replica down. To keep both, an erasure would have to need less than a copy of its segment, which was not tried.
+`SmallDiskTest.aRecoveryThatItsShardsNeedLeavesRoomToErase` shows the room being spent, and is marked `@KnownBug`. Its index is a model, so it does not run the erasure.
 
 **Tests.** In `SmallDiskTest`, these failed first: `aRecoveryThatCannotFinishWhileAPeerIsAwayKeepsItsRoomForErasure`, which now watches for 300 s instead of 30,
 `aRecoveringReplicaKeepsItsRoomForErasureWhileAPeerRestarts`, `aRestartTakesNothingOfTheRoomForErasureIfThatWouldNotEndTheRecovery`, `anEmptyReplicaCopiesNoFilesIntoItsRoomForErasure`

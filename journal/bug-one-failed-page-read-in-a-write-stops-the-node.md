@@ -9,8 +9,10 @@ read errors was enough. Our own first case, with puts alone, missed it, since a 
 
 **Fix.** `Workers`, which runs all of the store's calls, does. The call is made again, and the shard's files are verified, as after any failed read.
 
-**Limits.** The JVM delivers the error a little late, so it can still strike outside any handler, or in the middle of a change to the index. The tester saw that once in a search
+**Still open.** The JVM delivers the error a little late, so it can still strike outside any handler, or in the middle of a change to the index. The tester saw that once in a search
 thread. The node then stops, and loses nothing. Crashes of the JVM itself have [their own fix](bug-searches-that-meet-a-read-error-crash-every-jvm.md).
+A node that has exited does not recover by itself, as is promised after read errors. Catching the error everywhere is no fix, since it may have cut any step short.
+`SearchSchedulerTest.aLateReportOfAnUnreadablePageDoesNotStopTheNode` is marked `@KnownBug`. It throws the error itself, since the JVM's cannot be timed.
 
 **Cost.** None.
 

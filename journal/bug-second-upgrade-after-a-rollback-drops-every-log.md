@@ -8,7 +8,8 @@ Cases: `second-upgrade-after-a-rollback-drops-every-log` and `old-build-joins-an
 
 **Fix.** The `owner` file has version 3, so f9b1651 refuses a folder that this release has opened, before it touches a file. That also keeps it from skipping the manifest's list of damaged files and the log's doubted cursors.
 
-**What is left.** By reading, a node of f9b1651 with a folder that this release never opened could still join during that replay. It was not tried.
+**Still open.** A node of f9b1651 with a folder that this release never opened can still join during that replay, though an older build is promised to exit. By reading, it then ignores the controllers' objection and keeps running.
+`ControllerTest.anOlderBuildIsNotLetInWhileTheControllerReplaysItsLog` shows the join in a simulated world, and is marked `@KnownBug`. What such a node goes on to do was not tried.
 
 **Cost.** The way back to f9b1651 is the backup that the upgrade begins with.
 

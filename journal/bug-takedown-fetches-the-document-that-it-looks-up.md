@@ -8,6 +8,10 @@ Case: `takedown-over-slow-links`. A lead from a tester, a model, shown by the de
 
 **Fix.** `Documents.getWithoutSources` fetches a source only if its version must first be stored on other replicas.
 
-**Cost.** None. That exception remains: while a replica may lack a large document, its look-up over such links can still fail. `--include-absent` looks nothing up.
+**Cost.** None.
+
+**Still open.** While a replica may lack a large document, its look-up over such links can still fail. `--include-absent` looks nothing up.
+The command promises to take down every id that a document has. But a read may only show a version that it has stored on a majority, and that takes the source.
+`SlowAnswersTest.norDoesItWhileAReplicaLacksTheDocument` shows it, and is marked `@KnownBug`.
 
 **Test.** `SlowAnswersTest.aReadWithoutSourcesWaitsForNone`.

@@ -10,7 +10,9 @@ a probe that has them search for nothing. The first to finish gets the scout.
 
 **Cost.** On an idle cluster a scout leaves a round trip later. `ShardRequest` has an added component. A leaf of an earlier release skips it, and its answer to the probe passes for a trial.
 
-**Limit.** Two nodes that are slow at a real search and quick at one for nothing can still cost a first search.
+**Still open.** Two nodes that are slow at a real search and quick at one for nothing pass the trial, so a slow shard is not always hedged to its sound replica.
+We thought that this cost only a first search. In simulation, at a search every 600 ms or so, it cost 14 of the first 30, and some were still partial after 200.
+`RoutingTest.soAreTwoSuchNodes` shows it, and is marked `@KnownBug`. It was not tried on real nodes.
 
 **Test.** `RoutingTest.theOneSoundReplicaIsFoundByTheFirstQuery`, unchanged.
 
