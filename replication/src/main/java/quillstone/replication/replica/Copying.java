@@ -2,6 +2,7 @@ package quillstone.replication.replica;
 
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -9,10 +10,14 @@ import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Loop;
 import quillstone.replication.message.Exchanges.Exchange;
+import quillstone.replication.message.Request;
 import quillstone.replication.message.Scope;
 import quillstone.replication.replica.Conversation.Purpose;
 
-/** Pulls from one peer until every shard has caught up or is stuck, or the peer stops answering. */
+/**
+ * Pulls from one peer until every shard has caught up or is stuck, or the peer stops answering, or
+ * there has long been no room for what it has while another source answers.
+ */
 final class Copying {
   private static final int MAX_ABANDONED = 16;
 
@@ -25,6 +30,8 @@ final class Copying {
   private final Map<NodeId, Patience> patiences = new HashMap<>();
   private @Nullable Pull pull;
   private Loop.@Nullable Timer timer;
+  private List<NodeId> others = List.of();
+  private @Nullable Exchange callToOthers;
 
   Copying(Local local, Scope scope, Purpose purpose, long firstPatienceNanos) {
     this.local = local;
@@ -41,6 +48,15 @@ final class Copying {
 
   /** Starts to copy, and in the end names the shards copied: none if the peer fell silent. */
   void from(NodeId peer, Consumer<ShardSet> onEnd) {
+    from(peer, List.of(), onEnd);
+  }
+
+  /**
+   * Also ends, with no shard, if it has long lacked room and one of the other sources answers. What
+   * does not fit may be a put that was never acknowledged, and that only this peer has.
+   */
+  void from(NodeId peer, List<NodeId> otherSources, Consumer<ShardSet> onEnd) {
+    others = otherSources;
     pull(peer, new Triage(scope.shards()), ShardSet.EMPTY, onEnd);
     watch(patiences.computeIfAbsent(peer, _ -> new Patience(firstPatienceNanos)), onEnd);
   }
@@ -52,13 +68,14 @@ final class Copying {
       pull.conversation().close();
     }
     leaveSource();
-    if (timer != null) {
-      timer.cancel();
-    }
   }
 
   private void leaveSource() {
     pull = null;
+    if (timer != null) {
+      timer.cancel();
+    }
+    endCall();
     if (overdraft != null) {
       overdraft.release();
     }
@@ -100,6 +117,32 @@ final class Copying {
       onEnd.accept(ShardSet.EMPTY);
     } else {
       timer = local.loop.schedule(firstPatienceNanos / 4, () -> watch(patience, onEnd));
+      if (callToOthers == null && !others.isEmpty() && hasLongLackedRoom(patience)) {
+        callToOthers =
+            local.exchanges.open(
+                others, scope, Request.Hello::new, (_, _) -> otherAnswered(patience, onEnd));
+      }
+    }
+  }
+
+  private boolean hasLongLackedRoom(Patience patience) {
+    return pull != null && pull.room().searchesInVain() >= patience.searches();
+  }
+
+  private void otherAnswered(Patience patience, Consumer<ShardSet> onEnd) {
+    endCall();
+    if (pull != null && hasLongLackedRoom(patience)) {
+      patience.lackedRoom();
+      pull.conversation().close();
+      leaveSource();
+      onEnd.accept(ShardSet.EMPTY);
+    }
+  }
+
+  private void endCall() {
+    if (callToOthers != null) {
+      callToOthers.close();
+      callToOthers = null;
     }
   }
 }

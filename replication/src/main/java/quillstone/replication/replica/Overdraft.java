@@ -2,7 +2,9 @@ package quillstone.replication.replica;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.Seat;
@@ -23,12 +25,16 @@ final class Overdraft {
   /** A recovery that does not fit rests for so many times as long as it took to find that out. */
   private static final int REST_PER_COUNT = 10;
 
+  private record Refusal(Allowance wanted, long restUntilNanos) {}
+
   private final Local local;
   private final Scope scope;
+
+  /** By source, since another may have less that is missing here. */
+  private final Map<NodeId, Refusal> refusals = new HashMap<>();
+
   private Allowance granted = Allowance.NONE;
-  private Allowance refused = Allowance.NONE;
   private OptionalLong shortSinceNanos = OptionalLong.empty();
-  private long restUntilNanos;
 
   Overdraft(Local local, Scope scope) {
     this.local = local;
@@ -51,7 +57,7 @@ final class Overdraft {
     long roomBytes = local.watermark.roomBytes(wanted);
     if (local.overdrawing != null
         || roomBytes <= Math.max(0, local.watermark.roomBytes(Allowance.NONE))
-        || (wanted == refused && began - restUntilNanos < 0)) {
+        || isResting(talk.peer, wanted, began)) {
       then.run();
       return;
     }
@@ -61,8 +67,11 @@ final class Overdraft {
         roomBytes,
         fits -> {
           long now = local.loop.nanos();
-          refused = fits ? Allowance.NONE : wanted;
-          restUntilNanos = now + REST_PER_COUNT * (now - began);
+          if (fits) {
+            refusals.remove(talk.peer);
+          } else {
+            refusals.put(talk.peer, new Refusal(wanted, now + REST_PER_COUNT * (now - began)));
+          }
           if (fits && local.overdrawing == null) {
             local.overdrawing = this;
             granted = wanted;
@@ -82,6 +91,11 @@ final class Overdraft {
       granted = Allowance.NONE;
       local.overdrawing = null;
     }
+  }
+
+  private boolean isResting(NodeId source, Allowance wanted, long nowNanos) {
+    Refusal last = refusals.get(source);
+    return last != null && last.wanted() == wanted && nowNanos - last.restUntilNanos() < 0;
   }
 
   private boolean isNeeded(long nowNanos) {

@@ -4,7 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.OptionalLong;
 
-/** How long one source of a copy may leave a question unanswered. It says nothing of any other. */
+/**
+ * How long one source of a copy may leave a question unanswered, or offer what there is no room
+ * for. It says nothing of any other.
+ */
 final class Patience {
   static final long FIRST_NANOS = MILLISECONDS.toNanos(1500);
 
@@ -14,7 +17,13 @@ final class Patience {
   /** Silence alone earns a peer no more than this. */
   private static final long LONGEST_NANOS = MILLISECONDS.toNanos(24_000);
 
+  /** A wait for room is counted in its searches for removals, so that none is cut short. */
+  private static final int FIRST_SEARCHES = 2;
+
+  private static final int MOST_SEARCHES = 16;
+
   private long nanos;
+  private int searches = FIRST_SEARCHES;
   private OptionalLong lastLateAnswerNanos = OptionalLong.empty();
 
   Patience(long firstNanos) {
@@ -23,6 +32,15 @@ final class Patience {
 
   long nanos() {
     return nanos;
+  }
+
+  int searches() {
+    return searches;
+  }
+
+  /** The others may need as much room, and each change of source repeats some work. */
+  void lackedRoom() {
+    searches = Math.min(2 * searches, MOST_SEARCHES);
   }
 
   /** The peer may just be slow, and the only one, so the next try gets longer. */

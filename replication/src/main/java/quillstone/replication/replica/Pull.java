@@ -63,6 +63,10 @@ final class Pull {
     return talk;
   }
 
+  Room room() {
+    return room;
+  }
+
   /** Does not compare the given shards again, so that a series of pulls gets to them all. */
   void start(ShardSet caughtUpBefore) {
     ShardSet unplaced = shards.minus(placed()).minus(caughtUpBefore);

@@ -146,6 +146,7 @@ final class Recovery implements Duty {
     Group before = group;
     copying.from(
         source,
+        sources().stream().filter(node -> !node.equals(source)).toList(),
         copied -> {
           if (copied.equals(scope.shards())) {
             testimony.copied(source, before.seatOf(source));

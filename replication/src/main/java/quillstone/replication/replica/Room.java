@@ -24,6 +24,8 @@ final class Room {
   /** Null unless the pull is part of a recovery. */
   private final @Nullable Overdraft overdraft;
 
+  private int searchesInVain;
+
   Room(Conversation talk, ShardSet shards, @Nullable Overdraft overdraft) {
     this.talk = talk;
     this.watermark = talk.local.watermark;
@@ -34,7 +36,18 @@ final class Room {
   }
 
   boolean admits(List<Change> changes) {
-    return watermark.admitsFromPeer(changes, allowance());
+    boolean fits = watermark.admitsFromPeer(changes, allowance());
+    if (fits) {
+      searchesInVain = 0;
+    }
+    return fits;
+  }
+
+  /**
+   * How often it has taken the peer's removals, and judged the room anew, since anything fitted.
+   */
+  int searchesInVain() {
+    return searchesInVain;
   }
 
   /** Whether a shard's files of this size fit. If not, it may yet fit document by document. */
@@ -49,13 +62,18 @@ final class Room {
         talk.local.settings.followNanos(),
         () -> {
           if ((waits + 1) % WAITS_PER_SEARCH == 0) {
-            removals.walk(_ -> review(then));
+            removals.walk(_ -> review(() -> searched(then)));
           } else if (waits == 0 && overdraft != null && !overdraft.isGranted()) {
             review(then);
           } else {
             then.run();
           }
         });
+  }
+
+  private void searched(Runnable then) {
+    searchesInVain++;
+    then.run();
   }
 
   private void review(Runnable then) {
