@@ -15,3 +15,6 @@ Alone in a new JVM on busy cores it failed 106 of 141 runs. It now sends that no
 
 **`SearchApiTest` and `SearchBoxTest`** sent large searches that must get a 400 under the default `timeout`. A starved worker takes over 200 ms to read one, and the answer is then rightly a 429, as it was twice on busy cores.
 They now name a `timeout` of a minute, and `Served.quickRefusal` holds the workers to the same 200 ms in processor time. In new JVMs on busy cores they used 84 ms at most.
+
+**`SearchLimitsTest`** gave a costly search 2 s of the clock beside four endless phrases, and failed one loaded run in four. The phrases must first overrun their turns, which are counted in processor time and take 0.6 to 1.3 s of it, so half a core was too little.
+The 2 s now hold for the processor time of each search thread. We first summed them, which counts two or three busy threads at once and came to over 2 s on sound code.
