@@ -26,7 +26,16 @@ final class Shortfall {
 
   /** Says whether they are known to fit in so many bytes. */
   static void fits(Conversation talk, ShardSet shards, long roomBytes, Consumer<Boolean> onEnd) {
-    new Lookahead(talk, shards, new Shortfall(talk, roomBytes, onEnd)::count).walk(onEnd);
+    var heads = new Lookahead(talk, shards, new Shortfall(talk, roomBytes, onEnd)::count);
+    heads.walk(
+        whole -> {
+          if (whole) {
+            onEnd.accept(true);
+          } else {
+            // The pull keeps its place for as long as it waits, though the peer has forgotten it.
+            heads.walk(onEnd);
+          }
+        });
   }
 
   private void count(ShardSet shards, List<Head> heads, Runnable next) {
