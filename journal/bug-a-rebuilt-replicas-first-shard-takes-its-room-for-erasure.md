@@ -1,0 +1,14 @@
+# A rebuilt replica's first shard took its room for erasure
+
+Case: `a-rebuilt-replicas-first-shard-takes-its-room-for-erasure`, by the tester of the fixes to recoveries, a model.
+
+**How it showed.** An empty disk of 18 MB took a shard of 11 MB in one stream, and then could not rewrite its segment of 8 MB.
+The text of takedowns stayed. Health was yellow. With a larger heap the segments, and so the disks that it hits, are larger.
+
+**Cause.** `FileCopy` asked for room only for the bytes still to come. The store's room for erasure knows neither an import's buffer nor its segments until it has finished.
+
+**Fix.** An import says what it needs to write its buffer and to rewrite its largest segment. `FileCopy` asks for that too, before each piece and before it finishes.
+
+**Cost.** On a nearly full disk a stream is given up a little sooner, and the shard is then compared, which is slower.
+
+**Tests.** `RoomForCopiesTest.filesAreNotCopiedIfTheyFitButTheirErasureWouldNot` failed first. `CopyTest.anImportAsksForTheRoomToWriteItsSegmentAndToRewriteIt` was written with the fix.
