@@ -19,6 +19,10 @@ public final class BulkSender implements AutoCloseable {
   public static final int BULK_ACTIONS = 1_000;
   public static final int TOO_LARGE = 413;
 
+  /** A proxy's refusal is not JSON. */
+  public static final String TOO_LARGE_REASON =
+      "it is more than the node, or a proxy before it, takes in one request (status 413)";
+
   private static final int TAKEN_DOWN = 410;
   private static final List<Integer> GATEWAY_FAILURES = List.of(502, 504);
 
@@ -42,7 +46,7 @@ public final class BulkSender implements AutoCloseable {
         "POST", client.collectionPath() + "/_bulk?timeout=20s", lines.getBytes(UTF_8));
   }
 
-  /** What to send in place of a bulk that is too large, perhaps for a proxy. */
+  /** What to send in place of a request that is too large, perhaps for a proxy. */
   public static <T> List<List<T>> halves(List<T> items) {
     int middle = items.size() / 2;
     return List.of(items.subList(0, middle), items.subList(middle, items.size()));
@@ -102,10 +106,7 @@ public final class BulkSender implements AutoCloseable {
       return again;
     }
     if (response.status() == TOO_LARGE) {
-      // A proxy's refusal is not JSON.
-      tally.failed(
-          items.getFirst().place,
-          "it is more than the node, or a proxy before it, takes in one request (status 413)");
+      tally.failed(items.getFirst().place, TOO_LARGE_REASON);
       return List.of();
     }
     JsonNode results = Connection.expectOk(response).path("items");

@@ -15,8 +15,10 @@ import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import quillstone.cli.client.BulkSender;
 import quillstone.cli.client.Connection;
 import quillstone.cli.client.Patience;
+import quillstone.cli.text.Terminal;
 import quillstone.client.Client;
 import quillstone.client.Request;
 import quillstone.client.Response;
@@ -140,18 +142,34 @@ final class Session implements AutoCloseable {
   }
 
   void restoreTakedowns(List<Write> takedowns) throws IOException, InterruptedException {
-    var _ = restore("", new Bundle(takedowns, true));
+    var _ = restore("", new Bundle(takedowns, true), false);
   }
 
   /** Makes the bundle's writes, and says how many were refused as taken down. */
   int restore(Place place, Bundle bundle) throws IOException, InterruptedException {
     return restore(
         "&backup=" + place.backup() + "&part=" + place.part() + "&bundle=" + place.bundle(),
-        bundle);
+        bundle,
+        false);
   }
 
-  private int restore(String place, Bundle bundle) throws IOException, InterruptedException {
-    return insist(bundleRequest(client, place, bundle)).json().path("taken_down").asInt();
+  /** {@code more} tells whether further pieces of the same bundle follow these writes. */
+  private int restore(String place, Bundle bundle, boolean more)
+      throws IOException, InterruptedException {
+    String parameters = more && !place.isEmpty() ? place + "&more=true" : place;
+    Response response = outlast(bundleRequest(client, parameters, bundle));
+    List<Write> writes = bundle.writes();
+    if (response.status() != BulkSender.TOO_LARGE || writes.isEmpty()) {
+      return Connection.expectOk(response).path("taken_down").asInt();
+    }
+    if (writes.size() == 1) {
+      throw new IOException(
+          "[%s]: %s. Raise that limit or go past the proxy, and give --resume"
+              .formatted(Terminal.safe(writes.getFirst().id()), BulkSender.TOO_LARGE_REASON));
+    }
+    List<List<Write>> halves = BulkSender.halves(writes);
+    return restore(place, new Bundle(halves.getFirst(), false), true)
+        + restore(place, new Bundle(halves.getLast(), bundle.last()), more);
   }
 
   /** A bundle of takedowns alone needs no place. */
@@ -197,18 +215,23 @@ final class Session implements AutoCloseable {
 
   /** Sends a request that is safe to repeat until it succeeds. */
   private Response insist(Request request) throws IOException, InterruptedException {
+    Response response = outlast(request);
+    if (!response.ok()) {
+      throw new IOException(Connection.reason(response));
+    }
+    return response;
+  }
+
+  /** Sends a request that is safe to repeat until the answer is no passing failure. */
+  private Response outlast(Request request) throws IOException, InterruptedException {
     var patience = new Patience();
     while (true) {
       try {
         Response response = client.send(request).join();
-        if (response.ok()) {
+        if (!Patience.isPassing(response.status())) {
           return response;
         }
-        String reason = Connection.reason(response);
-        if (!Patience.isPassing(response.status())) {
-          throw new IOException(reason);
-        }
-        patience.pause(reason);
+        patience.pause(Connection.reason(response));
       } catch (CompletionException e) {
         patience.pause("no coordinator has answered");
       }

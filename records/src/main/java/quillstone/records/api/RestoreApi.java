@@ -61,7 +61,7 @@ public final class RestoreApi {
         Route.of("GET", "/{index}/_restore", Access.ADMIN, this::listUnbound)
             .taking(Paging.PARAMETERS),
         Route.of("POST", "/{index}/_restore", Access.ADMIN, this::restore)
-            .taking("timeout backup part bundle")
+            .taking("timeout backup part bundle more")
             .in(Lane.BULKS)
             .withBodyUpTo(BUNDLE_BYTES),
         Route.of("DELETE", "/_cluster/restoring", Access.ADMIN, _ -> end()));
@@ -140,8 +140,10 @@ public final class RestoreApi {
             url.required("backup"),
             number(url, "part", 0, ShardSet.MAX_SHARDS - 1),
             number(url, "bundle", 0, Integer.MAX_VALUE - 1));
-    return new BundleWriter(documents, progress)
-        .write(place, bundle, terms)
+    var writer = new BundleWriter(documents, progress);
+    return (url.flag("more", false)
+            ? writer.writePiece(place, bundle, terms)
+            : writer.write(place, bundle, terms))
         .thenApply(RestoreApi::respond)
         .exceptionally(ControlFailures::explain);
   }

@@ -26,9 +26,7 @@ public record BundleWriter(Documents documents, RestoreProgress progress) {
    * again unless all are settled.
    */
   public CompletableFuture<List<Outcome>> write(Place place, Bundle bundle, WriteTerms terms) {
-    return progress
-        .admit(place.backup, place.part, place.bundle)
-        .thenCompose(_ -> documents.write(bundle.writes(), terms))
+    return writePiece(place, bundle, terms)
         .thenCompose(
             outcomes ->
                 outcomes.stream().allMatch(BundleWriter::isSettled)
@@ -36,5 +34,14 @@ public record BundleWriter(Documents documents, RestoreProgress progress) {
                         .settle(place.part, place.bundle, bundle.last())
                         .thenApply(_ -> outcomes)
                     : completedFuture(outcomes));
+  }
+
+  /**
+   * Makes some of a bundle's writes, and does not count it. Its final piece goes to {@link #write}.
+   */
+  public CompletableFuture<List<Outcome>> writePiece(Place place, Bundle piece, WriteTerms terms) {
+    return progress
+        .admit(place.backup, place.part, place.bundle)
+        .thenCompose(_ -> documents.write(piece.writes(), terms));
   }
 }
