@@ -125,6 +125,24 @@ class RenumberingTest {
   }
 
   @Test
+  void aReplicaThatHasRenumberedOneWriteTakesTheNextFromItsPeers() {
+    override(true);
+    trio.mustWrite(Trio.put("d0", "plain"), Trio.put("d1", "plain"));
+    trio.world.fabric().drop(e -> e.from().equals(C) && isFollowed(e.message()));
+    trio.start(C);
+    trio.awaitServing(C);
+    trio.world.fabric().cut(new NodeId("x"), C);
+
+    trio.mustWrite(Trio.put("d0", "later"), Trio.delete("d1"));
+    trio.world.runFor(10 * SECONDS);
+
+    assertThat(shown(trio.heldBy(A, "d0"))).isEqualTo("later 1");
+    assertThat(List.of("d0", "d1"))
+        .map(id -> shown(trio.heldBy(C, id)))
+        .containsExactly("later 5", " 5");
+  }
+
+  @Test
   @KnownBug("replaced-node-undoes-a-delete-made-after-an-override")
   void aPlainWriteAlsoStaysIfTheOverrideWasNotRecorded() {
     trio = Trio.heldBack();

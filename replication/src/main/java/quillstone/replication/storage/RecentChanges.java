@@ -22,13 +22,13 @@ final class RecentChanges {
     this.generationSize = generationSize;
   }
 
-  /** The ticket under which this version or a greater was taken, or {@link #UNKNOWN}. */
+  /** The ticket under which this version or one that replaces it was taken, or {@link #UNKNOWN}. */
   long ticketOf(Key key, Version version) {
     Taken taken = young.get(key);
     if (taken == null) {
       taken = old.get(key);
     }
-    return taken == null || version.isAbove(taken.version) ? UNKNOWN : taken.ticket;
+    return taken == null || version.addsTo(taken.version) ? UNKNOWN : taken.ticket;
   }
 
   void add(Key key, Version version, long ticket) {
