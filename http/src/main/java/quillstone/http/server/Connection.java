@@ -318,6 +318,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       leastRate.excuse();
     }
     holdups.noteReadingAhead(reads && isDeep());
+    // A client that does not pipeline has nothing but its one request to hold back.
+    holdups.noteHoldingBack(!reads && unanswered.size() > 1);
     channel.config().setAutoRead(reads);
   }
 

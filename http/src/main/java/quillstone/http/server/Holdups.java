@@ -1,6 +1,5 @@
 package quillstone.http.server;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -25,9 +24,6 @@ final class Holdups extends ChannelDuplexHandler {
   /** A write may be charged with about this much silence that was not its own. */
   private static final long OLD_BACKLOG_NANOS = SECONDS.toNanos(1);
 
-  /** A sender that a full socket held back has sent the rest once it has been read for so long. */
-  private static final long REFILL_NANOS = MILLISECONDS.toNanos(500);
-
   private enum Phase {
     IDLE,
     /** The request that waited for the handshake follows soon, or else none did. */
@@ -39,6 +35,7 @@ final class Holdups extends ChannelDuplexHandler {
   private final LongSupplier clock;
   private final LongSupplier arrivalClock;
   private final Backlog backlog;
+  private final Refill refill;
   private Phase phase = Phase.IDLE;
   private long beganNanos;
   private long heldNanos;
@@ -61,6 +58,7 @@ final class Holdups extends ChannelDuplexHandler {
     this.clock = clock;
     this.arrivalClock = arrivalClock;
     this.backlog = new Backlog(pauses);
+    this.refill = new Refill(clock);
   }
 
   @Override
@@ -87,7 +85,8 @@ final class Holdups extends ChannelDuplexHandler {
     pausedAtReadNanos = pausedNanos;
     boolean emptied = !(bytes instanceof ByteBuf buffer) || buffer.isWritable();
     boolean ahead = readsAhead;
-    emptied &= !ahead || nowNanos - aheadSinceNanos >= REFILL_NANOS;
+    emptied &= !ahead || nowNanos - aheadSinceNanos >= Refill.NANOS;
+    emptied &= refill.isOver();
     handlesLast = emptied;
     context.fireChannelRead(bytes);
     handlesLast = false;
@@ -102,6 +101,11 @@ final class Holdups extends ChannelDuplexHandler {
       aheadSinceNanos = clock.getAsLong();
     }
     readsAhead = ahead;
+  }
+
+  /** Notes whether the socket is left unread, with further requests perhaps behind it. */
+  void noteHoldingBack(boolean holds) {
+    refill.noteHoldingBack(holds);
   }
 
   /** Whether the socket should be emptied, lest new requests seem as old as its backlog. */

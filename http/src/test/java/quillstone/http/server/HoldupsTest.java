@@ -135,6 +135,32 @@ class HoldupsTest {
     assertThat(silentSecondsAfterLastRead()).isZero();
   }
 
+  @Test
+  void anEmptySocketAfterAStallDoesNotShowThatItsSenderHeldNothingBack() {
+    for (int stall = 0; stall < 2; stall++) {
+      holdups.noteHoldingBack(true);
+      readRequestsAndStop(true, 6);
+      holdups.noteHoldingBack(false);
+    }
+
+    assertThat(silentSecondsAfterLastRead()).isEqualTo(12);
+    idle(1);
+    assertThat(silentSecondsAfterLastRead()).isEqualTo(13);
+    assertThat(silentSecondsAfterLastRead()).isZero();
+  }
+
+  @Test
+  void briefStopsDoNotAddUp() {
+    for (int stop = 0; stop < 30; stop++) {
+      holdups.noteHoldingBack(true);
+      readRequestsAndStop(true, 0);
+      pauses.tick(nowNanos += PauseWatch.TICK_NANOS);
+      holdups.noteHoldingBack(false);
+    }
+
+    assertThat(silentSecondsAfterLastRead()).isZero();
+  }
+
   private void readRequestsAndStop(boolean emptiesSocket, int seconds) {
     channel.config().setAutoRead(false);
     channel.writeInbound(Unpooled.buffer(2).writeZero(emptiesSocket ? 1 : 2));
