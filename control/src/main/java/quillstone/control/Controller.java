@@ -146,6 +146,7 @@ public final class Controller {
 
   private void heard(NodeId from, Request.Heartbeat heartbeat) {
     consensus.witness(heartbeat.memory());
+    watchReplay();
     boolean leading = leads();
     Ledger ledger = publisher.ledger();
     long cluster = ledger == null ? 0 : ledger.cluster();
@@ -200,9 +201,16 @@ public final class Controller {
       consensus.belongTo(ledger.cluster());
     }
     List<NodeId> affected = publisher.advance(step);
+    watchReplay();
     proposals.applied(step);
     if (leads()) {
       affected.forEach(node -> publisher.update(node, true));
+    }
+  }
+
+  private void watchReplay() {
+    if (publisher.isReplaying() && hasAppliedAll(consensus.standing())) {
+      publisher.endReplay();
     }
   }
 

@@ -26,7 +26,6 @@ import quillstone.model.cluster.Member;
 import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.LogPosition;
-import quillstone.testkit.KnownBug;
 
 class ControllerTest extends SoloCluster {
   @Test
@@ -102,7 +101,6 @@ class ControllerTest extends SoloCluster {
   }
 
   @Test
-  @KnownBug("second-upgrade-after-a-rollback-drops-every-log")
   void anOlderBuildIsNotLetInWhileTheControllerReplaysItsLog() {
     found(3, 12);
     byte[] beforeUpgrade = log.snapshot();

@@ -42,6 +42,9 @@ public final class Publisher {
   private Position position = Position.START;
   private @Nullable History history;
 
+  /** No node joins meanwhile: a ledger of the past may list a build that is no longer let in. */
+  private boolean replaying = true;
+
   public Publisher(Loop loop, Network.Port<Reply> replies, Attendance attendance) {
     this.wholeStates = new WholeStates(loop);
     this.replies = replies;
@@ -56,9 +59,19 @@ public final class Publisher {
     return history == null ? null : history.ledger();
   }
 
+  public boolean isReplaying() {
+    return replaying;
+  }
+
+  /** The ledger has reached the end of the log. That holds until a snapshot is loaded. */
+  public void endReplay() {
+    replaying = false;
+  }
+
   /** Takes the next ledger, answers those who waited for it, and returns who else should hear. */
   public List<NodeId> advance(LedgerMachine.Step step) {
     position = step.position();
+    replaying |= !step.continuous();
     Ledger ledger = step.ledger();
     List<NodeId> affected = List.of();
     if (ledger == null) {
@@ -130,6 +143,7 @@ public final class Publisher {
   private boolean grantsWhole(NodeId node) {
     Ledger ledger = ledger();
     return ledger != null
+        && !replaying
         && ledger.roster().containsKey(node)
         && wholeStates.grant(node, ledger.roster().size());
   }
