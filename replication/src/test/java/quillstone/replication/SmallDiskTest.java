@@ -101,7 +101,6 @@ class SmallDiskTest {
   }
 
   @Test
-  @KnownBug("two-full-disks-refuse-gets-deletes-and-the-takedown-command")
   void aDocumentThatAFullReplicaLacksHoldsUpNoOtherOfItsRead() {
     trio.machine(C).crash();
     trio.mustWrite(put("read", "filing"));
@@ -116,6 +115,7 @@ class SmallDiskTest {
         trio.world.await(trio.documents.get(List.of("read", "large"), Trio.TIMEOUT_NANOS));
 
     assertThat(read.getFirst()).as("the document that both have").isInstanceOf(Outcome.Found.class);
+    assertThat(read.getLast()).as("the one that only A has").isInstanceOf(Outcome.Refused.class);
   }
 
   @Test

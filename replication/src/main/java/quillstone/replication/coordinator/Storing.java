@@ -6,6 +6,7 @@ import static quillstone.control.shards.Group.REPLICAS;
 
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -75,6 +76,7 @@ final class Storing implements Exchanges.Listener {
   private final TreeMap<NodeId, LogPosition> stored = new TreeMap<>();
 
   private final Set<NodeId> working = new HashSet<>();
+  private final Set<NodeId> full = new HashSet<>();
   private long longGraceNanos;
   private Loop.@Nullable Timer graceTimer;
   private boolean marking;
@@ -150,12 +152,34 @@ final class Storing implements Exchanges.Listener {
   public void onDeclined(NodeId from, Reply.Obstacle obstacle) {
     if (obstacle == Reply.Obstacle.INDEX_BEHIND) {
       onQueued(from);
+    } else if (obstacle == Reply.Obstacle.DISK_FULL) {
+      full.add(from);
     }
   }
 
   @Override
   public void onOverdue(NodeId node) {
     quorums.probes.suspect(node, batch.scope());
+    if (full.contains(node) && stored.size() < MAJORITY) {
+      separateVersionsRead();
+    }
+  }
+
+  /**
+   * A full replica can confirm a version that it has, but not in a batch with one that it lacks. So
+   * each version that was read starts again by itself, and the writes together.
+   */
+  private void separateVersionsRead() {
+    List<Item> waiting = batch.items().stream().filter(item -> !item.operation.isDone()).toList();
+    List<Item> writes = waiting.stream().filter(Item::own).toList();
+    if (waiting.size() > 1 && writes.size() < waiting.size() && end()) {
+      waiting.stream().filter(item -> !item.own).forEach(item -> startAgain(List.of(item)));
+      startAgain(writes);
+    }
+  }
+
+  private void startAgain(List<Item> items) {
+    new Storing(quorums, kind, new Batch<>(batch.group(), batch.scope(), items)).start();
   }
 
   /** It takes fresh word from a majority to show progress: one replica can settle nothing. */
