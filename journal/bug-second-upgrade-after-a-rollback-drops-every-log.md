@@ -8,9 +8,11 @@ Cases: `second-upgrade-after-a-rollback-drops-every-log` and `old-build-joins-an
 
 **Fix.** The `owner` file has version 3, so f9b1651 refuses a folder that this release has opened, before it touches a file. That also keeps it from skipping the manifest's list of damaged files and the log's doubted cursors.
 
-**Still open.** A node of f9b1651 with a folder that this release never opened can still join during that replay, though an older build is promised to exit. By reading, it then ignores the controllers' objection and keeps running.
-`ControllerTest.anOlderBuildIsNotLetInWhileTheControllerReplaysItsLog` shows the join in a simulated world, and is marked `@KnownBug`. What such a node goes on to do was not tried.
+A node with a folder that this release never opened could still join during that replay, and then ignored the controllers' objection. So a controller now gives no node its first state
+until it has applied its whole log, once after each start or snapshot. Nodes that have joined are served as before.
 
-**Cost.** The way back to f9b1651 is the backup that the upgrade begins with.
+**Not tried.** A follower that is cut off from the leader, and whose log ends before the upgrade's last entry, would still let such a node in.
 
-**Test.** `DataFolderTest.aFolderOfAnEarlierReleaseOpensAndThenKeepsThatReleaseOut`.
+**Cost.** The way back to f9b1651 is the backup that the upgrade begins with. A node that starts with the controllers waits for their replay.
+
+**Test.** `DataFolderTest.aFolderOfAnEarlierReleaseOpensAndThenKeepsThatReleaseOut`, and `ControllerTest.anOlderBuildIsNotLetInWhileTheControllerReplaysItsLog`, which was a known bug until the second fix.

@@ -9,9 +9,10 @@ Case: `two-full-disks-refuse-gets-deletes-and-the-takedown-command`, by the core
 
 **Fix.** A replica that has no room for a batch looks its ids up, and leaves out the versions that it has or has passed. It confirms those once all that its index shows is before the end of its log, as it does for the puts of taken-down ids.
 
-**Cost.** One more look-up for a batch that does not fit.
+A reply confirms all of a batch or none, so a put that the replica lacks still held up the rest. When a batch that a full replica declined is overdue and has no majority,
+the coordinator now sends each version that it read by itself. A document that only one replica can hold is still refused, since it is not safe.
 
-**Still open.** A batch that also has a put which the replica lacks is declined whole. So a read that would succeed alone gets 429 beside one that cannot, though reads are promised to go on with one replica down.
-A reply confirms all of a batch or none, so the coordinator would have to split it. `SmallDiskTest.aDocumentThatAFullReplicaLacksHoldsUpNoOtherOfItsRead` shows it, and is marked `@KnownBug`.
+**Cost.** One more look-up for a batch that does not fit. A batch that is split waits up to 400 ms first, and then takes one message for each version read.
 
 **Tests.** `SmallDiskTest.aFullReplicaNeedsNoRoomToConfirmADocumentThatItHas` failed first. `aFullReplicaConfirmsNoDocumentThatItLacks` guards the other side.
+`aDocumentThatAFullReplicaLacksHoldsUpNoOtherOfItsRead` was a known bug until batches were split.
