@@ -7,8 +7,7 @@ The text of takedowns stayed. Health was yellow. With a larger heap the segments
 
 **Cause.** `FileCopy` asked for room only for the bytes still to come. The store's room for erasure knows neither an import's buffer nor its segments until it has finished.
 
-**Fix.** An import says what it needs to write its buffer and to rewrite its largest segment. `FileCopy` asks for that too, before each piece and before it finishes.
+**Open.** 1fb3a48 had an import say what it needs to write its buffer and to rewrite its largest segment, and `FileCopy` ask for that too. The case then passed.
+But `ErasureRulesTest.aReportFromBeforeTheCopyWasReplacedCountsForNothing` failed, since its nearly full replica no longer took its peers' files and served. We undid the fix, and did not find out whether it or that script is wrong.
 
-**Cost.** On a nearly full disk a stream is given up a little sooner, and the shard is then compared, which is slower.
-
-**Tests.** `RoomForCopiesTest.filesAreNotCopiedIfTheyFitButTheirErasureWouldNot` failed first. `CopyTest.anImportAsksForTheRoomToWriteItsSegmentAndToRewriteIt` was written with the fix.
+**Test.** `RoomForCopiesTest.filesAreNotCopiedIfTheyFitButTheirErasureWouldNot`, which is expected to fail.

@@ -75,26 +75,6 @@ class CopyTest {
     assertThat(to.ids(SEALED)).containsExactly("d0", "d3", "d4");
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {100, 2000})
-  void anImportAsksForTheRoomToWriteItsSegmentAndToRewriteIt(int documents) throws IOException {
-    var random = new SplittableRandom(1);
-    for (int i = 0; i < documents; i++) {
-      String words =
-          random.ints(50).mapToObj(Integer::toHexString).collect(Collectors.joining(" "));
-      from.apply(List.of(changes.put("e" + i, words)));
-    }
-    try (ShardExport export = await(from.store().export(0))) {
-      ShardImport incoming = copy(export, UnaryOperator.identity());
-      long neededBytes = incoming.neededBytes();
-      await(incoming.finish());
-
-      long segmentBytes =
-          to.segmentFiles().stream().mapToLong(file -> file.toFile().length()).sum();
-      assertThat(neededBytes).isBetween(segmentBytes * 9 / 4, segmentBytes * 10);
-    }
-  }
-
   @Test
   void aDamagedCopyIsRefusedAndLeavesNothingBehind() throws IOException {
     try (ShardExport export = await(from.store().export(0))) {

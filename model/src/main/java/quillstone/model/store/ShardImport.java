@@ -11,12 +11,6 @@ public interface ShardImport {
   CompletableFuture<Void> write(String name, byte[] bytes);
 
   /**
-   * The free disk that it takes to finish what has been written so far, and then to erase from it.
-   * The store counts none of that until the import has finished.
-   */
-  long neededBytes();
-
-  /**
    * Verifies the files and durably holds the shard as they have it, in place of whatever was held
    * of it. A crash leaves the old shard or the new. If a file is damaged or incomplete, the call
    * fails and the old shard stays. If the disk fails, the shard may be lost instead: see {@link

@@ -76,13 +76,13 @@ final class FileCopy {
   }
 
   private void copy(int index, long offset) {
-    if (!room.admitsFiles(bytesLeft + files.neededBytes())) {
-      // Unfinished files could not wait for room: no takedown reaches them.
-      giveUp();
-      return;
-    }
     if (index == export.files().size()) {
       finish();
+      return;
+    }
+    if (!room.admitsFiles(bytesLeft)) {
+      // Unfinished files could not wait for room: no takedown reaches them.
+      giveUp();
       return;
     }
     FileInfo file = export.files().get(index);

@@ -59,11 +59,6 @@ final class MemoryCopy {
       }
 
       @Override
-      public long neededBytes() {
-        return 2L * file.size();
-      }
-
-      @Override
       public CompletableFuture<Void> finish() {
         byte[] whole = file.toByteArray();
         return durably.apply(

@@ -20,9 +20,6 @@ public final class ShardImporter implements ShardImport {
   /** Far more than a piece that ends with the largest document. */
   private static final int MAX_PIECE_BYTES = 256 << 20;
 
-  /** About how much heap a byte of a piece takes once it has been analyzed. */
-  private static final int HEAP_PER_BYTE = 10;
-
   private final int shard;
   private final Preparer preparer;
   private final SegmentBuilder builder;
@@ -32,7 +29,6 @@ public final class ShardImporter implements ShardImport {
   private ByteArrayOutputStream arriving = new ByteArrayOutputStream();
   private @Nullable String arrivingName;
   private int pieces;
-  private volatile long neededBytes;
 
   /** Why it cannot finish. What else arrives is then ignored. */
   private @Nullable IOException failure;
@@ -66,17 +62,7 @@ public final class ShardImporter implements ShardImport {
           if (failure == null) {
             arriving.writeBytes(bytes);
           }
-          // The heap of what is unwritten stands for its segment and for a rewrite of that.
-          neededBytes =
-              builder.heapBytes()
-                  + (long) HEAP_PER_BYTE * arriving.size()
-                  + 2 * builder.largestFileBytes();
         });
-  }
-
-  @Override
-  public long neededBytes() {
-    return neededBytes;
   }
 
   @Override

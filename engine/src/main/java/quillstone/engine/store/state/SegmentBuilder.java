@@ -42,15 +42,6 @@ public final class SegmentBuilder {
     }
   }
 
-  /** A buffer takes a few times as much heap as its segment will take disk. */
-  public long heapBytes() {
-    return buffer.heapBytes();
-  }
-
-  public long largestFileBytes() {
-    return files.stream().mapToLong(SegmentFile::bytes).max().orElse(0);
-  }
-
   /** The caller takes over the files' first references. */
   public List<MaskedSource> finish() throws IOException {
     flush();
