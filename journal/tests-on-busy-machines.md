@@ -17,4 +17,4 @@ Alone in a new JVM on busy cores it failed 106 of 141 runs. It now sends that no
 They now name a `timeout` of a minute, and `Served.quickRefusal` holds the workers to the same 200 ms in processor time. In new JVMs on busy cores they used 84 ms at most.
 
 **`SearchLimitsTest`** gave a costly search 2 s of the clock beside four endless phrases, and failed one loaded run in four. The phrases must first overrun their turns, which are counted in processor time and take 0.6 to 1.3 s of it, so half a core was too little.
-The 2 s now hold for the processor time of each search thread. We first summed them, which counts two or three busy threads at once and came to over 2 s on sound code.
+We tried holding the processor time of each search thread to the 2 s. A model that had not written that judged it laxer, since it misses a wait while those threads rest, and the old test is back. It still needs a machine with time to spare.

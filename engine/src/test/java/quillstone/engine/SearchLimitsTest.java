@@ -1,7 +1,6 @@
 package quillstone.engine;
 
 import static java.util.stream.Collectors.joining;
-import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.engine.TestIndex.ROOMY;
 import static quillstone.engine.TestIndex.await;
@@ -14,7 +13,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -247,24 +245,9 @@ class SearchLimitsTest {
         busy -> {
           // This is answered only once all the phrases have had their first turns.
           assertThat(busy.ids(new Query.Ids(List.of("d1")))).hasSize(1);
-          Map<Thread, Long> before = searchThreadNanos();
           assertThat(busy.start(top(paragraph), busy.all).finding)
-              .succeedsWithin(Duration.ofSeconds(30));
-          // A thread that has a phrase never rests, so its time is the clock's, less any starving.
-          assertThat(searchThreadNanos())
-              .isNotEmpty()
-              .allSatisfy(
-                  (thread, nanos) ->
-                      assertThat(Duration.ofNanos(nanos - before.getOrDefault(thread, 0L)))
-                          .isLessThan(Duration.ofSeconds(2)));
+              .succeedsWithin(Duration.ofSeconds(2));
         });
-  }
-
-  private static Map<Thread, Long> searchThreadNanos() {
-    var clocks = ManagementFactory.getThreadMXBean();
-    return Thread.getAllStackTraces().keySet().stream()
-        .filter(thread -> thread.getName().startsWith("index-search"))
-        .collect(toMap(thread -> thread, thread -> clocks.getThreadCpuTime(thread.threadId())));
   }
 
   @Test
