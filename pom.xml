@@ -14,26 +14,30 @@
   </licenses>
 
   <modules>
-    <module>model</module>
-    <module>testkit</module>
-    <module>control</module>
-    <module>consensus</module>
-    <module>replication</module>
-    <module>scatter</module>
-    <module>engine</module>
-    <module>transport</module>
-    <module>http</module>
-    <module>security</module>
-    <module>records</module>
-    <module>console</module>
-    <module>node</module>
-    <module>client</module>
-    <module>bench</module>
-    <module>cli</module>
-    <module>simulation</module>
-    <module>microbench</module>
-    <module>system-tests</module>
-    <module>checker</module>
+    <module>server/model</module>
+    <module>server/transport</module>
+    <module>server/control</module>
+    <module>server/consensus</module>
+    <module>server/replication</module>
+    <module>server/scatter</module>
+    <module>server/index</module>
+    <module>server/store</module>
+    <module>server/search</module>
+    <module>server/engine</module>
+    <module>server/http</module>
+    <module>server/api</module>
+    <module>server/security</module>
+    <module>server/records</module>
+    <module>server/console</module>
+    <module>server/node</module>
+    <module>clients/java</module>
+    <module>clients/cli</module>
+    <module>verify/testkit</module>
+    <module>verify/simulation</module>
+    <module>verify/checker</module>
+    <module>verify/system-tests</module>
+    <module>perf/driver</module>
+    <module>perf/micro</module>
   </modules>
 
   <properties>
@@ -92,7 +96,27 @@
       </dependency>
       <dependency>
         <groupId>quillstone</groupId>
+        <artifactId>quillstone-index</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>quillstone</groupId>
+        <artifactId>quillstone-store</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>quillstone</groupId>
+        <artifactId>quillstone-search</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>quillstone</groupId>
         <artifactId>quillstone-engine</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>quillstone</groupId>
+        <artifactId>quillstone-api</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

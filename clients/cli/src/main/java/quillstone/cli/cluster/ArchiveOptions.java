@@ -1,0 +1,77 @@
+package quillstone.cli.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import quillstone.api.mapping.MappingJson;
+import quillstone.cli.text.TextLines;
+import quillstone.model.schema.Archive;
+import quillstone.model.schema.Mapping;
+
+/** The options that define the collection. They count only when a cluster is created. */
+final class ArchiveOptions {
+  @Option(names = "--collection", paramLabel = "NAME", description = "The collection's name.")
+  String collection = "archive";
+
+  @Option(names = "--shards", paramLabel = "S", description = "How many shards the collection has.")
+  int shards = 12;
+
+  @Option(
+      names = "--copysets",
+      paramLabel = "N",
+      description =
+          "About how many pairs of peers each node shares its shards with. 0 gives 1 below nine nodes, and otherwise 2.")
+  int copysets = 0;
+
+  @Option(
+      names = "--mapping",
+      paramLabel = "FILE",
+      description = "The fields, as OpenSearch mapping JSON.")
+  @Nullable Path mapping;
+
+  @Option(
+      names = "--restoring",
+      description =
+          "The cluster is for the command restore. Until that ends, it refuses puts and deletes that have no version.")
+  boolean restoring;
+
+  /** The content of each mapping file. A pipe can be read only once. */
+  private final Map<Path, byte[]> contents = new HashMap<>();
+
+  Archive archive() throws IOException {
+    if (!collection.matches("[a-z0-9][a-z0-9_.-]{0,254}")) {
+      throw new IllegalArgumentException(
+          "a collection's name is lower-case letters, digits, '_', '.' and '-', and starts with a letter or digit");
+    }
+    if (copysets < 0) {
+      throw new IllegalArgumentException("--copysets must be 0 or more");
+    }
+    return new Archive(collection, shards, mapping == null ? Mapping.DEFAULT : read(mapping));
+  }
+
+  byte[] mappingJson(Path file) throws IOException {
+    byte[] json = contents.get(file);
+    if (json == null) {
+      json = (String.join("\n", TextLines.readAll(file)) + "\n").getBytes(UTF_8);
+      contents.put(file, json);
+    }
+    return json;
+  }
+
+  boolean hasMappingOf(Path file) throws IOException {
+    return archive().mapping().equals(read(file));
+  }
+
+  private Mapping read(Path file) throws IOException {
+    try {
+      return MappingJson.parse(mappingJson(file));
+    } catch (IllegalArgumentException e) {
+      throw new IOException(file + ": " + e.getMessage(), e);
+    }
+  }
+}

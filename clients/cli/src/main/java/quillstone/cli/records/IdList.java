@@ -1,0 +1,159 @@
+package quillstone.cli.records;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import quillstone.api.document.Receipt;
+import quillstone.api.input.Names;
+import quillstone.cli.text.TextLines;
+import quillstone.cli.text.TextLines.BadLineException;
+import quillstone.model.schema.InvalidValueException;
+import quillstone.model.schema.Json;
+
+/**
+ * The ids that an operator asks to take down. A line of a file is an id, or a JSON object with an
+ * {@code _id}, as in the list that {@code receipts} exports.
+ */
+final class IdList {
+  private static final ObjectMapper JSON =
+      new ObjectMapper(Json.FACTORY.copy()).enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+  private record Doubt(Pattern pattern, String what) {
+    Doubt(String pattern, String what) {
+      this(Pattern.compile(pattern), what);
+    }
+  }
+
+  /** Signs that a line is more than an id, or no id at all. */
+  private static final List<Doubt> DOUBTS =
+      List.of(
+          new Doubt("^\\p{Z}|\\p{Z}$", "starts or ends with a space"),
+          new Doubt("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]", "has a tab or an invisible character"),
+          new Doubt("^[\"'`„‚\\[\\p{Pi}\\p{Pf}]", "starts with a quote or a bracket"),
+          new Doubt("[\\u0300-\\u036F]", "has an accent as a character of its own"),
+          new Doubt("[,;]", "has a comma or a semicolon"),
+          new Doubt("^(#|//)|\\s#\\s", "looks like a comment"),
+          new Doubt("(?i)^(doc(ument)?[ _-]?|_)?ids?$", "looks like a heading"));
+
+  /**
+   * One id.
+   *
+   * @param reason null if the line gives none
+   * @param doubt why the id may not be what was meant, or null
+   * @param receipt null unless the line is an exported receipt
+   */
+  record Entry(
+      String id,
+      @Nullable String reason,
+      @Nullable String doubt,
+      @Nullable Receipt receipt,
+      String place) {}
+
+  private final String collection;
+  private final BiConsumer<String, String> onUnusable;
+  private final List<Entry> entries = new ArrayList<>();
+
+  /** {@code onUnusable} gets the place of each line that names no id of the collection, and why. */
+  IdList(String collection, BiConsumer<String, String> onUnusable) {
+    this.collection = collection;
+    this.onUnusable = onUnusable;
+  }
+
+  List<Entry> entries() {
+    return entries;
+  }
+
+  /** Arguments have the faults of a file's lines, since {@code xargs} makes them of those. */
+  void addArguments(List<String> ids) {
+    for (int i = 0; i < ids.size(); i++) {
+      String place = "argument " + (i + 1);
+      try {
+        addBare(ids.get(i), place);
+      } catch (BadLineException e) {
+        onUnusable.accept(place, e.getMessage());
+      }
+    }
+  }
+
+  void addFile(Path file) throws IOException {
+    try (var lines = new TextLines(file)) {
+      while (true) {
+        try {
+          String line = lines.next();
+          if (line == null) {
+            return;
+          } else if (line.stripLeading().startsWith("{")) {
+            addObject(JSON.readTree(line), lines.place());
+          } else if (!line.isBlank()) {
+            addBare(line, lines.place());
+          }
+        } catch (BadLineException e) {
+          onUnusable.accept(lines.place(), e.getMessage());
+        } catch (JacksonException e) {
+          onUnusable.accept(lines.place(), "not one JSON object: " + e.getOriginalMessage());
+        }
+      }
+    }
+  }
+
+  private void addBare(String id, String place) throws BadLineException {
+    String doubt =
+        DOUBTS.stream()
+            .filter(each -> each.pattern.matcher(id).find())
+            .map(Doubt::what)
+            .findFirst()
+            .orElse(null);
+    entries.add(new Entry(checked(id), null, doubt, null, place));
+  }
+
+  private void addObject(JsonNode fields, String place) throws IOException {
+    if (fields.has("as_of") && !fields.has("_id")) {
+      // The last line of an exported list speaks for all the others.
+      String named = fields.path("collection").asText();
+      if (!named.equals(collection)) {
+        throw new IOException(place + ": this is a list of another collection than " + collection);
+      }
+      return;
+    }
+    String id = checked(fields.path("_id").textValue());
+    if (fields.hasNonNull("_index") && !collection.equals(fields.get("_index").textValue())) {
+      throw new BadLineException(
+          "its _index is " + fields.get("_index") + ", and this collection is " + collection);
+    }
+    // A number would not keep its spelling, and a receipt cannot be corrected.
+    if (fields.hasNonNull("reason") && !fields.get("reason").isTextual()) {
+      throw new BadLineException("its reason is not text: put it in quotes");
+    }
+    entries.add(new Entry(id, fields.path("reason").textValue(), null, receiptIn(fields), place));
+  }
+
+  /** A docket may have a time and an author of its own, but not all that a receipt has. */
+  private static @Nullable Receipt receiptIn(JsonNode fields) throws IOException {
+    if (!fields.has("erased")
+        || !Stream.of("time", "reason", "by").map(fields::path).allMatch(JsonNode::isTextual)) {
+      return null;
+    }
+    try {
+      return Receipt.parse(JSON.writeValueAsBytes(fields));
+    } catch (InvalidValueException _) {
+      return null; // It still names an id.
+    }
+  }
+
+  private static String checked(@Nullable String id) throws BadLineException {
+    if (id == null || !Names.isId(id)) {
+      throw new BadLineException(
+          "expected an id of 1 to " + Names.ID_BYTES + " bytes, alone or as {\"_id\": \"...\"}");
+    }
+    return id;
+  }
+}

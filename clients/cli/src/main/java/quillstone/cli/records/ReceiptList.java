@@ -1,0 +1,130 @@
+package quillstone.cli.records;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import quillstone.api.document.Receipt;
+import quillstone.cli.text.Terminal;
+import quillstone.model.document.Write;
+import quillstone.model.schema.InvalidValueException;
+import quillstone.records.backup.Manifest;
+import quillstone.records.backup.Origin;
+
+/** An exported list of takedowns, which a restore trusts to have all that its backup lacks. */
+final class ReceiptList {
+  private final Path file;
+  private final Instant asOf;
+  private final Instant backupBegan;
+  private final List<Write> takedowns;
+  private final Set<String> ids;
+
+  private ReceiptList(Path file, Instant asOf, Instant backupBegan, List<Write> takedowns) {
+    this.file = file;
+    this.asOf = asOf;
+    this.backupBegan = backupBegan;
+    this.takedowns = takedowns;
+    this.ids = takedowns.stream().map(Write::id).collect(Collectors.toSet());
+  }
+
+  /**
+   * Fails unless the list is whole, of the backup's archive, and newer than the backup.
+   *
+   * @param ofSuccessor the operator's word that the list's cluster took the place of the backup's
+   */
+  static ReceiptList readFor(Manifest backup, Path file, boolean ofSuccessor) throws IOException {
+    var takedowns = new ArrayList<Write>();
+    TakedownList.Seal seal = TakedownList.read(file, entry -> takedowns.add(takedown(entry)));
+    if (seal == null) {
+      throw new IOException(
+          file
+              + " lacks the last line of an exported list, so it is not whole. If `receipts --incomplete` wrote it, give it to `quillstone takedown --file`");
+    }
+    if (!seal.collection().equals(backup.collection())) {
+      throw new IOException(
+          Terminal.safe(file + " is of another collection, " + seal.collection()));
+    }
+    requireDescent(file, seal, backup, ofSuccessor);
+    Instant began = Instant.parse(backup.began());
+    if (seal.asOf().isBefore(began)) {
+      throw new IOException(
+          "%s was exported at %s, before the backup began at %s, so it has no later takedown"
+              .formatted(file, seal.asOf(), began));
+    }
+    return new ReceiptList(file, seal.asOf(), began, takedowns);
+  }
+
+  private static Write takedown(TakedownList.Entry entry) throws IOException {
+    try {
+      return Receipt.parse(entry.line().getBytes(UTF_8)).takedown(entry.id());
+    } catch (InvalidValueException e) {
+      throw new IOException(Terminal.safe(entry.place() + ": " + e.getMessage()), e);
+    }
+  }
+
+  Instant asOf() {
+    return asOf;
+  }
+
+  List<Write> takedowns() {
+    return takedowns;
+  }
+
+  boolean has(Write takedown) {
+    return ids.contains(takedown.id());
+  }
+
+  /**
+   * Fails if a takedown that the backup has and the list lacks is older than the backup. A later
+   * one may be later than the list too. Any thread may call it.
+   */
+  void requireLaterThanBackup(List<Write> unlisted) throws IOException {
+    for (Write write : unlisted) {
+      if (Receipt.parse(write.body()).time().isBefore(backupBegan)) {
+        throw new IOException(
+            Terminal.safe(
+                "%s lacks the takedown of [%s], which the backup has, so it may lack later ones too. Find a list that has it. If there is none, give this one to `quillstone takedown --file`, and restore with --no-takedowns-since-backup"
+                    .formatted(file, write.id())));
+      }
+    }
+  }
+
+  /**
+   * Files of the first release name no cluster. Nothing in the list of a restored cluster tells
+   * whether the first one was lost, or lived on and took more down, as after a drill.
+   */
+  private static void requireDescent(
+      Path file, TakedownList.Seal seal, Manifest backup, boolean ofSuccessor) throws IOException {
+    Origin ofList = seal.origin();
+    Origin ofBackup = backup.origin();
+    // The first release recorded no restores, so a cluster that has one gave none of its backups.
+    if (ofList == null
+        || (ofBackup == null
+            ? ofList.restoredFrom().isEmpty()
+            : ofList.cluster().equals(ofBackup.cluster()))) {
+      return;
+    }
+    if (ofBackup != null && !ofList.lineage().contains(ofBackup.cluster())) {
+      throw new IOException(
+          Terminal.safe(
+              "%s is of cluster %s, which is neither the backup's cluster %s nor restored from it"
+                  .formatted(file, ofList.cluster(), ofBackup.cluster())));
+    }
+    if (!ofSuccessor) {
+      throw new IOException(
+          Terminal.safe(
+              "%s is of cluster %s, which was restored from %s and knows of no takedown made there afterwards. If it was a drill, use the list of the backup's cluster. If it took that cluster's place, add --list-of-successor"
+                  .formatted(
+                      file,
+                      ofList.cluster(),
+                      ofBackup == null
+                          ? "another"
+                          : "the backup's cluster " + ofBackup.cluster())));
+    }
+  }
+}

@@ -1,2 +1,0 @@
-/** The background work of a store: flushes, merges, commits, erasure and the search for damage. */
-package quillstone.engine.store.upkeep;

@@ -1,2 +1,0 @@
-/** The collection's mapping in OpenSearch's JSON, and the endpoints of the index as a whole. */
-package quillstone.http.mapping;

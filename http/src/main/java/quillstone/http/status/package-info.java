@@ -1,2 +1,0 @@
-/** The endpoints that describe the cluster and the collection, and the one that injects faults. */
-package quillstone.http.status;

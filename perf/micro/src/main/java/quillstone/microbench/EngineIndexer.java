@@ -1,0 +1,151 @@
+package quillstone.microbench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import quillstone.bench.workload.Corpus;
+import quillstone.index.analysis.AnalyzedDocument;
+import quillstone.index.analysis.DocumentAnalyzer;
+import quillstone.index.buffer.WriteBuffer;
+import quillstone.index.format.DocOrder;
+import quillstone.index.format.MappedSegment;
+import quillstone.index.format.SegmentWriter;
+import quillstone.index.segment.Deletions;
+import quillstone.index.segment.Segment;
+import quillstone.index.segment.SegmentView;
+import quillstone.model.schema.Mapping;
+
+/** Writes the workload's documents as segments of given sizes, each merged from several flushes. */
+final class EngineIndexer {
+  private static final int FLUSHED_DOCUMENTS = 8192;
+
+  private final Workload workload;
+  private final Mapping mapping;
+  private final DocumentAnalyzer analyzer;
+  private final CpuClock analyzing = new CpuClock();
+  private final CpuClock buffering = new CpuClock();
+  private final CpuClock flushing = new CpuClock();
+  private final CpuClock merging = new CpuClock();
+
+  EngineIndexer(Workload workload) {
+    this.workload = workload;
+    mapping = workload.archive().mapping();
+    analyzer = new DocumentAnalyzer(mapping);
+  }
+
+  /** Builds the segments that no earlier run has, and opens them all. */
+  EngineIndex open(List<Double> shares, int buffered, PrintStream out) throws IOException {
+    int written = workload.documents() - buffered;
+    double whole = shares.stream().mapToDouble(Double::doubleValue).sum();
+    int[] starts = new int[shares.size() + 1];
+    for (int i = 1; i < shares.size(); i++) {
+      starts[i] = starts[i - 1] + (int) (written * shares.get(i - 1) / whole);
+    }
+    starts[shares.size()] = written;
+    List<MappedSegment> mapped =
+        IntStream.range(0, shares.size())
+            .parallel()
+            .mapToObj(i -> segment(starts[i], starts[i + 1]))
+            .toList();
+    long bytes = mapped.stream().mapToLong(each -> each.section().memory().byteSize()).sum();
+    var segments = new ArrayList<Segment>(mapped);
+    out.printf("%d documents take %d bytes each%n", written, bytes / written);
+    if (flushing.micros() > 0) {
+      out.printf(
+          "CPU for each, in us: analysis %.1f, buffering %.1f, a flush %.1f, a merge %.1f%n",
+          analyzing.micros() / written,
+          buffering.micros() / written,
+          flushing.micros() / written,
+          merging.micros() / written);
+    }
+    segments.add(buffer(written, workload.documents(), segments.getFirst()));
+    return new EngineIndex(workload.archive(), segments.stream().map(this::withDead).toList());
+  }
+
+  private SegmentView withDead(Segment segment) {
+    var dead = new BitSet();
+    for (int doc = 0; doc < segment.size(); doc++) {
+      long number = Corpus.number(new String(segment.id(doc), UTF_8)) / workload.spacing();
+      dead.set(doc, workload.isDeleted((int) number));
+    }
+    return new SegmentView(segment, Deletions.of(dead));
+  }
+
+  private MappedSegment segment(int from, int to) {
+    Path file = workload.folder().resolve("%d-%d-in-%d".formatted(from, to, workload.shards()));
+    if (Files.exists(file)) {
+      return map(file);
+    }
+    List<Segment> flushed =
+        IntStream.range(0, Math.ceilDiv(to - from, FLUSHED_DOCUMENTS))
+            .parallel()
+            .map(i -> from + i * FLUSHED_DOCUMENTS)
+            .mapToObj(start -> flush(start, Math.min(to, start + FLUSHED_DOCUMENTS)))
+            .toList();
+    return merging.get(() -> write(flushed, file));
+  }
+
+  private Segment flush(int from, int to) {
+    Segment buffer = buffer(from, to, null);
+    Path file = workload.folder().resolve("flush-" + from);
+    Segment segment = flushing.get(() -> write(List.of(buffer), file));
+    try {
+      Files.delete(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return segment;
+  }
+
+  private Segment buffer(int from, int to, @Nullable Segment similar) {
+    var buffer = new WriteBuffer(mapping, similar);
+    for (int number : IntStream.range(from, to).toArray()) {
+      byte[] source = workload.source(number);
+      AnalyzedDocument document = analyzing.get(() -> analyzer.analyze(source));
+      var _ = buffering.get(() -> buffer.add(workload.key(number), document));
+    }
+    return buffer.snapshot();
+  }
+
+  private MappedSegment write(List<Segment> sources, Path file) {
+    Path unfinished = Path.of(file + ".tmp");
+    try {
+      try (OutputStream out = Files.newOutputStream(unfinished)) {
+        SegmentWriter.write(mapping, new DocOrder(views(sources), _ -> true), out);
+      }
+      return map(Files.move(unfinished, file));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private MappedSegment map(Path file) {
+    try (var channel = FileChannel.open(file)) {
+      MemorySegment memory =
+          channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), Arena.ofAuto());
+      var segment = new MappedSegment(mapping, memory);
+      // Otherwise page faults and first checks would count as searching.
+      segment.section().checkFrom(0);
+      return segment;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static List<SegmentView> views(List<Segment> segments) {
+    return segments.stream().map(segment -> new SegmentView(segment, Deletions.NONE)).toList();
+  }
+}

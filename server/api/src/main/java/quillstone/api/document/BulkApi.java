@@ -1,0 +1,141 @@
+package quillstone.api.document;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import quillstone.api.document.BulkParser.Invalid;
+import quillstone.api.document.BulkParser.Item;
+import quillstone.api.document.BulkParser.Valid;
+import quillstone.http.Access;
+import quillstone.http.Lane;
+import quillstone.http.Request;
+import quillstone.http.Response;
+import quillstone.http.Route;
+import quillstone.model.document.Documents;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Requester;
+import quillstone.model.document.Write;
+import quillstone.model.document.WriteTerms;
+import quillstone.model.schema.Archive;
+
+/** {@code _bulk}. */
+public final class BulkApi {
+  private static final int BODY_BYTES = 100 << 20;
+  private static final long ITEM_RESPONSE_BYTES = 200;
+
+  private final Archive archive;
+  private final Documents documents;
+  private final BulkParser parser;
+
+  private record Row(String action, String index, @Nullable String id, WriteResult result) {}
+
+  public BulkApi(Archive archive, Documents documents) {
+    this.archive = archive;
+    this.documents = documents;
+    this.parser = new BulkParser(archive);
+  }
+
+  public List<Route> routes() {
+    return List.of(
+        Route.of("POST PUT", "/_bulk /{index}/_bulk", Access.WRITE, this::bulk)
+            .orWith(Access.TAKEDOWN)
+            .taking(WriteOptions.PARAMETERS)
+            .in(Lane.BULKS)
+            .withBodyUpTo(BODY_BYTES));
+  }
+
+  private CompletableFuture<Response> bulk(Request request) {
+    WriteOptions.checkUrl(request.parameters());
+    List<Item> items =
+        parser.parse(request.body(), request.parameters().text("index"), request.caller());
+    var writes = new ArrayList<Write>(items.size());
+    for (Item item : items) {
+      if (item instanceof Valid valid) {
+        writes.add(valid.write());
+      }
+    }
+    CompletableFuture<List<Outcome>> outcomes = submit(request, writes);
+    long arrivalNanos = request.arrivalNanos();
+    return outcomes.thenApply(
+        done ->
+            Response.json(200, json -> write(json, rows(items, done.iterator()), arrivalNanos))
+                .expecting(ITEM_RESPONSE_BYTES * items.size() + receiptBytes(done)));
+  }
+
+  private static long receiptBytes(List<Outcome> outcomes) {
+    return outcomes.stream()
+        .mapToLong(outcome -> outcome instanceof Outcome.Written done ? done.receipt().length : 0)
+        .sum();
+  }
+
+  private CompletableFuture<List<Outcome>> submit(Request request, List<Write> writes) {
+    if (writes.isEmpty()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    // One that names no timeout waits for as long as the cluster is getting on with the load.
+    boolean patient = request.parameters().text("timeout") == null;
+    long nanos =
+        patient
+            ? Timeouts.patienceNanos(request, writes.size())
+            : Timeouts.remainingNanos(request, writes.size());
+    long askedNanos = System.nanoTime();
+    Requester requester = Timeouts.requesterOfMany(request, writes);
+    return request
+        .sender()
+        .keepWaiting()
+        .thenCompose(
+            _ -> {
+              long leftNanos = patient ? nanos : nanos - (System.nanoTime() - askedNanos);
+              return documents.write(writes, new WriteTerms(leftNanos, patient, requester));
+            });
+  }
+
+  private List<Row> rows(List<Item> items, Iterator<Outcome> outcomes) {
+    var rows = new ArrayList<Row>(items.size());
+    for (Item item : items) {
+      rows.add(
+          switch (item) {
+            case Valid(String action, Write write) ->
+                new Row(
+                    action,
+                    archive.name(),
+                    write.id(),
+                    WriteResult.of(write.action(), outcomes.next()));
+            case Invalid bad ->
+                new Row(bad.action(), bad.index(), bad.id(), new WriteResult.Failed(bad.error()));
+          });
+    }
+    return rows;
+  }
+
+  private static void write(JsonGenerator json, List<Row> rows, long arrivalNanos)
+      throws IOException {
+    json.writeNumberField("took", Duration.ofNanos(System.nanoTime() - arrivalNanos).toMillis());
+    json.writeBooleanField(
+        "errors", rows.stream().anyMatch(row -> row.result instanceof WriteResult.Failed));
+    json.writeArrayFieldStart("items");
+    for (Row row : rows) {
+      json.writeStartObject();
+      json.writeObjectFieldStart(row.action);
+      json.writeStringField("_index", row.index);
+      json.writeStringField("_id", row.id);
+      switch (row.result) {
+        case WriteResult.Acknowledged done -> done.writeFields(json);
+        case WriteResult.Failed failed -> {
+          json.writeObjectFieldStart("error");
+          failed.error().writeCause(json);
+          json.writeEndObject();
+        }
+      }
+      json.writeNumberField("status", row.result.status());
+      json.writeEndObject();
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+}

@@ -1,0 +1,94 @@
+package quillstone.api.document;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.LongSupplier;
+import quillstone.http.ApiException;
+import quillstone.http.Request;
+import quillstone.http.Sender;
+import quillstone.model.document.Action;
+import quillstone.model.document.Requester;
+import quillstone.model.document.Write;
+import quillstone.model.document.WriteTerms;
+
+/** How long the replicas may take over a request's writes or reads. */
+public final class Timeouts {
+  private static final Duration BASE = Duration.ofSeconds(2);
+
+  /** The share of the timeout that is kept for sending the answer. */
+  private static final int MARGIN_DIVISOR = 20;
+
+  /** The stock npm and Java clients send a request again after 30 s of silence. */
+  private static final Duration BEFORE_A_RESEND = Duration.ofSeconds(25);
+
+  /** The stock Python client gives up after 10 s. */
+  private static final Duration BEFORE_ANY_GIVES_UP = Duration.ofSeconds(9);
+
+  private Timeouts() {}
+
+  /** What is left of the request's timeout. If nothing is, the request is refused untried. */
+  public static long remainingNanos(Request request, int items) {
+    long timeoutNanos = request.parameters().timeout(byDefault(request, items)).toNanos();
+    long spentNanos = System.nanoTime() - request.arrivalNanos();
+    return requireLeft(timeoutNanos - timeoutNanos / MARGIN_DIVISOR - spentNanos);
+  }
+
+  /** The terms of a put, delete or takedown that is a request of its own. */
+  static WriteTerms termsOfOne(Request request, Write write) {
+    Sender sender = request.sender();
+    long nanos = remainingNanos(request, 1);
+    if (isHarmlessLate(write)) {
+      return WriteTerms.within(nanos).onBehalfOf(sender);
+    }
+    if (request.parameters().text("id") == null) {
+      // It would be stored twice if its client sent it again.
+      nanos = requireLeft(Math.min(nanos, BEFORE_A_RESEND.toNanos() - sender.silentNanos()));
+    }
+    long silenceNanos =
+        Math.clamp(
+            request.parameters().timeout(byDefault(request, 1)).toNanos(),
+            BEFORE_ANY_GIVES_UP.toNanos(),
+            BEFORE_A_RESEND.toNanos());
+    return WriteTerms.within(nanos)
+        .onBehalfOf(sender.givingUpAfterSilenceOf(Duration.ofNanos(silenceNanos)));
+  }
+
+  /** Whom a bulk is for. */
+  static Requester requesterOfMany(Request request, List<Write> writes) {
+    return writes.stream().allMatch(Timeouts::isHarmlessLate)
+        ? request.sender()
+        : request.sender().givingUpAfterStallOf(BEFORE_A_RESEND);
+  }
+
+  /** A takedown does the same however late it comes. */
+  private static boolean isHarmlessLate(Write write) {
+    return write.action() == Action.TAKEDOWN;
+  }
+
+  /** When the answer to a read must have been written, if it is ready to be written now. */
+  static LongSupplier dueNanos(Request request, int items) {
+    long timeoutNanos = request.parameters().timeout(byDefault(request, items)).toNanos();
+    long marginNanos = timeoutNanos / MARGIN_DIVISOR;
+    long dueNanos = request.arrivalNanos() + timeoutNanos - marginNanos / 2;
+    // One that a pause has made late already still gets some time, as a refusal would be late too.
+    return () -> Math.max(dueNanos, System.nanoTime() + marginNanos);
+  }
+
+  private static long requireLeft(long remainingNanos) {
+    if (remainingNanos <= 0) {
+      throw ApiException.overloaded("the timeout passed before the request could begin");
+    }
+    return remainingNanos;
+  }
+
+  /** How long a request that names no timeout may go without progress. */
+  static long patienceNanos(Request request, int items) {
+    long timeoutNanos = byDefault(request, items).toNanos();
+    return timeoutNanos - timeoutNanos / MARGIN_DIVISOR;
+  }
+
+  /** A second more for each whole MiB and each 2,000 items. */
+  private static Duration byDefault(Request request, int items) {
+    return BASE.plusSeconds((request.body().length >> 20) + items / 2000L);
+  }
+}

@@ -1,0 +1,84 @@
+package quillstone.api.document;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.util.function.BiFunction;
+import quillstone.http.ApiException;
+import quillstone.http.Response;
+import quillstone.model.document.Action;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Version;
+
+/** What the client is told of one write. */
+public sealed interface WriteResult {
+  int status();
+
+  /** The write did not happen or, with status 500, may not have. */
+  record Failed(ApiException error) implements WriteResult {
+    @Override
+    public int status() {
+      return error.status();
+    }
+  }
+
+  record Acknowledged(int status, String result, Outcome.Written written) implements WriteResult {
+    private static final int REPLICAS = 3;
+    private static final int MAJORITY = 2;
+
+    void writeFields(JsonGenerator json) throws IOException {
+      Version version = written.head().version();
+      json.writeNumberField("_version", version.number());
+      json.writeStringField("result", result);
+      json.writeObjectFieldStart("_shards");
+      json.writeNumberField("total", REPLICAS);
+      json.writeNumberField("successful", MAJORITY);
+      json.writeNumberField("failed", 0);
+      json.writeEndObject();
+      writeStamp(json, version);
+      if (written.receipt().length > 0) {
+        // An id may be taken down before it is loaded, so only this shows a mistyped one.
+        json.writeBooleanField("was_live", written.wasLive());
+        Response.writeRawField(json, "receipt", written.receipt());
+      }
+    }
+  }
+
+  static WriteResult of(Action action, Outcome outcome) {
+    if (!(outcome instanceof Outcome.Written written)) {
+      return new Failed(errorOf(outcome));
+    }
+    BiFunction<Integer, String, WriteResult> done =
+        (status, result) -> new Acknowledged(status, result, written);
+    return switch (action) {
+      case PUT -> written.wasLive() ? done.apply(200, "updated") : done.apply(201, "created");
+      case DELETE -> written.wasLive() ? done.apply(200, "deleted") : done.apply(404, "not_found");
+      case TAKEDOWN -> done.apply(200, "taken_down");
+    };
+  }
+
+  /** The error for a write or read that was refused, or whose fate is unknown. */
+  static ApiException errorOf(Outcome outcome) {
+    return switch (outcome) {
+      case Outcome.Refused(Outcome.Reason reason, String detail) ->
+          switch (reason) {
+            case VERSION_CONFLICT ->
+                new ApiException(409, "version_conflict_engine_exception", detail);
+            case TAKEN_DOWN -> new ApiException(410, "document_taken_down_exception", detail);
+            case NO_MAJORITY -> new ApiException(503, "unavailable_shards_exception", detail);
+            case OVERLOADED -> ApiException.overloaded(detail);
+            case DISK_FULL -> new ApiException(429, "cluster_block_exception", detail);
+            case RESTORING -> new ApiException(503, "cluster_block_exception", detail);
+          };
+      case Outcome.Unknown(String detail) ->
+          new ApiException(500, "write_outcome_unknown_exception", detail);
+      case Outcome.Written _, Outcome.Found _ ->
+          throw new IllegalStateException("an outcome of the wrong kind: " + outcome.getClass());
+    };
+  }
+
+  /** Stock clients require these two fields. They only inform. */
+  static void writeStamp(JsonGenerator json, Version version) throws IOException {
+    json.writeNumberField("_seq_no", version.stamp().clock());
+    json.writeNumberField("_primary_term", version.stamp().view());
+  }
+}

@@ -1,0 +1,73 @@
+package quillstone.api.input;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Stream;
+import quillstone.http.ApiException;
+import quillstone.http.Parameters;
+
+/** The part of each source that a client wants. */
+public record SourceChoice(boolean wanted, List<String> includes, List<String> excludes) {
+  public static final String PARAMETERS = "_source _source_includes _source_excludes";
+  public static final SourceChoice ALL = new SourceChoice(true, List.of(), List.of());
+  public static final SourceChoice NONE = new SourceChoice(false, List.of(), List.of());
+
+  /** Every key of every hit is tried against every path. */
+  private static final int MAX_PATHS = 256;
+
+  /** The paths are compiled for each job of a search, and for each document of an _mget. */
+  private static final int MAX_CHARS = 65_536;
+
+  public SourceChoice {
+    if (Stream.concat(includes.stream(), excludes.stream()).mapToInt(String::length).sum()
+        > MAX_CHARS) {
+      throw ApiException.badRequest(
+          "the paths of [_source] may have at most " + MAX_CHARS + " characters in all");
+    }
+    if (includes.size() + excludes.size() > MAX_PATHS) {
+      throw ApiException.badRequest("[_source] may name at most " + MAX_PATHS + " paths");
+    }
+    if (!Collections.disjoint(includes, excludes)) {
+      throw ApiException.badRequest("[_source] cannot both include and exclude one path");
+    }
+  }
+
+  /** What the URL asks for, or this choice if it is silent. */
+  public SourceChoice overriddenBy(Parameters url) {
+    List<String> includes = url.list("_source_includes");
+    List<String> excludes = url.list("_source_excludes");
+    return switch (url.text("_source")) {
+      case null ->
+          includes.isEmpty() && excludes.isEmpty()
+              ? this
+              : new SourceChoice(true, includes, excludes);
+      case "false" -> NONE;
+      case "true" -> new SourceChoice(true, includes, excludes);
+      default ->
+          new SourceChoice(true, includes.isEmpty() ? url.list("_source") : includes, excludes);
+    };
+  }
+
+  /** What the object's {@code _source} asks for, or this choice if it has none. */
+  public SourceChoice overriddenBy(Options body) {
+    JsonNode node = body.node("_source");
+    if (node == null) {
+      return this;
+    }
+    if (node.isBoolean()) {
+      return node.booleanValue() ? ALL : NONE;
+    }
+    if (!node.isObject()) {
+      return new SourceChoice(true, body.texts("_source"), List.of());
+    }
+    Options filter = body.object("_source");
+    var choice = new SourceChoice(true, paths(filter, "include"), paths(filter, "exclude"));
+    filter.finish();
+    return choice;
+  }
+
+  private static List<String> paths(Options filter, String key) {
+    return Stream.concat(filter.texts(key + "s").stream(), filter.texts(key).stream()).toList();
+  }
+}

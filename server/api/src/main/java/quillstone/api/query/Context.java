@@ -1,0 +1,63 @@
+package quillstone.api.query;
+
+import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import quillstone.api.input.Options;
+import quillstone.http.Values;
+import quillstone.model.schema.Mapping;
+
+/** What all clauses of one request share. */
+record Context(Mapping mapping, FieldExpansion expansion, TextQueries text, DateMath dates) {
+  static final int MAX_SLOP = 1_000_000;
+
+  /** Options of fuzzy matching and synonyms. Some clients always send them; they change nothing. */
+  private static final List<String> IDLE_OPTIONS =
+      List.of(
+          "auto_generate_synonyms_phrase_query",
+          "fuzzy_max_expansions",
+          "fuzzy_prefix_length",
+          "fuzzy_transpositions",
+          "max_expansions",
+          "prefix_length");
+
+  Context(Mapping mapping, long nowMillis) {
+    this(
+        mapping,
+        new FieldExpansion(mapping),
+        new TextQueries(),
+        new DateMath(DateFormat.DEFAULT, ZoneOffset.UTC, nowMillis));
+  }
+
+  /** The fields that a clause names, or all. With all of them it is lenient by default. */
+  Fields fields(List<String> specs, Values options) {
+    List<String> named = specs.isEmpty() ? List.of("*") : specs;
+    boolean all = false;
+    for (String spec : named) {
+      all |= spec.equals("*") || spec.startsWith("*^");
+    }
+    return Fields.matching(this, named, options.flag("lenient", all));
+  }
+
+  /**
+   * As {@link #fields}, for a query string: there a repeat with no boost leaves the boost alone.
+   */
+  Fields queryStringFields(List<String> specs, Values options) {
+    var boostedLast = new ArrayList<>(specs);
+    boostedLast.sort((a, b) -> Boolean.compare(a.contains("^"), b.contains("^")));
+    return fields(boostedLast, options);
+  }
+
+  static String quoteSuffix(Values options) {
+    return Objects.requireNonNullElse(QueryLimits.shortOption(options, "quote_field_suffix"), "");
+  }
+
+  static boolean isAnd(Values options, String name) {
+    return options.choice(name, "or", "and").equals("and");
+  }
+
+  static void skipIdleOptions(Options options) {
+    IDLE_OPTIONS.forEach(options::node);
+  }
+}

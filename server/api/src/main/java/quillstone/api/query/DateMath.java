@@ -1,0 +1,86 @@
+package quillstone.api.query;
+
+import java.time.DateTimeException;
+import java.time.DayOfWeek;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.temporal.ChronoUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import quillstone.http.ApiException;
+import quillstone.model.schema.InvalidValueException;
+
+/** Reads a query's dates, such as {@code 2020-03-01}, {@code now-1y/d} or {@code 2020-03||+1M}. */
+record DateMath(DateFormat format, ZoneId zone, long nowMillis) {
+  private static final Pattern STEP = Pattern.compile("(?:([+-])(\\d{0,9})|/)([yMwdhHms])");
+
+  static DateMath of(DateFormat format, @Nullable String timeZone, long nowMillis) {
+    try {
+      return new DateMath(
+          format, timeZone == null ? ZoneOffset.UTC : ZoneId.of(timeZone), nowMillis);
+    } catch (DateTimeException e) {
+      throw ApiException.badRequest("[time_zone] is not valid: " + e.getMessage());
+    }
+  }
+
+  /** The first millisecond that the text stands for or, rounding up, the last. */
+  long parse(String text, boolean roundUp) {
+    try {
+      if (text.startsWith("now")) {
+        return apply(nowMillis, text.substring("now".length()), roundUp);
+      }
+      int bars = text.indexOf("||");
+      if (bars < 0) {
+        return format.parse(text, zone, roundUp);
+      }
+      long anchor = format.parse(text.substring(0, bars), zone, false);
+      return apply(anchor, text.substring(bars + 2), roundUp);
+    } catch (DateTimeException | ArithmeticException e) {
+      throw new InvalidValueException("[" + text + "] is out of range for a date");
+    }
+  }
+
+  private long apply(long millis, String steps, boolean roundUp) {
+    ZonedDateTime time = Instant.ofEpochMilli(millis).atZone(zone);
+    Matcher step = STEP.matcher(steps);
+    for (int at = 0; at < steps.length(); at = step.end()) {
+      if (!step.region(at, steps.length()).lookingAt()) {
+        throw new InvalidValueException("[" + steps + "] is not date math, such as -1y/d");
+      }
+      ChronoUnit unit = unitOf(step.group(3).charAt(0));
+      if (step.group(1) != null) {
+        String amount = step.group(2).isEmpty() ? "1" : step.group(2);
+        time = time.plus(Long.parseLong(step.group(1) + amount), unit);
+      } else {
+        time = floor(time, unit);
+        time = roundUp ? time.plus(1, unit).minus(1, ChronoUnit.MILLIS) : time;
+      }
+    }
+    return time.toInstant().toEpochMilli();
+  }
+
+  /** The start of the year, month, week (on Monday) or smaller unit that holds the time. */
+  private static ZonedDateTime floor(ZonedDateTime time, ChronoUnit unit) {
+    return switch (unit) {
+      case YEARS -> time.withDayOfYear(1).truncatedTo(ChronoUnit.DAYS);
+      case MONTHS -> time.withDayOfMonth(1).truncatedTo(ChronoUnit.DAYS);
+      case WEEKS -> time.with(DayOfWeek.MONDAY).truncatedTo(ChronoUnit.DAYS);
+      default -> time.truncatedTo(unit);
+    };
+  }
+
+  private static ChronoUnit unitOf(char letter) {
+    return switch (letter) {
+      case 'y' -> ChronoUnit.YEARS;
+      case 'M' -> ChronoUnit.MONTHS;
+      case 'w' -> ChronoUnit.WEEKS;
+      case 'd' -> ChronoUnit.DAYS;
+      case 'h', 'H' -> ChronoUnit.HOURS;
+      case 'm' -> ChronoUnit.MINUTES;
+      default -> ChronoUnit.SECONDS;
+    };
+  }
+}

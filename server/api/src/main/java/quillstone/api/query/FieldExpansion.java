@@ -1,0 +1,57 @@
+package quillstone.api.query;
+
+import java.util.List;
+import quillstone.http.ApiException;
+import quillstone.model.schema.Glob;
+import quillstone.model.schema.Mapping;
+import quillstone.model.schema.Mapping.Field;
+
+/**
+ * Counts what one request comes to once each clause is made for each of its fields, and stops it
+ * before that is built. A short body can name a thousand fields a thousand times.
+ */
+public final class FieldExpansion {
+  /** Most of these may yet be dropped, as repeats or as values that their fields cannot hold. */
+  private static final int MAX_CLAUSES = 65_536;
+
+  private static final long MAX_CHARS = 16_000_000;
+  private static final int MAX_PATTERNS = 4096;
+
+  private final Mapping mapping;
+  private int clauses;
+  private long chars;
+  private int patterns;
+
+  public FieldExpansion(Mapping mapping) {
+    this.mapping = mapping;
+  }
+
+  /** The fields whose names fit a pattern. */
+  public List<Field> fitting(String pattern) {
+    if (pattern.indexOf('*') < 0) {
+      Field field = mapping.field(pattern);
+      return field == null ? List.of() : List.of(field);
+    }
+    if (++patterns > MAX_PATTERNS) {
+      throw ApiException.badRequest(
+          "a query, or a highlight, may have at most " + MAX_PATTERNS + " patterns of fields");
+    }
+    var glob = new Glob(pattern);
+    return mapping.fields().stream().filter(field -> glob.matches(field.name())).toList();
+  }
+
+  /** Counts a clause for each of so many fields, with this much text in each. */
+  void count(int fields, int textChars) {
+    clauses += fields;
+    chars += (long) fields * textChars;
+    if (clauses > MAX_CLAUSES) {
+      throw QueryLimits.tooManyClauses();
+    }
+    if (chars > MAX_CHARS) {
+      throw ApiException.badRequest(
+          "a query may have at most "
+              + MAX_CHARS
+              + " characters, counted once for each field that is searched: name fewer fields");
+    }
+  }
+}

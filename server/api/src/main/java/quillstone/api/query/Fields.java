@@ -1,0 +1,168 @@
+package quillstone.api.query;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import quillstone.api.mapping.UnmappedFields;
+import quillstone.http.ApiException;
+import quillstone.model.schema.Analyzers;
+import quillstone.model.schema.InvalidValueException;
+import quillstone.model.schema.Mapping;
+import quillstone.model.schema.Mapping.Field;
+import quillstone.model.search.Query;
+
+/**
+ * The fields that one clause searches, with their boosts. One that the mapping lacks is refused or,
+ * if it is to be ignored, left out.
+ *
+ * @param lenient whether a value that does not fit a field matches nothing there, rather than fail
+ */
+record Fields(FieldExpansion expansion, Map<Field, Float> boosts, boolean lenient) {
+  /** The document's id, which queries may treat as a keyword. */
+  static final Field ID = Field.of("_id", Mapping.Type.KEYWORD);
+
+  private static final Pattern BOOST = Pattern.compile("\\d{1,6}(\\.\\d*)?|\\.\\d+");
+
+  /** The field with exactly this name. */
+  static Fields named(Context context, String name, boolean lenient) {
+    Field field = lookUp(context.mapping(), name);
+    return new Fields(context.expansion(), field == null ? Map.of() : Map.of(field, 1f), lenient);
+  }
+
+  /**
+   * Reads names such as {@code title^2} and {@code body*}. As in OpenSearch, a name that is
+   * repeated has its last boost, and the boosts of different names that fit one field multiply.
+   */
+  static Fields matching(Context context, List<String> specs, boolean lenient) {
+    var byPattern = new LinkedHashMap<String, Float>();
+    for (String spec : specs) {
+      int sign = spec.indexOf('^');
+      byPattern.put(
+          sign < 0 ? spec : spec.substring(0, sign),
+          sign < 0 ? 1 : boostOf(spec.substring(sign + 1)));
+    }
+    var boosts = new LinkedHashMap<Field, Float>();
+    byPattern.forEach(
+        (pattern, boost) ->
+            expand(context, pattern).forEach(field -> boosts.merge(field, boost, (a, b) -> a * b)));
+    return new Fields(context.expansion(), boosts, lenient);
+  }
+
+  /** Each field's sub-field with this suffix where it has one, as for quoted text. */
+  Fields withSuffix(Mapping mapping, String suffix) {
+    if (suffix.isEmpty()) {
+      return this;
+    }
+    // Each look-up goes through the mapping.
+    expansion.count(boosts.size(), 0);
+    var suffixed = new LinkedHashMap<Field, Float>();
+    boosts.forEach(
+        (field, boost) -> {
+          Field exact = mapping.field(field.name() + suffix);
+          suffixed.merge(exact == null ? field : exact, boost, (a, b) -> a * b);
+        });
+    return new Fields(expansion, suffixed, lenient);
+  }
+
+  /**
+   * Whether some of the searched text is indexed without this word, as with a sign or a stop word.
+   * A document could then hold the word and not be found by it.
+   */
+  boolean mayOmit(String word) {
+    expansion.count(boosts.size(), word.length());
+    var keptAt = new HashMap<String, Boolean>();
+    for (Field field : boosts.keySet()) {
+      if (field.type() == Mapping.Type.TEXT) {
+        boolean kept = !Analyzers.tokens(field.analysis(), word, 1).isEmpty();
+        keptAt.merge(field.path(), kept, Boolean::logicalOr);
+      }
+    }
+    return keptAt.containsValue(false);
+  }
+
+  /**
+   * The best of each field's query.
+   *
+   * @param chars the length of the text that each is made from
+   * @param build gives null where the text has no terms
+   * @return null if every field's query was null
+   */
+  @Nullable Query best(
+      float tieBreaker, int chars, Function<Field, ? extends @Nullable Query> build) {
+    if (boosts.isEmpty()) {
+      return Queries.NONE;
+    }
+    expansion.count(boosts.size(), chars);
+    var clauses = new ArrayList<Query>(boosts.size());
+    for (var entry : boosts.entrySet()) {
+      Query query = attempt(entry.getKey(), build);
+      if (query != null) {
+        clauses.add(Queries.boosted(query, entry.getValue()));
+      }
+    }
+    return clauses.isEmpty() ? null : Queries.bestOf(clauses, tieBreaker);
+  }
+
+  /** As {@link #best}, for one field, where there is always a query. */
+  Query each(Function<Field, Query> build) {
+    Query query = best(0, 0, build);
+    return query == null ? Queries.NONE : query;
+  }
+
+  private @Nullable Query attempt(Field field, Function<Field, ? extends @Nullable Query> build) {
+    try {
+      return build.apply(field);
+    } catch (InvalidValueException e) {
+      if (lenient) {
+        return Queries.NONE;
+      }
+      throw new ApiException(
+          400,
+          "query_shard_exception",
+          "cannot query field [" + field.name() + "]: " + e.getMessage());
+    }
+  }
+
+  private static List<Field> expand(Context context, String pattern) {
+    Mapping mapping = context.mapping();
+    if (pattern.contains("*")) {
+      List<Field> fitting = context.expansion().fitting(pattern);
+      if (fitting.isEmpty()) {
+        UnmappedFields.requireIgnored(mapping, pattern);
+      }
+      return fitting;
+    }
+    Field field = lookUp(mapping, pattern);
+    return field == null ? List.of() : List.of(field);
+  }
+
+  private static @Nullable Field lookUp(Mapping mapping, String name) {
+    if (name.equals(ID.name())) {
+      return ID;
+    }
+    if (name.isEmpty() || name.startsWith("_")) {
+      throw ApiException.badRequest("queries on field [" + name + "] are not supported");
+    }
+    Field field = mapping.field(name);
+    if (field == null) {
+      UnmappedFields.requireIgnored(mapping, name);
+    }
+    return field;
+  }
+
+  private static float boostOf(String text) {
+    if (text.length() == 1 && text.charAt(0) >= '0' && text.charAt(0) <= '9') {
+      return (float) (text.charAt(0) - '0');
+    }
+    if (!BOOST.matcher(text).matches()) {
+      throw ApiException.badRequest(
+          "a field's boost must be a number below " + Queries.MAX_BOOST + ", not [" + text + "]");
+    }
+    return Float.parseFloat(text);
+  }
+}

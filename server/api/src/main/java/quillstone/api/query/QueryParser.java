@@ -1,0 +1,108 @@
+package quillstone.api.query;
+
+import static quillstone.api.query.Queries.ALL;
+import static quillstone.api.query.Queries.NONE;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import quillstone.api.input.Options;
+import quillstone.http.ApiException;
+import quillstone.http.Parameters;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.Query;
+
+/** Reads one request's query. */
+public final class QueryParser {
+  /** The URL parameters that {@link #parse(Parameters)} reads. */
+  public static final String PARAMETERS = "q df default_operator lenient analyze_wildcard";
+
+  private final Context context;
+  private final MatchClauses matches;
+  private final ValueClauses values;
+
+  /** Starts on a request for which {@code now} is this time. */
+  public QueryParser(Mapping mapping, long nowMillis) {
+    this.context = new Context(mapping, nowMillis);
+    this.matches = new MatchClauses(context);
+    this.values = new ValueClauses(context);
+  }
+
+  public Query parse(JsonNode query) {
+    return QueryLimits.normalized(() -> clause("query", query));
+  }
+
+  /** Reads {@code ?q=}. */
+  public Query parse(Parameters url) {
+    return QueryLimits.normalized(() -> QueryString.fromUrl(context, url));
+  }
+
+  private Query clause(String place, JsonNode node) {
+    Options wrapper = Options.of(place, node);
+    String type = wrapper.onlyOtherKey("query type");
+    Options body = Options.of(type, wrapper.requiredNode(type));
+    body.refuseNull("fields", "default_field", "values", "queries");
+    return switch (type) {
+      case "match" -> ofField(body, "query", matches::match);
+      case "match_phrase" -> ofField(body, "query", matches::phrase);
+      case "term" -> ofField(body, "value", values::term);
+      case "prefix" -> ofField(body, "value", values::prefix);
+      case "wildcard" -> ofField(body, "value", values::wildcard);
+      case "range" -> ofField(body, "range", values::range);
+      case "terms" -> finished(body, values.terms(body));
+      case "ids" -> finished(body, ValueQueries.ids(body.texts("values")));
+      case "exists" -> finished(body, ValueQueries.exists(context, body.required("field")));
+      case "multi_match" -> finished(body, matches.multiMatch(body));
+      case "query_string" -> finished(body, QueryString.fromClause(context, body));
+      case "simple_query_string" -> finished(body, SimpleQueryString.fromClause(context, body));
+      case "search_box" -> finished(body, SearchBox.fromClause(context, body));
+      case "bool" -> finished(body, bool(body));
+      case "dis_max" ->
+          finished(
+              body, new Query.DisMax(clauses(body, "queries"), body.real("tie_breaker", 0, 1)));
+      case "constant_score" ->
+          finished(body, new Query.ConstantScore(clause("filter", body.requiredNode("filter"))));
+      case "match_all" -> finished(body, ALL);
+      case "match_none" -> finished(body, NONE);
+      default -> throw ApiException.malformed("unknown or unsupported query [" + type + "]");
+    };
+  }
+
+  /** Reads {@code {field: value}} or {@code {field: {mainKey: value, ...}}}. */
+  private static Query ofField(
+      Options body, String mainKey, BiFunction<String, Options, Query> build) {
+    String field = body.onlyOtherKey("field");
+    Options options = Options.ofShorthand(body.name(), body.requiredNode(field), mainKey);
+    return finished(options, build.apply(field, options));
+  }
+
+  private static Query finished(Options options, Query query) {
+    float boost = options.real("boost", 1, Queries.MAX_BOOST);
+    options.finish();
+    return Queries.boosted(query, boost);
+  }
+
+  private Query bool(Options body) {
+    List<Query> must = clauses(body, "must");
+    List<Query> should = clauses(body, "should");
+    List<Query> filter = clauses(body, "filter");
+    List<Query> mustNot = clauses(body, "must_not");
+    String minimum = Queries.minimumOf(body);
+    var _ = body.choice("adjust_pure_negative", "true");
+    if (must.isEmpty() && should.isEmpty() && filter.isEmpty()) {
+      // To Lucene, excluded clauses alone match nothing. To OpenSearch, they match all the rest,
+      // whatever the minimum.
+      return mustNot.isEmpty() ? ALL : new Query.Bool(must, should, List.of(ALL), mustNot, 0);
+    }
+    return Queries.withMinimum(new Query.Bool(must, should, filter, mustNot, 0), minimum);
+  }
+
+  private List<Query> clauses(Options body, String key) {
+    var clauses = new ArrayList<Query>();
+    for (JsonNode node : body.nodes(key)) {
+      clauses.add(clause(key, node));
+    }
+    return clauses;
+  }
+}

@@ -1,0 +1,272 @@
+package quillstone.api.query;
+
+import static quillstone.api.query.Queries.embed;
+
+import java.util.List;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.lucene.queryparser.classic.ParseException;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+import quillstone.api.input.Options;
+import quillstone.api.query.ValueQueries.Bound;
+import quillstone.http.ApiException;
+import quillstone.http.Parameters;
+import quillstone.http.Values;
+import quillstone.model.schema.Mapping;
+import quillstone.model.schema.Mapping.Field;
+import quillstone.model.search.Query.Boost;
+
+/**
+ * {@code query_string} and {@code ?q=}: Lucene's classic grammar, with leaves built as OpenSearch
+ * builds them. Where the text names no field, the overrides get the default field, or null if the
+ * clause lists {@code fields}.
+ */
+final class QueryString extends org.apache.lucene.queryparser.classic.QueryParser {
+  /** Lucene's codes for {@code OR} before a clause, and for {@code -} or {@code NOT}. */
+  private static final int CONJ_OR = 2;
+
+  private static final int MOD_NOT = 10;
+
+  /** A keyword may end in such signs, but no word of a text does. */
+  private static final Pattern PREFIX_AND_SIGNS =
+      Pattern.compile("((?:[^*?\\\\]|\\\\.)++)\\*(?:\\\\" + SearchBox.AFTER_PREFIX + ")++");
+
+  private final Context context;
+  private final Fields defaultFields;
+  private final WordMode mode;
+
+  /** Whether it comes from a {@link SearchBox}, whose user has no options to set. */
+  private final boolean typed;
+
+  private final boolean all;
+  private final boolean analyzeWildcard;
+  private final float tieBreaker;
+  private final String quoteSuffix;
+  private final DateMath dates;
+
+  /** The query of the clause being read, if that is several words with no operator between. */
+  private @Nullable Query run;
+
+  private final Alternatives alternatives = new Alternatives();
+
+  private QueryString(
+      Context context,
+      @Nullable String defaultField,
+      List<String> specs,
+      Values options,
+      WordMode mode,
+      boolean typed) {
+    super(defaultField, null);
+    this.context = context;
+    this.mode = mode;
+    this.typed = typed;
+    this.defaultFields =
+        context.queryStringFields(defaultField == null ? specs : List.of(defaultField), options);
+    this.all = Context.isAnd(options, "default_operator");
+    this.analyzeWildcard = options.flag("analyze_wildcard", false);
+    boolean most = options.choice("type", "best_fields", "most_fields").equals("most_fields");
+    this.tieBreaker = options.real("tie_breaker", most ? 1 : 0, 1);
+    this.quoteSuffix = Context.quoteSuffix(options);
+    this.dates =
+        DateMath.of(DateFormat.DEFAULT, options.text("time_zone"), context.dates().nowMillis());
+    setDefaultOperator(all ? Operator.AND : Operator.OR);
+    setSplitOnWhitespace(mode != WordMode.STANDARD);
+    setPhraseSlop(options.count("phrase_slop", 0, Context.MAX_SLOP));
+  }
+
+  static quillstone.model.search.Query fromClause(Context context, Options options) {
+    String given = QueryLimits.checkedText(options.required("query"), "(");
+    return fromText(
+        context,
+        options,
+        options.flag("escape", false) ? escape(given) : CurlyQuotes.straighten(given),
+        /* typed= */ false);
+  }
+
+  /** The caller has held the text to its limits, as it was before any escaping. */
+  static quillstone.model.search.Query fromText(
+      Context context, Options options, String text, boolean typed) {
+    List<String> specs = options.texts("fields");
+    String defaultField = options.text("default_field");
+    if (defaultField != null && !specs.isEmpty()) {
+      throw ApiException.badRequest("[query_string] takes [fields] or [default_field], not both");
+    }
+    Context.skipIdleOptions(options);
+    // Leading wildcards are refused either way, and there are no regular expressions to bound.
+    var _ = options.flag("allow_leading_wildcard", false);
+    var _ = options.node("max_determinized_states");
+    var _ = options.choice("enable_position_increments", "true");
+    String field = defaultField == null && specs.isEmpty() ? "*" : defaultField;
+    return withMinimum(
+        WordMode.parse(
+            options,
+            mode -> new QueryString(context, field, specs, options, mode, typed).read(text)),
+        Queries.minimumOf(options));
+  }
+
+  static quillstone.model.search.Query fromUrl(Context context, Parameters url) {
+    return new QueryString(
+            context, url.text("df", "*"), List.of(), url, WordMode.STANDARD, /* typed= */ false)
+        .read(CurlyQuotes.straighten(QueryLimits.checkedText(url.required("q"), "(")));
+  }
+
+  /** Here alone, OpenSearch looks inside boosts for the clauses that the minimum counts. */
+  private static quillstone.model.search.Query withMinimum(
+      quillstone.model.search.Query query, @Nullable String spec) {
+    return query instanceof Boost(var inner, float boost)
+        ? new Boost(withMinimum(inner, spec), boost)
+        : Queries.withMinimum(query, spec);
+  }
+
+  private quillstone.model.search.Query read(String text) {
+    try {
+      return text.isBlank() ? Queries.NONE : QueryLimits.checkedParse(parse(text));
+    } catch (ParseException | IllegalArgumentException e) {
+      if (e.getCause() instanceof IndexSearcher.TooManyClauses tooMany) {
+        throw tooMany;
+      }
+      String problem = String.valueOf(e.getMessage()).split("\\RWas expecting", 2)[0];
+      throw new ApiException(400, "query_shard_exception", "bad query string: " + problem);
+    }
+  }
+
+  @Override
+  protected @Nullable Query getFieldQuery(@Nullable String name, String text, boolean quoted) {
+    if (quoted) {
+      return getFieldQuery(name, text, getPhraseSlop());
+    }
+    if ("_exists_".equals(name)) {
+      return exists(text);
+    }
+    if (name != null && text.length() > 1 && (text.startsWith(">") || text.startsWith("<"))) {
+      boolean included = text.length() > 2 && text.charAt(1) == '=';
+      String value = text.substring(included ? 2 : 1);
+      return text.startsWith(">")
+          ? getRangeQuery(name, value, null, included, true)
+          : getRangeQuery(name, null, value, true, included);
+    }
+    Fields fields = fieldsOf(name);
+    if (mode.skips(text, fields)) {
+      return null;
+    }
+    Query words = best(fields, text.length(), each -> context.text().words(each, text, all, dates));
+    run = text.contains(" ") ? words : null;
+    return words;
+  }
+
+  @Override
+  protected @Nullable Query getFieldQuery(@Nullable String name, String text, int slop) {
+    if ("_exists_".equals(name)) {
+      return exists(text);
+    }
+    int bounded = Math.clamp(slop, 0, Context.MAX_SLOP);
+    return best(
+        fieldsOf(name).withSuffix(context.mapping(), quoteSuffix),
+        text.length(),
+        each -> context.text().phrase(each, text, bounded, dates));
+  }
+
+  @Override
+  protected @Nullable Query getRangeQuery(
+      @Nullable String name,
+      @Nullable String from,
+      @Nullable String to,
+      boolean fromIncluded,
+      boolean toIncluded) {
+    var lower = new Bound(from, fromIncluded);
+    var upper = new Bound(to, toIncluded);
+    return best(
+        fieldsOf(name),
+        (from == null ? 0 : from.length()) + (to == null ? 0 : to.length()),
+        each -> ValueQueries.range(each, lower.normalized(each), upper.normalized(each), dates));
+  }
+
+  @Override
+  protected @Nullable Query getPrefixQuery(@Nullable String name, String text) {
+    return best(
+        fieldsOf(name),
+        text.length(),
+        each ->
+            typed
+                ? context.text().typedPrefix(each, text)
+                : context.text().prefix(each, text, analyzeWildcard, all));
+  }
+
+  @Override
+  protected @Nullable Query getWildcardQuery(@Nullable String name, String pattern) {
+    if (!pattern.equals("*")) {
+      Matcher prefix = PREFIX_AND_SIGNS.matcher(pattern);
+      boolean isPrefix = typed && prefix.matches();
+      return best(
+          fieldsOf(name),
+          pattern.length(),
+          each ->
+              isPrefix && each.type() == Mapping.Type.TEXT
+                  ? context.text().typedPrefix(each, prefix.group(1).replaceAll("\\\\(.)", "$1"))
+                  : ValueQueries.wildcard(each, TextQueries.normalize(each, pattern)));
+    }
+    if (name == null) {
+      return best(defaultFields, 0, each -> ValueQueries.exists(context, each.name()));
+    }
+    return name.equals("*") ? embed(Queries.ALL) : exists(name);
+  }
+
+  @Override
+  protected Query getFuzzyQuery(@Nullable String name, String text, float similarity) {
+    throw ApiException.badRequest("fuzzy terms, as in [" + text + "~], are not supported");
+  }
+
+  @Override
+  protected Query getRegexpQuery(@Nullable String name, String text) {
+    throw ApiException.badRequest(
+        "regular expressions, as in [/" + text + "/], are not supported: escape a slash as \\/");
+  }
+
+  @Override
+  protected @Nullable Query getBooleanQuery(List<BooleanClause> read) throws ParseException {
+    List<BooleanClause> clauses = groupsAlternatives() ? alternatives.grouped(read) : read;
+    // To Lucene, excluded clauses alone match nothing. To OpenSearch, they match all the rest.
+    if (!clauses.isEmpty() && clauses.stream().allMatch(BooleanClause::isProhibited)) {
+      clauses.add(new BooleanClause(MatchAllDocsQuery.INSTANCE, BooleanClause.Occur.FILTER));
+    }
+    return super.getBooleanQuery(clauses);
+  }
+
+  /** As in OpenSearch, each word of a run in one field counts for minimum_should_match. */
+  @Override
+  protected void addClause(List<BooleanClause> clauses, int conj, int mods, @Nullable Query query) {
+    if (groupsAlternatives()) {
+      alternatives.add(clauses, conj == CONJ_OR, mods == MOD_NOT, query);
+    } else if (query instanceof BooleanQuery words && words.equals(run) && conj == 0 && mods == 0) {
+      clauses.addAll(words.clauses());
+    } else {
+      super.addClause(clauses, conj, mods, query);
+    }
+    run = null;
+  }
+
+  private boolean groupsAlternatives() {
+    return all && mode != WordMode.STANDARD;
+  }
+
+  private @Nullable Query exists(String name) {
+    return embed(ValueQueries.exists(context, name));
+  }
+
+  private Fields fieldsOf(@Nullable String name) {
+    return name == null || name.equals(getField())
+        ? defaultFields
+        : Fields.matching(context, List.of(name), defaultFields.lenient() && !typed);
+  }
+
+  private @Nullable Query best(
+      Fields fields, int chars, Function<Field, quillstone.model.search.@Nullable Query> build) {
+    return embed(fields.best(tieBreaker, chars, build));
+  }
+}

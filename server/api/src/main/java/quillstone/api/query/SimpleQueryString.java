@@ -1,0 +1,108 @@
+package quillstone.api.query;
+
+import static quillstone.api.query.Queries.embed;
+
+import java.util.Locale;
+import java.util.Map;
+import org.apache.lucene.queryparser.simple.SimpleQueryParser;
+import org.apache.lucene.search.BooleanClause.Occur;
+import org.apache.lucene.search.Query;
+import org.jspecify.annotations.Nullable;
+import quillstone.api.input.Options;
+import quillstone.http.ApiException;
+
+/** {@code simple_query_string}: Lucene's grammar, with leaves built as OpenSearch builds them. */
+final class SimpleQueryString extends SimpleQueryParser {
+  private final Context context;
+  private final WordMode mode;
+  private final Fields fields;
+  private final Fields quotedFields;
+  private final boolean all;
+  private final boolean analyzeWildcard;
+
+  private SimpleQueryString(Context context, Options options, WordMode mode) {
+    super(null, Map.of(), flags(options));
+    this.context = context;
+    this.mode = mode;
+    this.fields = context.queryStringFields(options.texts("fields"), options);
+    this.quotedFields = fields.withSuffix(context.mapping(), Context.quoteSuffix(options));
+    this.all = Context.isAnd(options, "default_operator");
+    this.analyzeWildcard = options.flag("analyze_wildcard", false);
+    setDefaultOperator(all ? Occur.MUST : Occur.SHOULD);
+  }
+
+  static quillstone.model.search.Query fromClause(Context context, Options options) {
+    Context.skipIdleOptions(options);
+    String text = QueryLimits.checkedText(options.required("query"), "(|+");
+    String plain = (flags(options) & PHRASE_OPERATOR) == 0 ? text : CurlyQuotes.straighten(text);
+    return Queries.withMinimum(
+        WordMode.parse(
+            options,
+            mode ->
+                QueryLimits.checkedParse(
+                    new SimpleQueryString(context, options, mode).parse(plain))),
+        Queries.minimumOf(options));
+  }
+
+  @Override
+  protected @Nullable Query newDefaultQuery(String text) {
+    if (mode.skips(text, fields)) {
+      return null;
+    }
+    return embed(
+        fields.best(
+            1, text.length(), field -> context.text().words(field, text, all, context.dates())));
+  }
+
+  @Override
+  protected @Nullable Query newPhraseQuery(String text, int slop) {
+    int bounded = Math.min(slop, Context.MAX_SLOP);
+    return embed(
+        quotedFields.best(
+            0,
+            text.length(),
+            field -> context.text().phrase(field, text, bounded, context.dates())));
+  }
+
+  @Override
+  protected @Nullable Query newPrefixQuery(String text) {
+    return embed(
+        fields.best(
+            1, text.length(), field -> context.text().prefix(field, text, analyzeWildcard, all)));
+  }
+
+  @Override
+  protected Query newFuzzyQuery(String text, int fuzziness) {
+    throw ApiException.badRequest("fuzzy terms, as in [" + text + "~], are not supported");
+  }
+
+  private static int flags(Options options) {
+    String names = options.text("flags");
+    if (names == null) {
+      return -1;
+    }
+    if (names.matches("-?\\d{1,9}")) {
+      return Integer.parseInt(names);
+    }
+    int flags = 0;
+    for (String name : names.toUpperCase(Locale.ROOT).split("\\|", -1)) {
+      flags |=
+          switch (name.trim()) {
+            case "ALL" -> -1;
+            case "NONE" -> 0;
+            case "AND" -> AND_OPERATOR;
+            case "OR" -> OR_OPERATOR;
+            case "NOT" -> NOT_OPERATOR;
+            case "PREFIX" -> PREFIX_OPERATOR;
+            case "PHRASE" -> PHRASE_OPERATOR;
+            case "PRECEDENCE" -> PRECEDENCE_OPERATORS;
+            case "ESCAPE" -> ESCAPE_OPERATOR;
+            case "WHITESPACE" -> WHITESPACE_OPERATOR;
+            case "FUZZY" -> FUZZY_OPERATOR;
+            case "NEAR", "SLOP" -> NEAR_OPERATOR;
+            default -> throw options.invalid("flags", "names such as OR|AND|PREFIX");
+          };
+    }
+    return flags;
+  }
+}

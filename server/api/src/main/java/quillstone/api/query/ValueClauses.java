@@ -1,0 +1,79 @@
+package quillstone.api.query;
+
+import java.util.ArrayList;
+import java.util.List;
+import quillstone.api.input.Options;
+import quillstone.api.query.ValueQueries.Bound;
+import quillstone.http.ApiException;
+import quillstone.model.search.Query;
+
+/** The options of {@code term}, {@code terms}, {@code prefix}, {@code wildcard}, {@code range}. */
+record ValueClauses(Context context) {
+  Query term(String name, Options options) {
+    String value = exactValue(options);
+    return field(name).each(field -> ValueQueries.term(field, value, context.dates()));
+  }
+
+  Query prefix(String name, Options options) {
+    String value = exactValue(options);
+    return field(name).each(field -> ValueQueries.prefix(field, value));
+  }
+
+  Query wildcard(String name, Options options) {
+    String value = exactValue(options);
+    return field(name).each(field -> ValueQueries.wildcard(field, value));
+  }
+
+  Query terms(Options body) {
+    var _ = body.node("boost");
+    String name = body.onlyOtherKey("field");
+    if (!body.requiredNode(name).isArray()) {
+      throw ApiException.malformed("[terms] takes an array of values: look-ups are not supported");
+    }
+    List<String> values = body.texts(name);
+    return field(name).each(field -> ValueQueries.terms(field, values, context));
+  }
+
+  Query range(String name, Options options) {
+    Bound from = bound(options, "gt", "from", "include_lower");
+    Bound to = bound(options, "lt", "to", "include_upper");
+    var _ = options.choice("relation", "intersects");
+    var dates =
+        DateMath.of(
+            DateFormat.of(options.text("format")),
+            options.text("time_zone"),
+            context.dates().nowMillis());
+    if (from.value() == null && to.value() == null) {
+      return ValueQueries.exists(context, name);
+    }
+    return field(name).each(field -> ValueQueries.range(field, from, to, dates));
+  }
+
+  private Fields field(String name) {
+    return Fields.named(context, name, false);
+  }
+
+  private static String exactValue(Options options) {
+    var _ = options.choice("case_insensitive", "false");
+    return options.required("value");
+  }
+
+  private static Bound bound(Options options, String strict, String plain, String includeFlag) {
+    var given = new ArrayList<Bound>(3);
+    given.add(new Bound(options.text(strict), false));
+    given.add(new Bound(options.text(strict + "e"), true));
+    given.add(new Bound(options.text(plain), options.flag(includeFlag, true)));
+    given.removeIf(bound -> bound.value() == null);
+    if (given.size() > 1) {
+      throw ApiException.malformed(
+          "[range] takes only one of [%s], [%se] and [%s]".formatted(strict, strict, plain));
+    }
+    Bound bound = given.isEmpty() ? new Bound(null, true) : given.getFirst();
+    if (!given.isEmpty() && options.flag(includeFlag, bound.included()) != bound.included()) {
+      throw ApiException.malformed(
+          "[%s] of [range] contradicts [%s%s]: it goes with [%s]"
+              .formatted(includeFlag, strict, bound.included() ? "e" : "", plain));
+    }
+    return bound;
+  }
+}

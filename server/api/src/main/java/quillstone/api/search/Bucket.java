@@ -1,0 +1,43 @@
+package quillstone.api.search;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.LongFunction;
+import quillstone.api.query.DateFormat;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.Value;
+
+/**
+ * How many matching documents have one value.
+ *
+ * @param rank stands for the value, and sorts as it does
+ */
+record Bucket(long rank, long count) {
+  /** Writes the {@code buckets} field. */
+  static void writeAll(
+      JsonGenerator json,
+      List<Bucket> buckets,
+      LongFunction<Value> keyOfRank,
+      Mapping.Type type,
+      DateFormat dates)
+      throws IOException {
+    json.writeArrayFieldStart("buckets");
+    for (Bucket bucket : buckets) {
+      json.writeStartObject();
+      Value key = keyOfRank.apply(bucket.rank);
+      if (key instanceof Value.Numeric(long number)) {
+        if (type == Mapping.Type.DATE) {
+          json.writeStringField("key_as_string", dates.print(number));
+        }
+        json.writeFieldName("key");
+        Sorting.writeNumber(json, type, number);
+      } else {
+        json.writeStringField("key", ((Value.Text) key).value());
+      }
+      json.writeNumberField("doc_count", bucket.count);
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+}

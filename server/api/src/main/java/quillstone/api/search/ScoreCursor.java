@@ -1,0 +1,106 @@
+package quillstone.api.search;
+
+import java.nio.ByteBuffer;
+import java.util.Base64;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quillstone.http.ApiException;
+import quillstone.model.search.Query;
+import quillstone.model.search.ScoredTerms;
+import quillstone.model.search.Search;
+import quillstone.model.search.Statistics;
+import quillstone.model.wire.MalformedException;
+import quillstone.model.wire.WireReader;
+import quillstone.model.wire.WireWriter;
+
+/**
+ * The statistics behind a page's scores, as one more value at the end of each hit's {@code sort}.
+ * Any write moves every score, and {@code search_after} would then skip or repeat hits. A client
+ * sends the value back with the others, so the next page is scored as this one was, by any
+ * coordinator and however much later.
+ *
+ * <p>It holds a hash of the scored terms, and then their counts in order: none of the query's text.
+ */
+final class ScoreCursor {
+  private static final String PREFIX = "s1.";
+
+  /** Past any real count, and far from overflow in BM25's sums. */
+  private static final long MAX_COUNT = 1L << 53;
+
+  private ScoreCursor() {}
+
+  /** The value for these statistics, or null if no score of the search depends on any. */
+  static @Nullable String write(Search search, Statistics statistics) {
+    List<Query.Term> terms = search.sort().isEmpty() ? List.of() : terms(search);
+    if (terms.isEmpty()) {
+      return null;
+    }
+    var out = new WireWriter();
+    out.number(hash(terms));
+    for (String field : fields(terms)) {
+      var totals = statistics.fields().getOrDefault(field, new Statistics.Field(0, 0));
+      out.number(totals.documents());
+      out.number(totals.terms());
+    }
+    terms.forEach(term -> out.number(statistics.documentFrequencies().getOrDefault(term, 0L)));
+    return PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(out.toByteArray());
+  }
+
+  /** The search, scored on the statistics that the cursor holds. */
+  static Search resume(Search search, String cursor) {
+    if (!cursor.startsWith(PREFIX)) {
+      throw ApiException.badRequest("[search_after] needs one value for each key of the [sort]");
+    }
+    try {
+      byte[] bytes = Base64.getUrlDecoder().decode(cursor.substring(PREFIX.length()));
+      return search.limit() == 0
+          ? search
+          : search.scoredOn(read(new WireReader(ByteBuffer.wrap(bytes)), terms(search)));
+    } catch (IllegalArgumentException | MalformedException e) {
+      throw ApiException.badRequest(
+          "the last value of [search_after] is damaged: send a hit's [sort] unchanged");
+    }
+  }
+
+  private static Statistics read(WireReader in, List<Query.Term> terms) {
+    if (in.number() != hash(terms)) {
+      throw ApiException.badRequest(
+          "[search_after] is from a search for other words or fields: start at the first page");
+    }
+    var fields = new LinkedHashMap<String, Statistics.Field>();
+    for (String field : fields(terms)) {
+      long documents = count(in, 0);
+      // Each counted document has a term. An average length of zero would make scores NaN.
+      fields.put(field, new Statistics.Field(documents, count(in, documents)));
+    }
+    var frequencies = new LinkedHashMap<Query.Term, Long>();
+    terms.forEach(term -> frequencies.put(term, count(in, 0)));
+    in.expectEnd();
+    return new Statistics(fields, frequencies);
+  }
+
+  private static long count(WireReader in, long least) {
+    long count = in.number();
+    if (count < least || count > MAX_COUNT) {
+      throw new MalformedException(count + " is no possible count");
+    }
+    return count;
+  }
+
+  /** Sorted, because the order of a rewritten query's clauses differs between processes. */
+  private static List<Query.Term> terms(Search search) {
+    return ScoredTerms.of(search).stream()
+        .sorted(Comparator.comparing(Query.Term::field).thenComparing(Query.Term::text))
+        .toList();
+  }
+
+  private static List<String> fields(List<Query.Term> terms) {
+    return terms.stream().map(Query.Term::field).distinct().toList();
+  }
+
+  private static int hash(List<Query.Term> terms) {
+    return terms.stream().map(term -> List.of(term.field(), term.text())).toList().hashCode();
+  }
+}

@@ -1,0 +1,226 @@
+package quillstone.api.search;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import quillstone.api.input.Lines;
+import quillstone.api.input.Names;
+import quillstone.api.input.Options;
+import quillstone.api.query.QueryParser;
+import quillstone.http.Access;
+import quillstone.http.ApiException;
+import quillstone.http.Lane;
+import quillstone.http.Parameters;
+import quillstone.http.Request;
+import quillstone.http.Response;
+import quillstone.http.Route;
+import quillstone.model.runtime.Allowance;
+import quillstone.model.runtime.HeapShare;
+import quillstone.model.schema.Archive;
+import quillstone.model.search.Answer;
+import quillstone.model.search.Finding;
+import quillstone.model.search.Search;
+import quillstone.model.search.Searches;
+
+/** {@code _search}, {@code _count} and {@code _msearch}. */
+public final class SearchApi {
+  private static final int MAX_SEARCHES = 256;
+  private static final CompletableFuture<Void> NO_OTHERS = CompletableFuture.completedFuture(null);
+
+  private final Archive archive;
+  private final Supplier<SearchDefaults> defaults;
+  private final SearchParser parser;
+  private final SearchRunner runner;
+
+  private final Allowance waiting = Allowance.of(HeapShare.WAITING_FINDINGS);
+
+  public SearchApi(Archive archive, Searches searches, Supplier<SearchDefaults> defaults) {
+    this.archive = archive;
+    this.defaults = defaults;
+    this.parser = new SearchParser(archive.mapping());
+    // Large queries get as much room as reads by id have.
+    this.runner =
+        new SearchRunner(searches, archive.shardCount(), Allowance.of(HeapShare.READ_REQUESTS));
+  }
+
+  public List<Route> routes() {
+    return List.of(
+        route("_search", this::search, this::forSearch)
+            .taking(QueryParser.PARAMETERS)
+            .taking(SearchParser.PARAMETERS),
+        route("_count", this::count, _ -> defaults.get().forCount()).taking(QueryParser.PARAMETERS),
+        route("_msearch", this::searchMany, _ -> defaults.get().forSearch())
+            .taking("typed_keys max_concurrent_searches"));
+  }
+
+  private static Route route(
+      String name, Route.Handler handler, LongFunction<SearchRequest.Policy> base) {
+    return Route.of("GET POST", "/{index}/" + name + " /" + name, Access.READ, handler)
+        .taking(SearchParser.POLICY_PARAMETERS)
+        .in(Lane.SEARCHES)
+        .within((url, elapsed) -> SearchParser.policy(base.apply(elapsed), url).timeout());
+  }
+
+  private SearchRequest.Policy forSearch(long elapsedMillis) {
+    return defaults.get().after(elapsedMillis).forSearch();
+  }
+
+  private CompletableFuture<Response> search(Request request) {
+    SearchRequest.Policy policy = policy(request, forSearch(request.elapsedMillis()));
+    if (runner.turnsAway(request, policy)) {
+      return CompletableFuture.completedFuture(turnedAway());
+    }
+    Options body = Options.parse("search", request.body());
+    return run(request, parser.search(request.parameters(), body, policy), NO_OTHERS, _ -> {})
+        .thenApply(Result::toResponse);
+  }
+
+  private CompletableFuture<Response> count(Request request) {
+    SearchRequest.Policy policy = policy(request, defaults.get().forCount());
+    if (runner.turnsAway(request, policy)) {
+      return CompletableFuture.completedFuture(turnedAway());
+    }
+    Search search = parser.count(request.parameters(), Options.parse("count", request.body()));
+    return runner
+        .run(request, search, policy, NO_OTHERS, SearchApi::countOf)
+        .thenApply(Result::toResponse);
+  }
+
+  /** It names the cluster's deadline, which our client then keeps for its other searches. */
+  private Response turnedAway() {
+    var refusal =
+        ApiException.overloaded("more searches are waiting than this node can finish in time");
+    long timeoutMillis = defaults.get().timeout().toMillis();
+    return Response.json(
+        refusal.status(),
+        json -> {
+          refusal.writeFields(json);
+          json.writeNumberField("default_timeout_millis", timeoutMillis);
+        });
+  }
+
+  private static Result countOf(Answer.Found found) {
+    return new Result(
+        200,
+        0,
+        json -> {
+          json.writeNumberField("count", found.ranked().total());
+          CoverageFields.write(json, found.coverage());
+        });
+  }
+
+  private CompletableFuture<Response> searchMany(Request request) {
+    SearchRequest.Policy shared = policy(request, defaults.get().forSearch());
+    var lines = new Lines(request.body());
+    var heldBytes = new AtomicLong();
+    var ended = new CompletableFuture<Void>();
+    // No search starts until every line has proved to be JSON.
+    var starters = new ArrayList<Supplier<CompletableFuture<Result>>>();
+    do {
+      if (starters.size() == MAX_SEARCHES) {
+        throw ApiException.badRequest("[msearch] takes at most " + MAX_SEARCHES + " searches");
+      }
+      Options header = lines.nextOptions();
+      Options body = lines.nextFilledOptions();
+      starters.add(() -> searchOneOfMany(request, shared, header, body, heldBytes, ended));
+    } while (lines.hasMoreThanBlanks());
+    List<CompletableFuture<Result>> pending = starters.stream().map(Supplier::get).toList();
+    return CompletableFuture.allOf(pending.toArray(CompletableFuture<?>[]::new))
+        .whenComplete(
+            (_, _) -> {
+              waiting.release(heldBytes.get());
+              ended.complete(null);
+            })
+        .thenApply(
+            _ -> {
+              List<Result> results = pending.stream().map(CompletableFuture::join).toList();
+              return Response.json(200, json -> writeMany(json, results, request.arrivalNanos()))
+                  .expecting(results.stream().mapToLong(Result::expectedBytes).sum())
+                  .dueBy(results.stream().mapToLong(Result::dueNanos).max().orElseThrow());
+            });
+  }
+
+  /** It never fails, so the other items are answered, and what they hold is given back. */
+  private CompletableFuture<Result> searchOneOfMany(
+      Request request,
+      SearchRequest.Policy shared,
+      Options header,
+      Options body,
+      AtomicLong heldBytes,
+      CompletableFuture<Void> ended) {
+    try {
+      List<String> indices = header.texts("index");
+      Names.requireSelected(
+          archive,
+          indices.isEmpty() ? null : String.join(",", indices),
+          header.flag(
+              Names.IGNORE_UNAVAILABLE,
+              request.parameters().flag(Names.IGNORE_UNAVAILABLE, false)));
+      var _ = header.node("request_cache");
+      SearchRequest.Policy policy = SearchParser.policy(shared, header);
+      header.finish();
+      return run(
+              request,
+              parser.search(request.parameters(), body, policy),
+              ended,
+              finding -> hold(finding, heldBytes))
+          .exceptionally(failure -> Result.failed(ApiException.of(failure)));
+    } catch (RuntimeException | StackOverflowError failure) {
+      return CompletableFuture.completedFuture(Result.failed(ApiException.of(failure)));
+    }
+  }
+
+  private void hold(Finding finding, AtomicLong heldBytes) {
+    long bytes = finding.heapBytes();
+    if (bytes > Finding.SMALL_BYTES) {
+      if (!waiting.tryTake(bytes, 0)) {
+        throw ApiException.overloaded("too many large results are waiting: send fewer at once");
+      }
+      heldBytes.addAndGet(bytes);
+    }
+  }
+
+  private static void writeMany(JsonGenerator json, List<Result> results, long arrivalNanos)
+      throws IOException {
+    json.writeArrayFieldStart("responses");
+    for (Result result : results) {
+      json.writeStartObject();
+      result.fields().write(json);
+      if (result.status() == 200) {
+        json.writeNumberField("status", 200);
+      }
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+    Response.writeTook(json, arrivalNanos);
+  }
+
+  private SearchRequest.Policy policy(Request request, SearchRequest.Policy base) {
+    Parameters url = request.parameters();
+    Names.requireSelected(archive, url.text("index"), url.flag(Names.IGNORE_UNAVAILABLE, false));
+    return SearchParser.policy(base, url);
+  }
+
+  private CompletableFuture<Result> run(
+      Request request,
+      SearchRequest search,
+      CompletableFuture<Void> others,
+      Consumer<Finding> onFound) {
+    return runner.run(
+        request,
+        search.search(),
+        search.policy(),
+        others,
+        found -> {
+          var result = SearchResult.of(archive.name(), search, found, request.arrivalNanos());
+          onFound.accept(result.found().ranked());
+          return result.toResult();
+        });
+  }
+}

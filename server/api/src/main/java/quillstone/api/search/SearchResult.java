@@ -1,0 +1,181 @@
+package quillstone.api.search;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.SerializableString;
+import com.fasterxml.jackson.core.io.SerializedString;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quillstone.http.ApiException;
+import quillstone.http.Response;
+import quillstone.model.search.Answer;
+import quillstone.model.search.FacetCounts;
+import quillstone.model.search.Finding;
+import quillstone.model.search.Hit;
+
+/**
+ * Writes what a search found, in OpenSearch's form.
+ *
+ * @param found has only the buckets that will be shown, so it is cheap to keep and to write
+ */
+record SearchResult(
+    String index,
+    SearchRequest request,
+    Answer.Found found,
+    List<Aggregation.Choice> choices,
+    long arrivalNanos) {
+  private static final int HIT_FRAME_BYTES = 120;
+  private static final int BUCKET_BYTES = 80;
+
+  // Encoded once, since they are written for every hit.
+  private static final SerializableString INDEX = new SerializedString("_index");
+  private static final SerializableString ID = new SerializedString("_id");
+  private static final SerializableString SHARD = new SerializedString("_shard");
+  private static final SerializableString VERSION = new SerializedString("_version");
+  private static final SerializableString SCORE = new SerializedString("_score");
+
+  /** Chooses the buckets. Throws if the aggregations have too many. */
+  static SearchResult of(
+      String index, SearchRequest request, Answer.Found found, long arrivalNanos) {
+    if (request.aggregations().isEmpty()) {
+      return new SearchResult(index, request, found, List.of(), arrivalNanos);
+    }
+    var choices = new ArrayList<Aggregation.Choice>();
+    Finding.Ranked all = found.ranked();
+    Iterator<FacetCounts> facets = all.facets().iterator();
+    long buckets = 0;
+    for (Aggregation aggregation : request.aggregations()) {
+      choices.add(
+          aggregation.choose(aggregation.facet().isPresent() ? facets.next() : FacetCounts.EMPTY));
+      buckets += choices.getLast().shown();
+      if (buckets > Aggregation.MAX_BUCKETS) {
+        throw tooManyBuckets(aggregation);
+      }
+    }
+    List<FacetCounts> kept = choices.stream().map(Aggregation.Choice::counts).toList();
+    var shown = new Finding.Ranked(all.hits(), all.total(), all.totalExact(), kept);
+    return new SearchResult(
+        index,
+        request,
+        new Answer.Found(shown, found.coverage(), found.statistics()),
+        choices,
+        arrivalNanos);
+  }
+
+  Result toResult() {
+    long bytes = 0;
+    for (Aggregation.Choice choice : choices) {
+      bytes += BUCKET_BYTES * choice.shown() + choice.counts().keys().length;
+    }
+    String cursor = ScoreCursor.write(request.search(), found.statistics());
+    for (Hit hit : page()) {
+      bytes += cursor == null ? 0 : cursor.length();
+      bytes += HIT_FRAME_BYTES + hit.id().length() + hit.textBytes();
+    }
+    return new Result(200, bytes, json -> write(json, cursor));
+  }
+
+  private static ApiException tooManyBuckets(Aggregation last) {
+    return new ApiException(
+        400,
+        "too_many_buckets_exception",
+        ("[%s] takes this search over %d buckets: use a longer interval, [min_doc_count] 1,"
+                + " a smaller [size] or fewer aggregations")
+            .formatted(last.name(), Aggregation.MAX_BUCKETS));
+  }
+
+  private List<Hit> page() {
+    List<Hit> hits = found.ranked().hits();
+    return hits.subList(Math.min(request.from(), hits.size()), hits.size());
+  }
+
+  private void write(JsonGenerator json, @Nullable String cursor) throws IOException {
+    CoverageFields.write(json, found.coverage());
+    json.writeObjectFieldStart("hits");
+    if (request.showTotal()) {
+      writeTotal(json);
+    }
+    List<Hit> best = found.ranked().hits();
+    json.writeFieldName("max_score");
+    writeScore(
+        json,
+        best.isEmpty() || !request.sorting().bestFirst() ? Float.NaN : best.getFirst().score());
+    json.writeArrayFieldStart("hits");
+    for (Hit hit : page()) {
+      writeHit(json, hit, cursor);
+    }
+    json.writeEndArray();
+    json.writeEndObject();
+    if (!choices.isEmpty()) {
+      writeAggregations(json);
+    }
+    Response.writeTook(json, arrivalNanos);
+  }
+
+  private void writeTotal(JsonGenerator json) throws IOException {
+    Finding.Ranked ranked = found.ranked();
+    long countUpTo = request.search().countUpTo();
+    long known = Math.max(ranked.total(), ranked.hits().size());
+    boolean exact =
+        countUpTo > 0 && known <= countUpTo && ranked.totalExact() && !found.coverage().partial();
+    json.writeObjectFieldStart("total");
+    json.writeNumberField("value", countUpTo > 0 ? Math.min(known, countUpTo) : known);
+    json.writeStringField("relation", exact ? "eq" : "gte");
+    json.writeEndObject();
+  }
+
+  private void writeHit(JsonGenerator json, Hit hit, @Nullable String cursor) throws IOException {
+    json.writeStartObject();
+    json.writeFieldName(INDEX);
+    json.writeString(index);
+    json.writeFieldName(ID);
+    json.writeString(hit.id());
+    json.writeFieldName(SHARD);
+    json.writeString(Integer.toString(hit.shard()));
+    json.writeFieldName(VERSION);
+    json.writeNumber(hit.version());
+    json.writeFieldName(SCORE);
+    writeScore(json, hit.score());
+    if (hit.source().length > 0) {
+      Response.writeRawField(json, "_source", hit.source());
+    }
+    if (!hit.highlights().isEmpty()) {
+      json.writeObjectFieldStart("highlight");
+      for (var field : hit.highlights().entrySet()) {
+        json.writeFieldName(field.getKey());
+        json.writeArray(field.getValue().toArray(String[]::new), 0, field.getValue().size());
+      }
+      json.writeEndObject();
+    }
+    if (isSorted()) {
+      request.sorting().writeValues(json, hit.sortValues(), cursor);
+    }
+    json.writeEndObject();
+  }
+
+  private void writeAggregations(JsonGenerator json) throws IOException {
+    json.writeObjectFieldStart("aggregations");
+    for (int i = 0; i < choices.size(); i++) {
+      Aggregation aggregation = request.aggregations().get(i);
+      String prefix = request.typedKeys() ? aggregation.typeName() + "#" : "";
+      json.writeObjectFieldStart(prefix + aggregation.name());
+      aggregation.write(json, choices.get(i));
+      json.writeEndObject();
+    }
+    json.writeEndObject();
+  }
+
+  private boolean isSorted() {
+    return !request.sorting().keys().isEmpty();
+  }
+
+  private static void writeScore(JsonGenerator json, float score) throws IOException {
+    if (Float.isNaN(score)) {
+      json.writeNull();
+    } else {
+      json.writeNumber(score);
+    }
+  }
+}

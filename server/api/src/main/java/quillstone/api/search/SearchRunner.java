@@ -1,0 +1,150 @@
+package quillstone.api.search;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import quillstone.http.ApiException;
+import quillstone.http.Margin;
+import quillstone.http.Request;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.runtime.Allowance;
+import quillstone.model.search.Answer;
+import quillstone.model.search.Coverage;
+import quillstone.model.search.Finding;
+import quillstone.model.search.Search;
+import quillstone.model.search.SearchWeight;
+import quillstone.model.search.Searches;
+import quillstone.model.search.Statistics;
+import quillstone.model.search.Task;
+
+/**
+ * Runs a search so that its response can leave within the timeout.
+ *
+ * @param room for the large queries that wait or run
+ */
+record SearchRunner(Searches searches, int shardCount, Allowance room) {
+  /** A lighter query needs no room, since the number of queries has a limit too. */
+  private static final long LIGHT_BYTES = 8 << 10;
+
+  /** While searches are refused the processors are full, and the usual margin is too thin. */
+  private static final int TENTHS_KEPT_IN_OVERLOAD = 3;
+
+  /** A search with less time than this is answered as partial, however long it has waited. */
+  private static final long HARMLESS_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** Whether to refuse the request unread. A body that may ask for more time is always read. */
+  boolean turnsAway(Request request, SearchRequest.Policy policy) {
+    long timeoutNanos = policy.timeout().toNanos();
+    long waitedNanos = System.nanoTime() - request.arrivalNanos();
+    boolean expired =
+        waitedNanos > Math.max(timeoutNanos - Margin.nanos(timeoutNanos), HARMLESS_NANOS);
+    return !request.namesTimeout()
+        && (expired || !searches.gate().admitsSearch(waitedNanos, timeoutNanos));
+  }
+
+  /**
+   * Runs the search, and turns what was found into a result on the request's loop.
+   *
+   * @param others the rest of its request, for which the result waits with its query
+   */
+  CompletableFuture<Result> run(
+      Request request,
+      Search search,
+      SearchRequest.Policy policy,
+      CompletableFuture<Void> others,
+      Function<Answer.Found, Result> present) {
+    long timeoutNanos = policy.timeout().toNanos();
+    long marginNanos = Margin.nanos(timeoutNanos);
+    long graceNanos = marginNanos / 2;
+    long keptNanos =
+        searches.gate().isRefusing() ? timeoutNanos / 10 * TENTHS_KEPT_IN_OVERLOAD : marginNanos;
+    long cutoffNanos = request.arrivalNanos() + timeoutNanos - keptNanos;
+    var answer = new CompletableFuture<Answer>();
+    var _ = start(search, policy, cutoffNanos, others).thenAccept(answer::complete);
+    // A refusal must not keep its query while the loop parses other requests.
+    if (answer.getNow(null) instanceof Answer.Overloaded(String detail)) {
+      return CompletableFuture.completedFuture(
+          Result.failed(ApiException.overloaded(detail))
+              .dueBy(request.arrivalNanos() + timeoutNanos));
+    }
+    // The coordinator's loop answers at the cutoff, unless it is itself behind. The deadline holds
+    // even then, with an answer that covers nothing.
+    Future<?> backstop =
+        request
+            .loop()
+            .schedule(
+                () -> answer.complete(nothing(search)),
+                cutoffNanos + graceNanos - System.nanoTime(),
+                TimeUnit.NANOSECONDS);
+    return answer.thenApplyAsync(
+        done -> {
+          backstop.cancel(false);
+          // Half of the margin is for sending. A result that a pause has made late already
+          // still gets the usual time to be written, as a refusal would be late too.
+          long leftNanos = request.arrivalNanos() + timeoutNanos - System.nanoTime();
+          long dueNanos = System.nanoTime() + Math.max(leftNanos - graceNanos, graceNanos);
+          return resultOf(done, policy, present).dueBy(dueNanos);
+        },
+        request.loop());
+  }
+
+  private CompletableFuture<Answer> start(
+      Search search,
+      SearchRequest.Policy policy,
+      long cutoffNanos,
+      CompletableFuture<Void> others) {
+    long bytes = SearchWeight.of(search);
+    if (bytes <= LIGHT_BYTES) {
+      return searches.search(search, policy.freshStatistics(), cutoffNanos);
+    }
+    if (!room.tryTake(bytes, 0)) {
+      return CompletableFuture.completedFuture(
+          new Answer.Overloaded("too many large queries are under way: send fewer at once"));
+    }
+    return CompletableFuture.completedFuture(search)
+        .thenCompose(large -> searches.search(large, policy.freshStatistics(), cutoffNanos))
+        .whenComplete(
+            (_, _) -> {
+              var _ = others.thenRun(() -> room.release(bytes));
+            });
+  }
+
+  private Answer nothing(Search search) {
+    var none = (Finding.Ranked) Finding.empty(new Task.Rank(search, Statistics.NONE, 0));
+    return new Answer.Found(none, new Coverage(shardCount, ShardSet.EMPTY));
+  }
+
+  private static Result resultOf(
+      Answer answer, SearchRequest.Policy policy, Function<Answer.Found, Result> present) {
+    try {
+      return switch (answer) {
+        case Answer.Overloaded(String detail) -> Result.failed(ApiException.overloaded(detail));
+        case Answer.Rejected(String reason) when reason.equals(Finding.Rejected.BUSY.reason()) ->
+            Result.failed(ApiException.overloaded(reason));
+        case Answer.Rejected(String reason) -> Result.failed(ApiException.badRequest(reason));
+        case Answer.Found found when found.coverage().partial() && !policy.allowPartial() ->
+            refusedAsPartial(found.coverage());
+        case Answer.Found found -> present.apply(found);
+      };
+    } catch (ApiException error) {
+      return Result.failed(error);
+    }
+  }
+
+  private static Result refusedAsPartial(Coverage coverage) {
+    var error =
+        new ApiException(
+            503,
+            "search_phase_execution_exception",
+            "shards [%s] did not answer in time, and partial results are not allowed"
+                .formatted(coverage.missing()));
+    return new Result(
+        error.status(),
+        0,
+        json -> {
+          error.writeFields(json);
+          CoverageFields.write(json, coverage);
+        });
+  }
+}

@@ -1,0 +1,51 @@
+package quillstone.api.status;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.Locale;
+import quillstone.api.status.ClusterStatus.Node;
+import quillstone.api.status.ClusterStatus.Snapshot;
+import quillstone.model.cluster.Member;
+import quillstone.model.schema.Archive;
+
+/** What {@code _cat} lists. */
+final class CatTables {
+  private CatTables() {}
+
+  static Table nodes(Snapshot snapshot) {
+    var table =
+        new Table(
+            "name", "rack", "state", "node.roles", "cluster_manager", "shards", "started", "http");
+    for (Node node : snapshot.nodes()) {
+      Member member = node.member();
+      table.add(
+          member.id().name(),
+          member.rack(),
+          node.up() ? "up" : "down",
+          member.roles().stream().map(Enum::name).collect(joining(",")).toLowerCase(Locale.ROOT),
+          node.leader() ? "*" : "-",
+          Integer.toString(node.assigned().size()),
+          Integer.toString(node.up() ? node.started().size() : 0),
+          member.http());
+    }
+    return table;
+  }
+
+  static Table shards(Snapshot snapshot) {
+    Archive archive = snapshot.archive();
+    var table = new Table("index", "shard", "state", "node", "rack");
+    for (int shard = 0; shard < archive.shardCount(); shard++) {
+      for (Node node : snapshot.nodes()) {
+        if (node.assigned().contains(shard)) {
+          table.add(
+              archive.name(),
+              Integer.toString(shard),
+              node.stateOf(shard).name(),
+              node.id().name(),
+              node.member().rack());
+        }
+      }
+    }
+    return table;
+  }
+}

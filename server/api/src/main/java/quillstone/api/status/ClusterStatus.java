@@ -1,0 +1,53 @@
+package quillstone.api.status;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import quillstone.model.cluster.HealthProblem;
+import quillstone.model.cluster.Member;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.Archive;
+
+/** What this node knows of the cluster. Any thread may call it, and it must not block. */
+public interface ClusterStatus {
+  /** Completes soon, with the best that is known, even if other nodes are out of reach. */
+  CompletableFuture<Snapshot> snapshot();
+
+  /**
+   * The cluster at one moment.
+   *
+   * @param warnings sentences for the operator, such as what a recovery is waiting for
+   * @param problems warnings that also keep health from green
+   */
+  record Snapshot(
+      Archive archive, List<Node> nodes, List<String> warnings, List<HealthProblem> problems) {}
+
+  /**
+   * One member and its replicas.
+   *
+   * @param up whether it has been heard from lately
+   * @param leader whether it leads the controllers
+   * @param assigned the shards of which it should hold a replica
+   * @param started those that have recovered, and so vote and answer if the node is up
+   */
+  record Node(Member member, boolean up, boolean leader, ShardSet assigned, ShardSet started) {
+    public NodeId id() {
+      return member.id();
+    }
+
+    ReplicaState stateOf(int shard) {
+      if (!up) {
+        return ReplicaState.UNASSIGNED;
+      }
+      return started.contains(shard) ? ReplicaState.STARTED : ReplicaState.INITIALIZING;
+    }
+  }
+
+  /** A replica's state, in OpenSearch's words. */
+  enum ReplicaState {
+    STARTED,
+    INITIALIZING,
+    /** Its node is down or out of reach. */
+    UNASSIGNED
+  }
+}

@@ -1,0 +1,142 @@
+package quillstone.api.status;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import quillstone.api.status.ClusterStatus.Node;
+import quillstone.api.status.ClusterStatus.ReplicaState;
+import quillstone.api.status.ClusterStatus.Snapshot;
+import quillstone.model.cluster.HealthProblem;
+import quillstone.model.cluster.Role;
+
+/** A snapshot of the cluster, summed up. */
+final class Health {
+  /** From best to worst. */
+  enum Colour {
+    /** Every replica is started, and there is no {@link HealthProblem}. */
+    GREEN,
+    /** Every shard has a majority, so it takes writes. */
+    YELLOW,
+    /** Some shard has none, or a problem is as grave. */
+    RED
+  }
+
+  private final Snapshot snapshot;
+  private final int[] assignedByShard;
+  private final int[] startedByShard;
+  private final Map<ReplicaState, Integer> replicasByState = new EnumMap<>(ReplicaState.class);
+
+  Health(Snapshot snapshot) {
+    int shardCount = snapshot.archive().shardCount();
+    this.snapshot = snapshot;
+    assignedByShard = new int[shardCount];
+    startedByShard = new int[shardCount];
+    for (Node node : snapshot.nodes()) {
+      for (int shard : node.assigned()) {
+        ReplicaState state = node.stateOf(shard);
+        assignedByShard[shard]++;
+        startedByShard[shard] += state == ReplicaState.STARTED ? 1 : 0;
+        replicasByState.merge(state, 1, Integer::sum);
+      }
+    }
+  }
+
+  Colour colour() {
+    return snapshot.problems().stream()
+        .map(Health::colourOf)
+        .reduce(colourOfReplicas(), BinaryOperator.maxBy(Comparator.<Colour>naturalOrder()));
+  }
+
+  private static Colour colourOf(HealthProblem problem) {
+    return switch (problem.severity()) {
+      case YELLOW -> Colour.YELLOW;
+      case RED -> Colour.RED;
+    };
+  }
+
+  private Colour colourOfReplicas() {
+    for (int shard = 0; shard < startedByShard.length; shard++) {
+      if (2 * startedByShard[shard] <= assignedByShard[shard]) {
+        return Colour.RED;
+      }
+    }
+    return isEveryReplicaStarted() ? Colour.GREEN : Colour.YELLOW;
+  }
+
+  boolean isEveryReplicaStarted() {
+    return Arrays.equals(startedByShard, assignedByShard);
+  }
+
+  long nodesUp() {
+    return snapshot.nodes().stream().filter(Node::up).count();
+  }
+
+  void writeFields(JsonGenerator json) throws IOException {
+    boolean led = snapshot.nodes().stream().anyMatch(Node::leader);
+    int started = replicas(ReplicaState.STARTED);
+    json.writeStringField("status", colour().name().toLowerCase(Locale.ROOT));
+    json.writeNumberField("number_of_nodes", nodesUp());
+    json.writeNumberField(
+        "number_of_data_nodes",
+        snapshot.nodes().stream()
+            .filter(node -> node.up() && node.member().has(Role.DATA))
+            .count());
+    json.writeBooleanField("discovered_master", led);
+    json.writeBooleanField("discovered_cluster_manager", led);
+    json.writeNumberField(
+        "active_primary_shards", Arrays.stream(startedByShard).filter(count -> count > 0).count());
+    json.writeNumberField("active_shards", started);
+    json.writeNumberField("initializing_shards", replicas(ReplicaState.INITIALIZING));
+    json.writeNumberField("unassigned_shards", replicas(ReplicaState.UNASSIGNED));
+    json.writeNumberField(
+        "active_shards_percent_as_number",
+        100.0 * started / Math.max(1, Arrays.stream(assignedByShard).sum()));
+    // Stock clients require these. A moving replica counts as initializing, and no task queues.
+    json.writeNumberField("relocating_shards", 0);
+    json.writeNumberField("delayed_unassigned_shards", 0);
+    json.writeNumberField("number_of_pending_tasks", 0);
+    json.writeNumberField("number_of_in_flight_fetch", 0);
+    json.writeNumberField("task_max_waiting_in_queue_millis", 0);
+    json.writeArrayFieldStart("warnings");
+    for (String warning : warnings()) {
+      json.writeString(warning);
+    }
+    json.writeEndArray();
+  }
+
+  private List<String> warnings() {
+    Stream<String> problems =
+        snapshot.problems().stream()
+            .sorted(HealthProblem.WORST_FIRST)
+            .map(HealthProblem::description);
+    return Stream.of(
+            problems,
+            nodesWith(ReplicaState.UNASSIGNED, "These nodes hold replicas, and are away: "),
+            nodesWith(ReplicaState.INITIALIZING, "Replicas on these nodes are catching up: "),
+            snapshot.warnings().stream())
+        .flatMap(Function.identity())
+        .distinct()
+        .toList();
+  }
+
+  private Stream<String> nodesWith(ReplicaState state, String sentence) {
+    List<String> names =
+        snapshot.nodes().stream()
+            .filter(node -> node.assigned().stream().anyMatch(s -> node.stateOf(s) == state))
+            .map(node -> node.id().name())
+            .toList();
+    return names.isEmpty() ? Stream.of() : Stream.of(sentence + String.join(", ", names) + ".");
+  }
+
+  private int replicas(ReplicaState state) {
+    return replicasByState.getOrDefault(state, 0);
+  }
+}

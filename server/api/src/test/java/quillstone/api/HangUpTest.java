@@ -1,0 +1,244 @@
+package quillstone.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import quillstone.testkit.KnownBug;
+
+/** A write is not stored once its client has given up, even where a proxy hides that. */
+class HangUpTest {
+  private static final byte[] BULK = "{\"index\":{}}\n{}\n".getBytes(UTF_8);
+
+  @ParameterizedTest
+  @CsvSource({
+    "PUT /archive/_doc/1?timeout=1m, {}",
+    "POST /archive/_doc?timeout=1m, {}",
+    "DELETE /archive/_doc/1?timeout=1m, {}",
+    "POST /archive/_bulk, {\"delete\":{\"_id\":\"1\"}}"
+  })
+  void aWriteThatLiesInTheSocketBeforeItsClientsCloseIsNotStored(String line, String body)
+      throws IOException {
+    try (var served = Served.ready()) {
+      served.client.call("GET /archive");
+      try (var _ = served.holdLoop()) {
+        served.client.send(line, (body + "\n").getBytes(UTF_8));
+        served.client.close();
+      }
+
+      await().until(() -> served.archive.calls.stream().anyMatch(CompletableFuture::isDone));
+      assertThat(served.archive.size()).isZero();
+    }
+  }
+
+  /** The client stands for a proxy, which closes our side once its second write has failed. */
+  @Test
+  void aBulkThatWasSilentThroughAPauseIsNotStoredUntilSeveralSpacesHaveBeenTaken()
+      throws Exception {
+    try (var served = Served.ready()) {
+      byte[] bulk =
+          "{\"index\":{}}\n{\"notes\":\"%s\"}\n".formatted("x".repeat(40_000)).getBytes(UTF_8);
+      served.client.call("GET /archive");
+      served.stallLoop(Duration.ofSeconds(5));
+      served.client.sendHead("POST /archive/_bulk", bulk.length);
+      // The rest comes after the pause, as it does when it is too much for the socket's buffer.
+      served.loopThreadId();
+      served.client.write(bulk);
+
+      assertThat(served.client.read().headers()).containsEntry("transfer-encoding", "chunked");
+      for (int spaces = 0; spaces < 2; ) {
+        spaces += served.client.readByte() == ' ' ? 1 : 0;
+      }
+      served.client.close();
+
+      await().until(() -> served.running() == 0);
+      assertThat(served.archive.size()).isZero();
+    }
+  }
+
+  @Test
+  void aSingleWriteThatWasSilentForAStockClientsPatienceIsRefusedUnlessItIsATakedown()
+      throws Exception {
+    try (var served = Served.ready();
+        var takedown = served.connect();
+        var patient = served.connect()) {
+      served.archive.survey = new CompletableFuture<>();
+      served.client.send("PUT /archive/_doc/1?timeout=8s", "{}".getBytes(UTF_8));
+      takedown.send("POST /archive/_takedown/2?timeout=8s", new byte[0]);
+      patient.send("PUT /archive/_doc/3?timeout=1m", "{}".getBytes(UTF_8));
+      await().until(() -> served.archive.calls.size() == 3);
+      Thread.sleep(Duration.ofSeconds(9));
+
+      served.archive.survey.complete(null);
+
+      assertThat(served.client.read().status()).isEqualTo(429);
+      assertThat(takedown.read().status()).isEqualTo(200);
+      assertThat(patient.read().status()).isEqualTo(201);
+      assertThat(served.archive.size()).isEqualTo(2);
+    }
+  }
+
+  /** A proxy may have held the one until a handshake could end, and a cut the other. */
+  @Test
+  void aSmallPutThatComesJustAfterALongPauseOrWithALongGapIsRefused() throws Exception {
+    try (var paused = Served.ready();
+        var cut = Served.ready()) {
+      cut.client.write("PUT /archive/_doc/1?timeout=8s HTTP/1.1\r\n");
+      await().until(() -> cut.connections() == 1);
+      paused.stallLoop(Duration.ofSeconds(10));
+      paused.loopThreadId();
+
+      assertThat(paused.client.call("PUT /archive/_doc/1?timeout=8s", "{}").status())
+          .isEqualTo(429);
+      cut.client.write("Content-Length: 2\r\n\r\n{}");
+      assertThat(cut.client.read().status()).isEqualTo(429);
+      assertThat(cut.client.call("PUT /archive/_doc/1?timeout=8s", "{}").status()).isEqualTo(201);
+    }
+  }
+
+  @Test
+  void anEmptyLineBetweenRequestsBeginsNoSilence() throws Exception {
+    try (var served = Served.ready()) {
+      served.client.call("GET /archive");
+      served.client.write("\r\n");
+      Thread.sleep(Duration.ofSeconds(10));
+
+      assertThat(served.client.call("PUT /archive/_doc/1?timeout=8s", "{}").status())
+          .isEqualTo(201);
+    }
+  }
+
+  @Test
+  @KnownBug("a-clients-own-gaps-get-its-put-a-429")
+  void aPutThatItsClientSendsInBurstsIsStored() throws Exception {
+    try (var served = Served.ready()) {
+      served.client.write("PUT /archive/_doc/1?timeout=8s HTTP/1.1\r\nContent-Length: 4\r\n\r\n");
+      for (String burst : List.of("{", " ", " ", "}")) {
+        Thread.sleep(2_500);
+        served.client.write(burst);
+      }
+
+      assertThat(served.client.read().status()).isEqualTo(201);
+    }
+  }
+
+  /** The proxy has the whole put when its client hangs up, and passes it on only later. */
+  @Test
+  @KnownBug("a-put-that-a-proxy-holds-undoes-a-later-delete")
+  void aPutThatAProxyHeldWhileItsClientGaveUpDoesNotUndoADelete() throws IOException {
+    try (var served = Served.ready();
+        var proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var upstream = served.connect()) {
+      served.client.call("PUT /archive/_doc/1", "{}");
+      try (var client = new Socket(proxy.getInetAddress(), proxy.getLocalPort())) {
+        client
+            .getOutputStream()
+            .write("PUT /archive/_doc/1 HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}".getBytes(UTF_8));
+      }
+      served.client.call("DELETE /archive/_doc/1");
+
+      try (var queued = proxy.accept()) {
+        upstream.write(queued.getInputStream().readAllBytes());
+      }
+      upstream.read();
+
+      assertThat(served.client.call("GET /archive/_doc/1").status()).isEqualTo(404);
+    }
+  }
+
+  @Test
+  void aBulkThatStoodStillUntilAStockClientWouldResendItGoesOnOnlyIfItIsOfTakedowns()
+      throws IOException {
+    try (var served = Served.ready()) {
+      served.archive.stalledNanos = Duration.ofSeconds(26).toNanos();
+      String line = "POST /archive/_bulk?timeout=1m";
+
+      assertThat(served.client.call(line, BULK).at("/items/0/index/status").asInt()).isEqualTo(429);
+      assertThat(served.archive.size()).isZero();
+      assertThat(served.client.call(line, "{'takedown':{'_id':'1'}}\n").at("/errors").asText())
+          .isEqualTo("false");
+    }
+  }
+
+  @Test
+  void aSlowBulkOverHttp10IsAnsweredEarlyAndAsksNotToBeBuffered() throws IOException {
+    try (var served = Served.ready()) {
+      served.archive.slowness = new CompletableFuture<>();
+      served.client.write(
+          "POST /archive/_bulk HTTP/1.0\r\nConnection: keep-alive\r\nContent-Length: %d\r\n\r\n"
+              .formatted(BULK.length));
+      served.client.write(BULK);
+
+      assertThat(served.client.read().headers())
+          .containsEntry("x-accel-buffering", "no")
+          .containsEntry("connection", "close")
+          .doesNotContainKeys("transfer-encoding", "content-length");
+      served.archive.slowness.complete(null);
+
+      var body = new StringBuilder();
+      for (int next; (next = served.client.readByte()) >= 0; ) {
+        body.append((char) next);
+      }
+      assertThat(new ObjectMapper().readTree(body.toString()).at("/items/0/index/status").asInt())
+          .isEqualTo(201);
+    }
+  }
+
+  /** Such a body ends with its connection, so a proxy would pass a plain close on as success. */
+  @Test
+  void anEarlyAnswerOverHttp10IsResetIfTheNodeStopsBeforeItIsWhole() throws IOException {
+    try (var served = Served.ready()) {
+      served.archive.slowness = new CompletableFuture<>();
+      served.client.write(
+          "POST /archive/_bulk HTTP/1.0\r\nContent-Length: %d\r\n\r\n".formatted(BULK.length));
+      served.client.write(BULK);
+      assertThat(served.client.read().status()).isEqualTo(200);
+
+      served.server.close();
+
+      assertThatExceptionOfType(SocketException.class)
+          .isThrownBy(
+              () -> {
+                while (!served.client.closedByServer()) {
+                  // Spaces.
+                }
+              });
+    }
+  }
+
+  @Test
+  void aPutWhoseBodyKeepsComingLongAfterAShortWaitIsStored() throws Exception {
+    try (var served = Served.withRoom(1 << 20, Duration.ofMinutes(5))) {
+      String start = "{\"notes\":\"" + "x".repeat(40_000);
+      int seconds = 10;
+      try (var hog = served.connect()) {
+        hog.sendHead("PUT /archive/_doc/hog", 400_000);
+        hog.write(new byte[200_000]);
+        await().until(() -> served.held("small writes") == 200_000);
+        served.client.sendHead("PUT /archive/_doc/1", start.length() + seconds + 2L);
+        served.client.write(start);
+        await().until(() -> served.waitingForRoom("small writes") == 1);
+      }
+      for (int i = 0; i < seconds; i++) {
+        Thread.sleep(Duration.ofSeconds(1));
+        served.client.write("x");
+      }
+      served.client.write("\"}");
+
+      assertThat(served.client.read().status()).isEqualTo(201);
+    }
+  }
+}

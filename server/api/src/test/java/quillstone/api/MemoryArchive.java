@@ -1,0 +1,161 @@
+package quillstone.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Action;
+import quillstone.model.document.Change;
+import quillstone.model.document.Documents;
+import quillstone.model.document.Key;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Stamp;
+import quillstone.model.document.Version;
+import quillstone.model.document.Write;
+import quillstone.model.document.WriteTerms;
+import quillstone.model.schema.Archive;
+import quillstone.model.search.Answer;
+import quillstone.model.search.Coverage;
+import quillstone.model.search.Search;
+import quillstone.model.search.Searches;
+import quillstone.model.search.Statistics;
+import quillstone.model.search.Task;
+import quillstone.model.wire.Codec;
+import quillstone.testkit.search.BruteForce;
+
+/** A cluster that is a map, searched by brute force. */
+final class MemoryArchive implements Documents, Searches {
+  /** A search for this many hits throws. */
+  static final int UNFORESEEN_SIZE = 666;
+
+  private static final Codec<Search> WIRE = Codec.of(Search.class);
+
+  private final Archive archive;
+  private final BruteForce bruteForce;
+  private final Map<String, Change> changes = new HashMap<>();
+  private long clock;
+
+  /** If set, what every write and read comes to. */
+  volatile Outcome forcedOutcome;
+
+  /** Writes ask for their client, and take effect, once this completes. */
+  volatile CompletableFuture<Void> survey = completedFuture(null);
+
+  /** How long writes are said to have stood still. */
+  volatile long stalledNanos;
+
+  final Queue<CompletableFuture<List<Outcome>>> calls = new ConcurrentLinkedQueue<>();
+
+  /** If set, writes take effect at once and are answered when this completes. */
+  volatile CompletableFuture<Void> slowness;
+
+  final List<CompletableFuture<List<Outcome>>> slowWrites = new CopyOnWriteArrayList<>();
+  volatile long lastWriteTimeoutNanos;
+
+  /** If set, what every search comes to. */
+  volatile CompletableFuture<Answer> forcedAnswer;
+
+  volatile ShardSet missing = ShardSet.EMPTY;
+  volatile long lastDeadlineNanos;
+  volatile boolean lastFresh;
+  volatile Search lastSearch;
+
+  MemoryArchive(Archive archive) {
+    this.archive = archive;
+    this.bruteForce = new BruteForce(archive.mapping());
+  }
+
+  synchronized Change stored(String id) {
+    return changes.getOrDefault(id, Change.absent(Key.of(id, archive.shardCount())));
+  }
+
+  @Override
+  public CompletableFuture<List<Outcome>> write(List<Write> writes, WriteTerms terms) {
+    lastWriteTimeoutNanos = terms.timeoutNanos();
+    List<Outcome> gone =
+        Collections.nCopies(writes.size(), new Outcome.Refused(Outcome.Reason.OVERLOADED, "gone"));
+    CompletableFuture<List<Outcome>> outcomes =
+        survey
+            .thenCompose(_ -> terms.requester().stillWaits(stalledNanos))
+            .thenCompose(waits -> waits ? store(writes, terms) : completedFuture(gone));
+    calls.add(outcomes);
+    return outcomes;
+  }
+
+  private synchronized CompletableFuture<List<Outcome>> store(
+      List<Write> writes, WriteTerms terms) {
+    List<Outcome> outcomes =
+        writes.stream().map(write -> forcedOutcome == null ? apply(write) : forcedOutcome).toList();
+    if (slowness == null) {
+      return completedFuture(outcomes);
+    }
+    CompletableFuture<List<Outcome>> slow = slowness.thenApply(_ -> outcomes);
+    terms.requester().onHangUp(() -> slow.cancel(false));
+    slowWrites.add(slow);
+    return slow;
+  }
+
+  synchronized int size() {
+    return changes.size();
+  }
+
+  @Override
+  public synchronized CompletableFuture<List<Outcome>> get(List<String> ids, long timeout) {
+    return completedFuture(
+        ids.stream()
+            .map(id -> forcedOutcome == null ? new Outcome.Found(stored(id)) : forcedOutcome)
+            .toList());
+  }
+
+  @Override
+  public synchronized CompletableFuture<Answer> search(
+      Search search, boolean fresh, long deadline) {
+
+    if (search.limit() == UNFORESEEN_SIZE) {
+      throw new IllegalStateException("a failure that nobody foresaw");
+    }
+    lastFresh = fresh;
+    lastDeadlineNanos = deadline;
+    if (forcedAnswer != null) {
+      return forcedAnswer;
+    }
+    lastSearch = WIRE.decode(WIRE.encode(search));
+    ShardSet covered = ShardSet.range(0, archive.shardCount()).minus(missing);
+    var visible = changes.values().stream().filter(c -> covered.contains(c.key().shard())).toList();
+    Statistics statistics =
+        Objects.requireNonNullElseGet(
+            lastSearch.statistics(), () -> bruteForce.statistics(search.query(), visible));
+    return completedFuture(
+        new Answer.Found(
+            bruteForce.rank(new Task.Rank(lastSearch, statistics, 0), visible),
+            new Coverage(archive.shardCount(), covered),
+            statistics));
+  }
+
+  private Outcome apply(Write write) {
+    Change old = stored(write.id());
+    boolean takedown = write.action() == Action.TAKEDOWN;
+    if (old.version().takenDown() && !takedown) {
+      return new Outcome.Refused(Outcome.Reason.TAKEN_DOWN, "taken down");
+    }
+    if (write.externalVersion() != 0 && write.externalVersion() <= old.version().external()) {
+      return new Outcome.Refused(Outcome.Reason.VERSION_CONFLICT, "too old");
+    }
+    long external = Math.max(write.externalVersion(), old.version().external());
+    var version = new Version(takedown, external, new Stamp(1, ++clock, 0));
+    var change = new Change(old.key(), version, write.body());
+    changes.put(write.id(), change);
+    return new Outcome.Written(
+        change.head(),
+        old.action() == Action.PUT,
+        change.version().takenDown() ? change.body() : new byte[0]);
+  }
+}

@@ -1,0 +1,309 @@
+package quillstone.api;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.TextNode;
+import java.io.IOException;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.api.RawClient.Reply;
+
+/** What people type and paste. */
+class SearchBoxTest {
+  private static final String DOCUMENTS =
+      """
+      {'index':{'_id':'h'}}
+      {'body':'warden habeas','kind':'filing'}
+      {'index':{'_id':'m'}}
+      {'body':'warden mandamus','kind':'filing'}
+      {'index':{'_id':'p'}}
+      {'body':'warden patent','kind':'filing'}
+      {'index':{'_id':'n'}}
+      {'body':'mandamus denied','kind':'news'}
+      """;
+
+  @AutoClose private final Served served;
+
+  SearchBoxTest() throws IOException {
+    served = Served.ready();
+    assertThat(served.client.call("POST /archive/_bulk", DOCUMENTS).body())
+        .contains("\"errors\":false");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          warden habeas OR mandamus => h m
+          habeas OR mandamus warden => h m
+          warden AND habeas OR mandamus OR patent => h m p
+          warden habeas OR mandamus -habeas => m
+          warden NOT habeas => m p
+          habeas++ OR patent => h p
+          +warden habeas OR +patent => h p
+          warden habeas | patent => h p
+          warden (NOT habeas) => m p
+          warden NOT(habeas) => m p
+          warden\u00A0-habeas => m p
+          habeas\u3000OR\u3000patent => h p
+          warden (habeas OR mandamus denied) => ``
+          (warden habeas) OR (mandamus denied) => h n
+          warden "warden habeas)" OR patent => h p
+          warden habeas OR -mandamus => h p
+          warden the OR habeas => h
+          warden habeas OR the => h
+          habeas OR mandamus => h m n
+          habeas|patent => h p
+          habeas OR OR patent => h p
+          warden AND => h m p
+          (warden habeas => h
+          warden) () habeas => h
+          warden-hab* => h
+          warden/pat* OR habeas => h p
+          warden-hab*, => h
+          hab*; warden => h
+          warden -hab*. => m p
+          pat*?! => p
+          pat*\u3002 => p
+          habeas^2 OR (warden patent)^0.5 => h p
+          "habeas warden"~2 => h
+          warden * -habeas => m p
+          habeas^100 => h
+          habeas OR^2 => ``
+          "habeas warden"~2.5 => h
+          warden (-habeas) => m p
+          habeas|-warden => h n
+          warden "§" -habeas "patent" => p
+          """)
+  void orJoinsTheWordsBesideItWhetherOrNotAFieldIsNamed(String words, String ids)
+      throws IOException {
+    assertThat(String.join(" ", found(words))).isEqualTo(ids);
+    assertThat(String.join(" ", found(words + " -kind:record"))).isEqualTo(ids);
+    assertThat(String.join(" ", found("kind:filing " + words)))
+        .isEqualTo(ids.replace("n", "").strip());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Deadliest year ever for journalists?",
+        "Yahoo!7 and Xtra",
+        "9/11 and/or Yahoo!",
+        "Order 13235: National Emergency",
+        "An \"unclosed quote",
+        "1) The [first] {of} 2^8 (or so",
+        "See https://example.org/a?b=c",
+        "Fire - and flood",
+        "Is it 10:30?",
+        "To court?!",
+        "John 3:16",
+        "Prices rise >5% --again",
+        "Portland, OR",
+        "Old\\users owe ~5 million",
+        "Rated ***",
+        "See section 1(a)-(j)",
+        "A \"Star Wars\"-style shield",
+        "For the circuit\", \"United States",
+        "Saved in \"C:\\users\\\""
+      })
+  void aPastedTitleFindsItsDocument(String title) throws IOException {
+    assertThat(
+            served
+                .client
+                .call("PUT /archive/_doc/t", "{'kind':'news','title':" + quoted(title) + "}")
+                .status())
+        .isEqualTo(201);
+
+    assertThat(found(title)).containsExactly("t");
+    assertThat(found("kind:news " + title)).containsExactly("t");
+    assertThat(found("-kind:filing " + title)).containsExactly("t");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      textBlock =
+          """
+          body:pat?nt => p
+          body:p*t => p
+          body:pat*, warden => p
+          body:(warden-pat*.) => p
+          body:pat*~ => p
+          kind:fil*, => ''
+          body:~patent => p
+          body:warden~patent => p
+          body:[patent] => p
+          body:{warden patent} => p
+          body:~ patent => p
+          kind:filing h?beas => h
+          kind:filing !habeas => m p
+          kind:filing && (habeas || patent) => h p
+          body:(habeas OR pat*) => h p
+          body:"warden patent" => p
+          kind:[m TO *] => n
+          kind:([m TO *] OR {x TO z}) => n
+          kind:>m => n
+          kind:news^2 => n
+          _exists_:kind denied => n
+          -kind:* OR denied => n
+          _id:m => m
+          kind:news^100 => n
+          kind:[m\u00A0TO\u00A0*] => n
+          !kind:filing => n
+          !(kind:filing) => n
+          """)
+  void aNamedFieldBringsTheRestOfAQueryString(String words, String ids) throws IOException {
+    assertThat(String.join(" ", found(words))).isEqualTo(ids);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      textBlock =
+          """
+          kind:"The \\"Big\\" Co" => t
+          kind:"a\\\\b" => t
+          kind:OR => t
+          kind:~ann => t
+          kind:[draft] => t
+          OR => t
+          10^6 => t
+          10^7 => ''
+          title:() => ''
+          published:>2005-01-01||+1m => t
+          published:>2005-01-01||+1y => ''
+          published:2005-06-20||/M => t
+          """)
+  void aValueMayLookLikeOperators(String words, String ids) throws IOException {
+    String source =
+        """
+        {"title":"title 10^6","kind":["The \\"Big\\" Co","a\\\\b","OR","~ann","[draft]"],
+        "published":"2005-06-01"}
+        """;
+    assertThat(served.client.call("PUT /archive/_doc/t", source).status()).isEqualTo(201);
+
+    assertThat(String.join(" ", found(words))).isEqualTo(ids);
+  }
+
+  @Test
+  void theLimitCountsWhatWasTyped() throws IOException {
+    String atTheLimit = "habeas" + ".".repeat(32_000 - 6);
+    String past = "{'query':{'search_box':{'query':" + quoted(atTheLimit + ".") + "}}}";
+
+    assertThat(found(atTheLimit)).containsExactly("h");
+    assertThat(served.quickRefusal(past)).contains("at most 32000 characters");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          §1983 => §198* => §199*
+          `#metoo` => `#metoo*` => `#metoos1*`
+          AT&T => AT&T* => BT&T*
+          clerk@uscourts.gov => clerk@uscourts.* => judge@uscourts*
+          東京地方裁判所 => 東京* => 西京*
+          $5000 => $50* => $60*
+          Anti-trust => ANTI-TRU* => pro-tru*
+          C++ => C++* => D++*
+          court’s => court’s* => courtier*
+          running => running* => runningm*
+          """)
+  void aPrefixIsCutIntoWordsAsTheTextWas(String text, String prefix, String other)
+      throws IOException {
+    String source = "{\"title\":%1$s,\"body\":%1$s}".formatted(quoted(text));
+    assertThat(served.client.call("PUT /archive/_doc/t", source).status()).isEqualTo(201);
+
+    for (String field : List.of("", "title:", "body:")) {
+      assertThat(found(field + prefix)).as(field + prefix).containsExactly("t");
+      assertThat(found(field + other)).as(field + other).isEmpty();
+    }
+  }
+
+  @Test
+  void aKeywordsPrefixIsNotCut() throws IOException {
+    served.client.call("PUT /archive/_doc/t", "{'kind':'anti-trust'}");
+
+    assertThat(found("anti-tru*")).containsExactly("t");
+    assertThat(found("kind:anti-tru*")).containsExactly("t");
+    assertThat(found("#fil*")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "published:[2024-06-01 TO 2024-06-31]",
+        "published:>=2024/06/01",
+        "-published:<2023-02-29",
+        "published:\"last June\"",
+        "published:2024*",
+        "pages:ten"
+      })
+  void aValueThatItsNamedFieldCannotHoldIsRefused(String filter) throws IOException {
+    Reply reply = search("warden " + filter);
+
+    assertThat(reply.status()).isEqualTo(400);
+    assertThat(reply.body()).contains("cannot query field");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      textBlock =
+          """
+          body:patent~ => fuzzy terms
+          body:anti-trust~2 => fuzzy terms
+          NOT~ => fuzzy terms
+          body:OR~ => fuzzy terms
+          OR:patent => the mapping has no field
+          kind:[a to z] => write a range as
+          kind:[a TO] => write a range as
+          kind:[a b TO c] => write a range as
+          """)
+  void aRefusalSaysWhatIsWrong(String words, String reason) throws IOException {
+    Reply reply = search(words);
+
+    assertThat(reply.status()).isEqualTo(400);
+    assertThat(reply.body()).contains(reason);
+  }
+
+  @Test
+  void noPunctuationIsRefused() throws IOException {
+    List<String> pieces =
+        List.of(
+            "a", "7", " ", " ", "OR", "NOT", "(", ")", "\"", "\\", "-", "+", "!", "?", "/", "]",
+            "{", "^", "|", "&", ">", "§");
+    var random = new Random(1);
+    for (int i = 0; i < 300; i++) {
+      String typed = random.ints(8, 0, pieces.size()).mapToObj(pieces::get).collect(joining());
+      assertThat(found(typed + " kind:filing")).as(typed).isSubsetOf("h", "m", "p", "n");
+    }
+  }
+
+  private Reply search(String words) throws IOException {
+    String body = "{'query':{'search_box':{'query':" + quoted(words) + "}}}";
+    return served.client.call("POST /archive/_search?timeout=1m", body);
+  }
+
+  private List<String> found(String words) throws IOException {
+    Reply reply = search(words);
+    assertThat(reply.status()).as(reply.body()).isEqualTo(200);
+    return reply.at("/hits/hits").findValuesAsText("_id").stream()
+        .sorted((a, b) -> "hmpnt".indexOf(a) - "hmpnt".indexOf(b))
+        .toList();
+  }
+
+  private static String quoted(String text) {
+    return TextNode.valueOf(text).toString();
+  }
+}

@@ -1,0 +1,97 @@
+package quillstone.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import quillstone.http.HttpServer.Settings;
+
+/** A stock client sends a silent request again, so none may be silent for long and yet run. */
+class SlowWriteTest {
+  private static final int BUDGET_BYTES = 1 << 20;
+
+  @Test
+  void aSlowBulkOutlastsItsClientsReadTimeout() throws IOException {
+    try (var served = Served.ready()) {
+      served.archive.slowness = new CompletableFuture<Void>().completeOnTimeout(null, 8, SECONDS);
+      var url = URI.create("http://127.0.0.1:" + served.server.port() + "/archive/_bulk").toURL();
+      var client = (HttpURLConnection) url.openConnection();
+      client.setReadTimeout(6_000);
+      client.setDoOutput(true);
+      client.setRequestProperty("Content-Type", "application/x-ndjson");
+      client.getOutputStream().write(bulk(1));
+
+      assertThat(client.getResponseCode()).isEqualTo(200);
+      var answer = new ObjectMapper().readTree(client.getInputStream().readAllBytes());
+      assertThat(answer.at("/items/0/index/status").asInt()).isEqualTo(201);
+      assertThat(served.archive.slowWrites).hasSize(1);
+    }
+  }
+
+  @Test
+  void aBulkWhoseSenderHungUpWhileItWaitedForRoomNeverBegins() throws Exception {
+    try (var served =
+            Served.ready(
+                s ->
+                    new Settings(
+                        s.address(), null, s.authenticator(), 9, BUDGET_BYTES, s.stall()));
+        var second = served.connect()) {
+      served.archive.slowness = new CompletableFuture<>();
+      served.client.send("POST /archive/_bulk", bulk(900_000));
+      await().until(() -> served.archive.slowWrites.size() == 1);
+      second.send("POST /archive/_bulk", bulk(900_000));
+      await().until(() -> served.archive.slowWrites.size() == 2);
+      try (var impatient = served.connect()) {
+        impatient.send("POST /archive/_bulk", bulk(700_000));
+        await().until(() -> gauge(served, "quillstone.http.uploads.waiting") == 1);
+        Thread.sleep(Duration.ofSeconds(4));
+      }
+
+      served.archive.slowness.complete(null);
+      await().until(() -> gauge(served, "quillstone.http.bytes.in.flight") == 0);
+
+      assertThat(served.archive.slowWrites).hasSize(2);
+    }
+  }
+
+  @Test
+  void aBulkIsAbandonedWhenItsSenderHangsUp() throws IOException {
+    try (var served = Served.ready()) {
+      served.archive.slowness = new CompletableFuture<>();
+      served.client.send("POST /archive/_bulk", bulk(600_000));
+      await().until(() -> served.archive.slowWrites.size() == 1);
+
+      served.client.close();
+
+      await().until(served.archive.slowWrites.getFirst()::isCompletedExceptionally);
+      await().until(() -> gauge(served, "quillstone.http.bytes.in.flight") == 0);
+    }
+  }
+
+  @Test
+  void aPutWithoutAnIdIsAnsweredBeforeAStockClientWouldResendIt() throws IOException {
+    try (var served = Served.ready()) {
+      assertThat(served.client.call("POST /archive/_doc?timeout=1m", "{}").status()).isEqualTo(201);
+      assertThat(served.archive.lastWriteTimeoutNanos).isLessThan(SECONDS.toNanos(26));
+
+      served.client.call("PUT /archive/_doc/1?timeout=1m", "{}");
+      assertThat(served.archive.lastWriteTimeoutNanos).isGreaterThan(SECONDS.toNanos(30));
+    }
+  }
+
+  private static double gauge(Served served, String name) {
+    return served.meters.get(name).tag("of", "bulks").gauge().value();
+  }
+
+  private static byte[] bulk(int textBytes) {
+    return "{\"index\":{}}\n{\"notes\":\"%s\"}\n".formatted("x".repeat(textBytes)).getBytes(UTF_8);
+  }
+}

@@ -1,0 +1,130 @@
+package quillstone.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import quillstone.api.RawClient.Reply;
+import quillstone.api.status.ClusterStatus;
+import quillstone.api.status.ClusterStatus.Node;
+import quillstone.api.status.FaultsApi;
+import quillstone.api.status.StatusApi;
+import quillstone.model.cluster.HealthProblem;
+import quillstone.model.cluster.Member;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.Role;
+import quillstone.model.cluster.ShardSet;
+import quillstone.transport.fault.Fault;
+import quillstone.transport.fault.Faults;
+
+class StatusApiTest {
+  private static final ShardSet ALL = ShardSet.range(0, Served.ARCHIVE.shardCount());
+
+  @AutoClose private final Served served;
+  private final RawClient client;
+  private volatile List<HealthProblem> problems = List.of();
+  private volatile List<Node> nodes =
+      List.of(node("n1", true, ALL), node("n2", false, ALL), node("n3", true, ShardSet.of(0)));
+
+  StatusApiTest() throws IOException {
+    served = Served.starting();
+    client = served.client;
+    ClusterStatus status =
+        () ->
+            completedFuture(
+                new ClusterStatus.Snapshot(Served.ARCHIVE, nodes, List.of("w"), problems));
+    served.server.serve(StatusApi.routes(new NodeId("n1"), status));
+    served.server.serve(StatusApi.metrics(() -> "up 1\n"));
+  }
+
+  @Test
+  void onlyTheRootWaitsForTheNodeToBeReady() throws IOException {
+    assertThat(client.call("GET /metrics").body()).isEqualTo("up 1\n");
+    assertThat(client.call("GET /").status()).isEqualTo(503);
+    served.server.ready();
+    assertThat(client.call("GET /").at("/name").asText()).isEqualTo("n1");
+  }
+
+  @Test
+  void theRootNamesItsCluster() throws IOException {
+    served.server.belongTo("3f9c51d07a2be846");
+    served.server.ready();
+
+    assertThat(client.call("GET /").at("/cluster_uuid").asText()).isEqualTo("3f9c51d07a2be846");
+  }
+
+  @Test
+  void healthIsRedWhileAShardLacksAMajorityAndCanBeAwaited() throws IOException {
+    Reply red = client.call("GET /_cluster/health?wait_for_status=yellow&timeout=1ms");
+    assertThat(red.status()).isEqualTo(408);
+    assertThat(red.body()).contains("\"red\"", "\"unassigned_shards\":8", "\"active_shards\":9");
+
+    client.send("GET /_cluster/health?wait_for_status=yellow", new byte[0]);
+    nodes = List.of(node("n1", true, ALL), node("n2", false, ALL), node("n3", true, ALL));
+    assertThat(client.read().at("/status").asText()).isEqualTo("yellow");
+    assertThat(client.call("GET /_cluster/health").at("/warnings/0").asText())
+        .isEqualTo("These nodes hold replicas, and are away: n2.");
+    nodes = List.of(node("n1", true, ALL), node("n2", true, ALL), node("n3", true, ALL));
+    assertThat(client.call("GET /_cluster/health").at("/status").asText()).isEqualTo("green");
+  }
+
+  @Test
+  void healthTakesTheColourOfItsWorstProblem() throws IOException {
+    problems = List.of(HealthProblem.yellow("y"));
+    assertThat(client.call("GET /_cluster/health").at("/status").asText()).isEqualTo("red");
+
+    nodes = List.of(node("n1", true, ALL), node("n2", true, ALL), node("n3", true, ALL));
+    assertThat(client.call("GET /_cluster/health").at("/status").asText()).isEqualTo("yellow");
+
+    problems = List.of(HealthProblem.yellow("w"), HealthProblem.red("r"));
+    assertThat(client.call("GET /_cluster/health").body())
+        .contains("\"status\":\"red\"", "\"warnings\":[\"r\",\"w\"]");
+  }
+
+  @Test
+  void catListsEveryReplicaAndNode() throws IOException {
+    assertThat(client.call("GET /_cat/shards?format=json").at("").findValuesAsText("state"))
+        .hasSize(24)
+        .endsWith("STARTED", "UNASSIGNED", "INITIALIZING");
+    assertThat(client.call("GET /_cat/nodes?v&h=name,state").body())
+        .isEqualTo("name state\nn1   up\nn2   down\nn3   up\n");
+  }
+
+  @Test
+  void faultsAreAddedAndCleared() throws IOException {
+    var faults = new Faults();
+    served.server.serve(FaultsApi.routes(faults));
+    var _ = client.call("POST /_faults", "{'kind':'cut','peers':['n2'],'direction':'in'}");
+    assertThat(client.call("POST /_faults", "{'kind':'lag','share':1}").reason()).contains("share");
+    assertThat(faults.active())
+        .containsExactly(new Fault.Cut(Set.of(new NodeId("n2")), true, false));
+    var _ = client.call("DELETE /_faults");
+    assertThat(faults.active()).isEmpty();
+  }
+
+  @Test
+  void faultsAre404UnlessSwitchedOn() throws IOException {
+    served.server.serve(FaultsApi.routes(null));
+    assertThat(client.call("POST /_faults", "{'kind':'lag'}").status()).isEqualTo(404);
+  }
+
+  private static Node node(String name, boolean up, ShardSet started) {
+    var member = new Member(new NodeId(name), "r1", List.of(Role.DATA), "h:1", "http://h:2");
+    return new Node(member, up, false, ALL, started);
+  }
+
+  @Test
+  void aWaitForHealthEndsWhenItsClientHangsUp() throws IOException {
+    served.client.send("GET /_cluster/health?wait_for_nodes=999&timeout=5m", new byte[0]);
+    await().until(() -> served.running() == 1);
+
+    served.client.close();
+
+    await().until(() -> served.running() == 0);
+  }
+}

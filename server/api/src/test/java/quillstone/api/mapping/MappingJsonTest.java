@@ -1,0 +1,91 @@
+package quillstone.api.mapping;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.model.schema.Mapping;
+import quillstone.model.schema.Mapping.Analysis;
+import quillstone.model.schema.Mapping.Field;
+
+class MappingJsonTest {
+  @Test
+  void readsTheBodyThatCreatesAnIndexAndWritesItsFieldsBack() {
+    Mapping mapping =
+        parse(
+            """
+            {'settings':{'index':{'similarity':{'default':{'type':'BM25','k1':0.9,'b':0.4}}}},
+             'mappings':{'properties':{
+               'body':{'type':'text','analyzer':'english',
+                       'fields':{'raw':{'type':'keyword','ignore_above':9}}},
+               'court':{'properties':{'fee':{'type':'float'}}}}}}
+            """);
+    assertThat(mapping.k1()).isEqualTo(0.9f);
+    assertThat(mapping.b()).isEqualTo(0.4f);
+    assertThat(mapping.fields())
+        .containsExactly(
+            new Field("body", "body", Mapping.Type.TEXT, Analysis.ENGLISH),
+            new Field("body.raw", "body", Mapping.Type.KEYWORD, Analysis.STANDARD, 9),
+            Field.of("court.fee", Mapping.Type.DOUBLE))
+        .isEqualTo(MappingJson.parse(MappingJson.format(mapping)).fields());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'meta':{'enabled':false},'meta.x':{'type':'keyword'}",
+        "'a.b':{'enabled':false},'a.b.c.d':{'type':'text'},'a.b.e':{'enabled':false}",
+        "'a':{'type':'text'},'a.b':{'enabled':false}"
+      })
+  void readsBackAPathThatIsDisabledAndHasFields(String properties) {
+    Mapping mapping = parse("{'properties':{" + properties + "}}");
+
+    Mapping read = MappingJson.parse(MappingJson.format(mapping));
+
+    assertThat(read.fields()).isEqualTo(mapping.fields());
+    assertThat(read.disabled()).containsExactlyInAnyOrderElementsOf(mapping.disabled());
+  }
+
+  @Test
+  void saysWhichUnmappedFieldsASearchMayName() {
+    String properties = "{'properties':{'a':{'type':'text'},'notes':{'enabled':false}}}";
+    Mapping some = parse(properties);
+    assertThat(Stream.of("notes", "notes.x", "notesy", "b").filter(some::ignores))
+        .containsExactly("notes", "notes.x");
+    assertThat(MappingJson.parse(MappingJson.format(some))).isEqualTo(some);
+
+    String all =
+        "{'settings':{'index.query.parse.allow_unmapped_fields':true},'mappings':"
+            + properties
+            + "}";
+    assertThat(parse(all).ignores("b")).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {} | from 1 to 1000 fields
+          {'properties':{'a':{'type':'geo_point'}}} | [geo_point]
+          {'properties':{'a':{'type':'text','analyzer':'french'}}} | [french]
+          {'properties':{'a':{'type':'keyword','index':false}}} | [index]
+          {'properties':{'_id':{'type':'keyword'}}} | may not start with _
+          {'properties':{'a':{'type':'text'},'a.b':{'type':'text'}}} | clashes
+          {'dynamic':'strict','properties':{'a':{'type':'text'}}} | [strict]
+          {'settings':{'number_of_shards':3}} | --shards
+          """)
+  void namesWhatItCannotIndex(String json, String cause) {
+    assertThatIllegalArgumentException().isThrownBy(() -> parse(json)).withMessageContaining(cause);
+  }
+
+  private static Mapping parse(String json) {
+    return MappingJson.parse(json.replace('\'', '"').getBytes(UTF_8));
+  }
+}

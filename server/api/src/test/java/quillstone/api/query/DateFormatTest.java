@@ -1,0 +1,22 @@
+package quillstone.api.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class DateFormatTest {
+  @Test
+  void midnightOfAnyYearIsPrintedAsThePatternPrintsIt() {
+    DateFormat pattern = DateFormat.of("strict_date_optional_time");
+    long farthest = TimeUnit.MILLISECONDS.toDays(Long.MAX_VALUE);
+
+    LongStream.concat(
+            LongStream.range(-5_000, 5_000).map(i -> 997 * i), LongStream.of(-farthest, farthest))
+        .map(TimeUnit.DAYS::toMillis)
+        .forEach(
+            millis ->
+                assertThat(DateFormat.DEFAULT.print(millis)).isEqualTo(pattern.print(millis)));
+  }
+}

@@ -1,0 +1,57 @@
+package quillstone.api.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.api.input.Options;
+import quillstone.model.search.FacetCounts;
+import quillstone.model.search.Value;
+
+class TermsAggregationTest {
+  private static final Comparator<Map.Entry<Value, Long>> BY_KEY =
+      Comparator.comparingLong(bucket -> ((Value.Numeric) bucket.getKey()).value());
+  private static final Comparator<Map.Entry<Value, Long>> BY_COUNT = Map.Entry.comparingByValue();
+  private static final Map<String, Comparator<Map.Entry<Value, Long>>> ORDERS =
+      Map.of(
+          "[]", BY_COUNT.reversed().thenComparing(BY_KEY),
+          "{'_count':'asc'}", BY_COUNT.thenComparing(BY_KEY),
+          "{'_key':'desc'}", BY_KEY.reversed(),
+          "[{'_key':'asc'},{'_count':'desc'}]", BY_KEY,
+          "[{'_count':'desc'},{'_key':'desc'}]", BY_COUNT.thenComparing(BY_KEY).reversed());
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 7, 299, 300, 1000})
+  void itChoosesTheBucketsThatSortingThemAllWould(int size) {
+    var random = new Random(size);
+    var all = new HashMap<Value, Long>();
+    while (all.size() < 300) {
+      all.put(new Value.Numeric(random.nextLong()), (1L + random.nextInt(3)) << random.nextInt(33));
+    }
+    ORDERS.forEach(
+        (order, comparator) -> {
+          int least = 1 + random.nextInt(3);
+          String json = "{'size':%d,'min_doc_count':%d,'order':%s}".formatted(size, least, order);
+          Options options = Options.parse("terms", json.replace('\'', '"').getBytes(UTF_8));
+          List<Map.Entry<Value, Long>> sorted =
+              all.entrySet().stream()
+                  .filter(b -> b.getValue() >= least)
+                  .sorted(comparator)
+                  .toList();
+
+          var choice = TermsAggregation.parse("t", null, options).choose(FacetCounts.of(all));
+
+          assertThat(choice.counts().toMap().entrySet())
+              .as(json)
+              .containsExactlyInAnyOrderElementsOf(sorted.stream().limit(size).toList());
+          assertThat(choice.others())
+              .isEqualTo(sorted.stream().skip(size).mapToLong(Map.Entry::getValue).sum());
+        });
+  }
+}

@@ -1,0 +1,62 @@
+package quillstone.engine;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.apache.lucene.util.IOSupplier;
+import quillstone.model.runtime.Disk.Space;
+import quillstone.model.runtime.DiskGate;
+import quillstone.model.schema.Archive;
+import quillstone.model.store.ShardSearcher;
+import quillstone.search.SnapshotSearcher;
+import quillstone.store.SegmentStore;
+import quillstone.store.disk.IndexFolder;
+
+/** The shards in one folder, and the threads that write and search them. */
+public final class NodeIndex implements Closeable {
+  private final SegmentStore store;
+  private final SnapshotSearcher searcher;
+
+  /** Opens the folder as its last commit left it, or creates it. */
+  public static NodeIndex open(
+      Path folder, Archive archive, DiskGate gate, IndexSettings settings, MeterRegistry meters)
+      throws IOException {
+    return new NodeIndex(folder, IndexFolder.deviceOf(folder), archive, gate, settings, meters);
+  }
+
+  NodeIndex(
+      Path folder,
+      IOSupplier<Space> device,
+      Archive archive,
+      DiskGate gate,
+      IndexSettings settings,
+      MeterRegistry meters)
+      throws IOException {
+    store = new SegmentStore(folder, device, archive, gate, settings.store(), meters);
+    searcher =
+        new SnapshotSearcher(
+            archive, store, settings.searchThreads(), settings.costlySearchCores(), meters);
+  }
+
+  public SegmentStore store() {
+    return store;
+  }
+
+  public ShardSearcher searcher() {
+    return searcher;
+  }
+
+  /** Merges now what the node would merge once writes had slowed. */
+  public CompletableFuture<Void> tidy() {
+    return store.tidy();
+  }
+
+  /** Stops as a crash would: what was applied since the last commit is left to the log. */
+  @Override
+  public void close() throws IOException {
+    searcher.close();
+    store.close();
+  }
+}

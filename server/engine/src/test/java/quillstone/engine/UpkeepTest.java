@@ -1,0 +1,106 @@
+package quillstone.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static quillstone.engine.TestIndex.ROOMY;
+import static quillstone.engine.TestIndex.await;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quillstone.model.document.Change;
+import quillstone.model.runtime.Disk.Space;
+import quillstone.model.runtime.DiskGate;
+import quillstone.model.search.Query;
+import quillstone.store.StoreSettings;
+
+class UpkeepTest {
+  private static final Query SEALED = new Query.Term("body", "sealed");
+
+  @TempDir Path folder;
+  private final Changes changes = new Changes(3);
+
+  @Test
+  void endlessUpdatesLeaveTheDiskBounded() throws IOException {
+    try (var index = new TestIndex(folder, changes.archive, 100 << 10)) {
+      long first = 0;
+      for (int round = 0; round < 30; round++) {
+        index.apply(changes.puts(600, "sealed in round " + round));
+        index.checkpoint();
+        first = round == 0 ? bytesOnDisk(index) : first;
+      }
+      await(index.node.tidy());
+      await(index.store().erase(index.all, 0));
+
+      assertThat(bytesOnDisk(index)).isLessThan(2 * first);
+      assertThat(index.ids(SEALED)).hasSize(600);
+    }
+  }
+
+  @Test
+  void aFlushThatFailsHalfWayLosesNothingAndIsTriedAgain() throws IOException {
+    var writesLeft = new AtomicInteger(Integer.MAX_VALUE);
+    DiskGate filling =
+        () -> {
+          if (writesLeft.decrementAndGet() < 0) {
+            throw new UncheckedIOException(new IOException("No space left on device"));
+          }
+        };
+    try (var index =
+        new TestIndex(folder, changes.archive, TestIndex.settings(1, ROOMY), filling)) {
+      index.apply(changes.puts(60, "sealed"));
+      writesLeft.set(2);
+      assertThatThrownBy(index::checkpoint).hasMessageContaining("No space left");
+      index.apply(List.of(changes.takedown("d0")));
+      assertThat(index.ids(SEALED)).hasSize(59);
+
+      writesLeft.set(Integer.MAX_VALUE);
+      index.checkpoint();
+      index.restart();
+      assertThat(index.ids(SEALED)).hasSize(59);
+    }
+  }
+
+  @Test
+  void smallSegmentsAreMergedWhileALargeMergeRunsHoweverManyWait() throws IOException {
+    var largeMerge = new StallingGate();
+    DiskGate gate =
+        () -> {
+          if (Thread.currentThread().getName().matches("index-merge-[0-9]+")) {
+            largeMerge.pass();
+          }
+        };
+    // A large merge takes some 20 of the segments below, and a small one 3.
+    var store = new StoreSettings(2, 2, 1, 0.8, ROOMY, 100 << 10, Duration.ofDays(1));
+    try (var index = new TestIndex(folder, changes.archive, new IndexSettings(1, 1, store), gate)) {
+      Space roomy = index.space;
+      index.space = new Space(roomy.reserveBytes(), roomy.totalBytes());
+      List<Change> puts = changes.puts(40 * 20, "sealed");
+      for (int from = 0; from < puts.size(); from += 20) {
+        index.apply(puts.subList(from, from + 20));
+        index.checkpoint();
+      }
+
+      var _ = largeMerge.stall();
+      index.space = roomy;
+      try {
+        for (int waits = 0; index.mergedVersions() == 0 && waits < 3_000; waits++) {
+          LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+        }
+        assertThat(index.mergedVersions()).isPositive();
+      } finally {
+        largeMerge.resume();
+      }
+    }
+  }
+
+  private static long bytesOnDisk(TestIndex index) throws IOException {
+    return index.segmentFiles().stream().mapToLong(file -> file.toFile().length()).sum();
+  }
+}

@@ -1,0 +1,71 @@
+package quillstone.http;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Bounds the memory of answers, from when what they say is known until their last byte has left.
+ * Thread-safe.
+ */
+final class AnswerBudget {
+  private final long capacity;
+  private final AtomicLong held = new AtomicLong();
+  private volatile long lastRefusalNanos = Long.MIN_VALUE;
+
+  AnswerBudget(String what, long capacity, MeterRegistry meters) {
+    this.capacity = capacity;
+    meters.gauge("quillstone.http.bytes.in.flight", Tags.of("of", what), held);
+  }
+
+  boolean isHalfFull() {
+    return held.get() > capacity / 2;
+  }
+
+  /** An answer to a write is not refusable: that would tell its client that nothing was written. */
+  Share open(boolean refusable) {
+    return new Share(refusable);
+  }
+
+  /** What one answer holds. */
+  final class Share {
+    private final boolean refusable;
+    private volatile long bytes;
+
+    private Share(boolean refusable) {
+      this.refusable = refusable;
+    }
+
+    /** Holds at least this much from now on, or throws a 429, or a 400 if it could never fit. */
+    synchronized void growTo(long totalBytes) {
+      long moreBytes = totalBytes - bytes;
+      if (moreBytes <= 0) {
+        return;
+      }
+      boolean exempt = !refusable || totalBytes <= Limits.TINY_RESPONSE_BYTES;
+      if (!exempt && totalBytes > capacity) {
+        throw ApiException.badRequest(
+            "the response would pass this node's limit of %d bytes: ask for fewer hits or less _source"
+                .formatted(capacity));
+      }
+      long before = held.getAndUpdate(b -> exempt || b + moreBytes <= capacity ? b + moreBytes : b);
+      if (!exempt && before + moreBytes > capacity) {
+        lastRefusalNanos = System.nanoTime();
+        throw ApiException.overloaded(
+            "this node holds its limit of " + capacity + " bytes of responses: try again shortly");
+      }
+      bytes = totalBytes;
+    }
+
+    /** Holds exactly this much, which is in memory already. */
+    synchronized void settleAt(long totalBytes) {
+      held.addAndGet(totalBytes - bytes);
+      bytes = totalBytes;
+    }
+
+    /** Whether it holds room for want of which another answer was refused since then. */
+    boolean holdsRoomWantedSince(long nanos) {
+      return bytes > Limits.TINY_RESPONSE_BYTES && lastRefusalNanos >= nanos;
+    }
+  }
+}

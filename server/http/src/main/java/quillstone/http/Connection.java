@@ -1,0 +1,412 @@
+package quillstone.http;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.handler.timeout.IdleStateEvent;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quillstone.http.Exchange.Answered;
+import quillstone.http.Exchange.Receiving;
+import quillstone.http.Exchange.Running;
+import quillstone.http.Exchange.Waiting;
+
+/**
+ * One client's connection. Pipelined reads run side by side, anything else runs alone, and answers
+ * leave in the order of the requests. Owned by the channel's event loop.
+ */
+final class Connection extends SimpleChannelInboundHandler<HttpObject> {
+  /** A connection with nothing to do is closed after this many stalls: an hour. */
+  private static final int IDLE_STALLS = 120;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+
+  /** The event that tells a connection that the server is about to close it. */
+  record Farewell() {}
+
+  /** The event that has a connection check its client against the {@link LeastRate}. */
+  record Review() {}
+
+  private final Channel channel;
+  private final HeadCheck headCheck;
+  private final Resources resources;
+  private final Duration stall;
+  private final ArrivalClock arrivalClock;
+  private final Holdups holdups;
+  private final ReadAhead readAhead;
+  private final Deque<Exchange> unanswered = new ArrayDeque<>();
+
+  /** The exchanges whose answers the channel has, and has not yet sent in full. */
+  private final Queue<Exchange> sending = new ArrayDeque<>();
+
+  private final LeastRate leastRate = new LeastRate();
+
+  /** Of bodies received, and of answers given to the channel. */
+  private long passedBytes;
+
+  /** The exchange whose body is still arriving. If it was refused, the body is thrown away. */
+  private @Nullable Exchange incoming;
+
+  /** When the channel was last given an answer, and so the next request's turn came. */
+  private long turnNanos = Long.MIN_VALUE;
+
+  /** Whether it has had a single write, which too long a silence refuses. */
+  private boolean hasWritten;
+
+  private boolean closing;
+  private boolean advancing;
+  private boolean advanceAgain;
+  private int stalls;
+
+  Connection(
+      Channel channel, HeadCheck headCheck, Resources resources, Duration stall, Holdups holdups) {
+    this.channel = channel;
+    this.stall = stall;
+    this.headCheck = headCheck;
+    this.resources = resources;
+    this.arrivalClock = new ArrivalClock(channel);
+    this.holdups = holdups;
+    this.readAhead = new ReadAhead(resources.readAheadRoom);
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+    if (closing) {
+      return;
+    }
+    if (message.decoderResult().isFailure()) {
+      garbled(message);
+    } else if (message instanceof HttpRequest head) {
+      admit(open(head), head);
+    } else if (incoming != null) {
+      receive(incoming, (HttpContent) message);
+    }
+    if (isDeep()) {
+      readAhead.hold(unanswered.getLast(), message);
+    }
+    advance();
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (incoming == null && !unanswered.isEmpty()) {
+      unanswered.getLast().behind = Exchange.Behind.NOTHING;
+    }
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    // Not at once: this event can fire from inside a write.
+    advanceLater();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    closing = true;
+    // Each leaves the queue first, since a call that hears of the hang-up may answer at once.
+    for (Exchange exchange; (exchange = unanswered.poll()) != null; ) {
+      readAhead.release(exchange);
+      exchange.end();
+    }
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof IdleStateEvent idle) {
+      stalls = idle.isFirst() ? 1 : stalls + 1;
+      if (isStalled()) {
+        var _ = channel.close();
+      }
+    } else if (event instanceof SslHandshakeCompletionEvent && incoming == null) {
+      holdups.noteHandshake();
+    } else if (event instanceof Review) {
+      review();
+    } else if (event instanceof Farewell && !closing && unanswered.isEmpty()) {
+      refuseWhateverComes();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOG.debug("Closing the connection from {}", channel.remoteAddress(), cause);
+    var _ = channel.close();
+  }
+
+  /** Nothing has moved for a stall. Whether that is the client's doing. */
+  private boolean isStalled() {
+    long nowNanos = System.nanoTime();
+    if (resources.paced(channel.eventLoop()).pauses.wasBehindSince(nowNanos, nowNanos)) {
+      return false; // After a pause, timers run before the sockets have been read.
+    }
+    if (!sending.isEmpty()) {
+      // Whatever else the connection waits for may be waiting for these answers to be read.
+      // The socket's buffer can hold more than a slow client reads in one stall.
+      return !arrivalClock.sentWithin(stall);
+    }
+    boolean working =
+        awaitsRoom() || unanswered.stream().anyMatch(next -> next.stage() instanceof Running);
+    return !working && (incoming != null || stalls >= IDLE_STALLS);
+  }
+
+  private void review() {
+    long nowNanos = System.nanoTime();
+    PauseWatch pauses = resources.paced(channel.eventLoop()).pauses;
+    if (pauses.wasBehindSince(leastRate.lastReviewNanos(), nowNanos)) {
+      leastRate.excuse();
+    }
+    boolean awaitsClient =
+        !sending.isEmpty() || (incoming != null && channel.config().isAutoRead());
+    List<Exchange> awaited =
+        awaitsClient ? Stream.concat(sending.stream(), unanswered.stream()).toList() : List.of();
+    if (leastRate.isBroken(awaited, passedBytes - channel.bytesBeforeWritable(), nowNanos)) {
+      LOG.info(
+          "Closing the slow connection from {}: others need its room", channel.remoteAddress());
+      var _ = channel.close();
+    }
+  }
+
+  /**
+   * A request may be on its way. Its client takes this 503 for the answer, and so knows that it did
+   * nothing. The input stays open, since a reset could make the client miss the answer.
+   */
+  private void refuseWhateverComes() {
+    closing = true;
+    FullHttpResponse response = refused(HeadCheck.notReady(HeadCheck.Phase.STOPPING));
+    HttpUtil.setKeepAlive(response, false);
+    var _ =
+        channel
+            .writeAndFlush(response)
+            .addListener(
+                _ -> {
+                  var _ = ((DuplexChannel) channel).shutdownOutput();
+                });
+  }
+
+  private Exchange open(HttpRequest head) {
+    if (!unanswered.isEmpty()) {
+      unanswered.getLast().behind = Exchange.Behind.REQUESTS;
+    }
+    var exchange = new Exchange(head);
+    holdups.noteHead();
+    incoming = exchange;
+    unanswered.add(exchange);
+    return exchange;
+  }
+
+  private void admit(Exchange exchange, HttpRequest head) {
+    try {
+      HeadCheck.Pass pass = headCheck.admit(head);
+      hasWritten |= isSingleWrite(pass.route());
+      var upload = new Upload(head, pass, resources, this::advanceLater);
+      exchange.admit(pass, upload, resources.answers(pass.route().lane()));
+    } catch (ApiException refusal) {
+      exchange.answer(refused(refusal));
+    }
+  }
+
+  private void receive(Exchange exchange, HttpContent content) {
+    boolean last = content instanceof LastHttpContent;
+    exchange.awaitsContinue = false;
+    passedBytes += content.content().readableBytes();
+    if (exchange.stage() instanceof Receiving) {
+      try {
+        exchange.admitted().upload().add(content.content(), last);
+        if (last) {
+          long arrivalNanos = arrivalClock.nanos();
+          exchange.arrive(new Waiting(arrivalNanos, Math.min(arrivalNanos, holdups.sinceNanos())));
+        }
+      } catch (ApiException refusal) {
+        exchange.answer(refused(refusal));
+      }
+    }
+    if (last) {
+      incoming = null;
+      holdups.noteEnd();
+    }
+  }
+
+  /** Nothing after bytes that are not HTTP can be trusted, so this answer is the last. */
+  private void garbled(HttpObject message) {
+    var refusal =
+        ApiException.badRequest(
+            "the request is not valid HTTP: " + message.decoderResult().cause().getMessage());
+    if (message instanceof HttpRequest head) {
+      var _ = open(head);
+    }
+    if (incoming == null || !unanswered.contains(incoming)) {
+      closing = true;
+      var _ = channel.close();
+      return;
+    }
+    incoming.answer(refused(refusal));
+    incoming.keepAlive = false;
+    incoming = null;
+  }
+
+  private FullHttpResponse refused(ApiException refusal) {
+    resources.turnedAway.increment();
+    return Renderer.refusal(channel.alloc(), refusal);
+  }
+
+  private void advanceLater() {
+    try {
+      channel.eventLoop().execute(this::advance);
+    } catch (RejectedExecutionException _) {
+      // The node is stopping, and the connection is closed with it.
+    }
+  }
+
+  /** Whether the body that is arriving is left in the socket, which makes its sender wait. */
+  private boolean awaitsRoom() {
+    return incoming != null
+        && incoming.stage() instanceof Receiving
+        && incoming.admitted().upload().mustWait();
+  }
+
+  /** A call may answer while it is being started. That asks for another pass, not a nested one. */
+  private void advance() {
+    advanceAgain = true;
+    if (advancing) {
+      return;
+    }
+    advancing = true;
+    try {
+      while (advanceAgain) {
+        advanceAgain = false;
+        writeAndStart();
+      }
+    } finally {
+      advancing = false;
+    }
+  }
+
+  private void writeAndStart() {
+    boolean wrote = false;
+    while (!closing && !unanswered.isEmpty() && writeFirst(unanswered.element())) {
+      wrote = true;
+    }
+    if (wrote) {
+      channel.flush();
+    }
+    if (!closing && channel.isWritable()) {
+      startWhatMayRun();
+    }
+    boolean reads = (!isDeep() || emptiesSocket()) && !awaitsRoom();
+    if (!reads && sending.isEmpty()) {
+      leastRate.excuse();
+    }
+    holdups.noteReadingAhead(reads && isDeep());
+    // A client that does not pipeline has nothing but its one request to hold back.
+    holdups.noteHoldingBack(!reads && unanswered.size() > 1);
+    channel.config().setAutoRead(reads);
+  }
+
+  private boolean isDeep() {
+    return unanswered.size() > Limits.PIPELINE_DEPTH;
+  }
+
+  /** A client that sends a request for each answer would otherwise never let it run dry. */
+  private boolean emptiesSocket() {
+    return hasWritten && channel.isWritable() && holdups.hasOldBacklog() && readAhead.hasRoom();
+  }
+
+  private static boolean isSingleWrite(Route route) {
+    return !route.isSafe() && route.lane() != Lane.BULKS;
+  }
+
+  /** Writes what the oldest exchange has to say, and tells whether there was anything. */
+  private boolean writeFirst(Exchange first) {
+    if (first.stage() instanceof Receiving && first.awaitsContinue) {
+      first.awaitsContinue = false;
+      var _ =
+          channel.write(
+              new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+      return true;
+    }
+    if (!(first.stage() instanceof Answered(FullHttpResponse whole)) || !channel.isWritable()) {
+      return false;
+    }
+    boolean last = !first.keepAlive || first.awaitsContinue || headCheck.stopping();
+    if (last && first.equals(incoming) && !first.awaitsContinue) {
+      // Closing with input unread would reset the connection before the client saw the answer.
+      return false;
+    }
+    readAhead.release(unanswered.remove());
+    turnNanos = System.nanoTime();
+    FullHttpResponse response = whole;
+    if (first.headOnly) {
+      response = response.replace(Unpooled.EMPTY_BUFFER);
+      whole.release();
+    }
+    HttpUtil.setKeepAlive(response.headers(), first.version, !last);
+    passedBytes += response.content().readableBytes();
+    sending.add(first);
+    ChannelFuture written = channel.write(first.send(response));
+    var _ =
+        written.addListener(
+            _ -> {
+              sending.remove(first);
+              first.end();
+            });
+    if (last) {
+      closing = true;
+      var _ = written.addListener(ChannelFutureListener.CLOSE);
+    }
+    return true;
+  }
+
+  private void startWhatMayRun() {
+    int place = 0;
+    for (Exchange exchange : unanswered) {
+      if (exchange.stage() instanceof Waiting arrival) {
+        if (place > 0 && !mayRunAhead(exchange.route())) {
+          return;
+        }
+        exchange.run(
+            new Call(
+                exchange, timed(exchange.route(), arrival), channel, resources, this::advance));
+      }
+      if ((exchange.stage() instanceof Running && !exchange.route().isSafe())
+          || ++place == Limits.PIPELINE_DEPTH) {
+        return;
+      }
+    }
+  }
+
+  /**
+   * Writes run one at a time, so a long pipeline of them would use up its own timeouts. A bulk
+   * keeps its own, since no length of silence refuses it.
+   */
+  private Waiting timed(Route route, Waiting arrival) {
+    return isSingleWrite(route)
+        ? new Waiting(Math.max(arrival.arrivalNanos(), turnNanos), arrival.silentSinceNanos())
+        : arrival;
+  }
+
+  /** An answer that is made before its turn holds room until then, so it needs room to spare. */
+  private boolean mayRunAhead(Route route) {
+    return route.isSafe() && !resources.answers(route.lane()).isHalfFull();
+  }
+}

@@ -1,0 +1,158 @@
+package quillstone.http;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request, from its first byte to its answer's last. It owns every share of a budget that the
+ * request takes, and only {@link #releaseWhatIsUnused} gives them back. Owned by the connection's
+ * event loop.
+ */
+final class Exchange {
+  /** How far the request has come. */
+  sealed interface Stage {}
+
+  record Receiving() implements Stage {}
+
+  record Waiting(long arrivalNanos, long silentSinceNanos) implements Stage {}
+
+  record Running() implements Stage {}
+
+  record Answered(FullHttpResponse response) implements Stage {}
+
+  /** The channel has the answer. */
+  record Sending() implements Stage {}
+
+  /** The answer has left, or the connection has closed. */
+  record Over() implements Stage {}
+
+  /** What a request has once its head has passed. */
+  record Admitted(HeadCheck.Pass pass, Upload upload, AnswerBudget.Share answerShare) {}
+
+  /** What its client has sent after it. */
+  enum Behind {
+    /** The read that brought it has not ended. */
+    UNKNOWN,
+    NOTHING,
+    REQUESTS
+  }
+
+  final HttpVersion version;
+  final boolean headOnly;
+  boolean keepAlive;
+
+  /** The client holds its body back until it is told to go on. */
+  boolean awaitsContinue;
+
+  /** Any thread may read it. */
+  volatile Behind behind = Behind.UNKNOWN;
+
+  /** What {@link ReadAhead} holds for it until it is answered. */
+  long readAheadBytes;
+
+  private Stage stage = new Receiving();
+  private @Nullable Admitted admitted;
+  private @Nullable Call call;
+
+  /** A handler or a worker may still be using the memory, even if the request is over. */
+  private boolean calling;
+
+  Exchange(HttpRequest head) {
+    this.version = head.protocolVersion();
+    this.headOnly = head.method().equals(HttpMethod.HEAD);
+    this.keepAlive = HttpUtil.isKeepAlive(head);
+    this.awaitsContinue = HttpUtil.is100ContinueExpected(head);
+  }
+
+  Stage stage() {
+    return stage;
+  }
+
+  void admit(HeadCheck.Pass pass, Upload upload, AnswerBudget answers) {
+    admitted = new Admitted(pass, upload, answers.open(pass.route().isSafe()));
+  }
+
+  /** Only for a request that was not refused by its head. */
+  Admitted admitted() {
+    return requireNonNull(admitted);
+  }
+
+  Route route() {
+    return admitted().pass.route();
+  }
+
+  void arrive(Waiting waiting) {
+    stage = waiting;
+  }
+
+  void run(Call next) {
+    stage = new Running();
+    call = next;
+    calling = true;
+    next.start();
+  }
+
+  void noteCallEnded() {
+    calling = false;
+    releaseWhatIsUnused();
+  }
+
+  /** Takes the response, in place of any that has not been sent. */
+  void answer(FullHttpResponse response) {
+    if (stage instanceof Over) {
+      response.release();
+      return;
+    }
+    moveTo(new Answered(response));
+  }
+
+  /** What the channel is to write of the answer, which it then owns. */
+  Object send(FullHttpResponse response) {
+    stage = new Sending();
+    return call == null ? response : call.sender().restOf(response);
+  }
+
+  /** The answer has left, or never will. */
+  void end() {
+    boolean unanswered = stage instanceof Running || stage instanceof Answered;
+    moveTo(new Over());
+    if (unanswered && call != null) {
+      call.noteHangUp();
+    }
+  }
+
+  /** Whether it holds room that another request has gone without since then. */
+  boolean holdsRoomWantedSince(long nanos) {
+    return admitted != null
+        && !calling
+        && (admitted.upload.holdsRoomWantedSince(nanos)
+            || admitted.answerShare.holdsRoomWantedSince(nanos));
+  }
+
+  private void moveTo(Stage next) {
+    if (stage instanceof Answered(FullHttpResponse unsent)) {
+      unsent.release();
+    }
+    stage = next;
+    releaseWhatIsUnused();
+  }
+
+  private void releaseWhatIsUnused() {
+    if (admitted == null || calling) {
+      return;
+    }
+    // The answer to a write cannot be refused. Keeping its body's room is what bounds those.
+    if (stage instanceof Over || call == null || route().isSafe()) {
+      admitted.upload.release();
+    }
+    if (stage instanceof Over) {
+      admitted.answerShare.settleAt(0);
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package quillstone.http;
+
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request that has passed its route's checks.
+ *
+ * @param parameters those of the query string and the variables of the path
+ * @param body decompressed, and empty if there is none
+ * @param namesTimeout whether it is a search whose body may ask for a time of its own
+ * @param arrivalNanos {@link System#nanoTime} when its last byte reached this machine
+ * @param elapsedMillis how long its client says that it had waited for an earlier attempt
+ * @param cluster the {@code cluster_uuid} of the cluster that serves it, once the node has joined
+ * @param loop the connection's event loop, which must not be blocked
+ */
+public record Request(
+    Parameters parameters,
+    byte[] body,
+    boolean namesTimeout,
+    Caller caller,
+    Sender sender,
+    long arrivalNanos,
+    long elapsedMillis,
+    @Nullable String cluster,
+    ScheduledExecutorService loop) {}

@@ -1,0 +1,100 @@
+package quillstone.http;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One endpoint.
+ *
+ * @param paths such as {@code /{index}/_doc/{id}}. A first variable matches no name that starts
+ *     with an underscore, but for {@code _all}.
+ * @param access a caller needs one of these; where there are several, the handler checks further
+ * @param parameters the query string's; any other gets a 400
+ * @param early whether it is served before the node is ready, rather than given a 503
+ * @param timeout if there is one, a request that no worker has parsed within it gets a 429
+ */
+public record Route(
+    List<String> methods,
+    List<String> paths,
+    List<Access> access,
+    Handler handler,
+    Set<String> parameters,
+    int maxBodyBytes,
+    boolean early,
+    Lane lane,
+    @Nullable Timeout timeout) {
+
+  /** The time that a request has, unless its body names another. */
+  public interface Timeout {
+    Duration of(Parameters url, long elapsedMillis);
+  }
+
+  /** Runs on an event loop or a worker, and must not block. */
+  public interface Handler {
+    CompletableFuture<Response> handle(Request request);
+
+    /** A handler that has its answer at once. */
+    static Handler now(Function<Request, Response> answer) {
+      return request -> CompletableFuture.completedFuture(answer.apply(request));
+    }
+  }
+
+  /**
+   * A route with no parameters and a modest body. GET serves HEAD too.
+   *
+   * @param methods and paths are separated by spaces
+   */
+  public static Route of(String methods, String paths, Access access, Handler handler) {
+    return new Route(
+        List.of(methods.replace("GET", "GET HEAD").split(" ")),
+        List.of(paths.split(" ")),
+        List.of(access),
+        handler,
+        Set.of(),
+        Limits.BODY_BYTES,
+        false,
+        methods.startsWith("GET") ? Lane.READS : Lane.WRITES,
+        null);
+  }
+
+  /** Also accepts these parameters, separated by spaces. */
+  public Route taking(String names) {
+    var all = Set.copyOf(Stream.concat(parameters.stream(), Stream.of(names.split(" "))).toList());
+    return new Route(methods, paths, access, handler, all, maxBodyBytes, early, lane, timeout);
+  }
+
+  /** Also admits callers with this access. */
+  public Route orWith(Access other) {
+    var all = Stream.concat(access.stream(), Stream.of(other)).toList();
+    return new Route(methods, paths, all, handler, parameters, maxBodyBytes, early, lane, timeout);
+  }
+
+  /** Whether it changes nothing, so that it may run beside others or have its answer dropped. */
+  boolean isSafe() {
+    return access.getFirst() == Access.PUBLIC || access.getFirst() == Access.READ;
+  }
+
+  public Route withBodyUpTo(int bytes) {
+    return new Route(methods, paths, access, handler, parameters, bytes, early, lane, timeout);
+  }
+
+  public Route in(Lane other) {
+    return new Route(
+        methods, paths, access, handler, parameters, maxBodyBytes, early, other, timeout);
+  }
+
+  /** Only for a route that changes nothing. */
+  public Route within(Timeout time) {
+    return new Route(methods, paths, access, handler, parameters, maxBodyBytes, early, lane, time);
+  }
+
+  public Route evenBeforeReady() {
+    return new Route(
+        methods, paths, access, handler, parameters, maxBodyBytes, true, lane, timeout);
+  }
+}

@@ -1,0 +1,140 @@
+package quillstone.http;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The routing table. A path that starts with a name wins over one that starts with a variable.
+ * Thread-safe.
+ */
+final class RouteTable {
+  private static final Set<String> ALWAYS_ACCEPTED = Set.of("pretty", "human", "error_trace");
+  private static final Duration[] LATENCY_BUCKETS =
+      LongStream.of(1, 2, 5, 10, 25, 50, 100, 250, 500, 1000, 2000)
+          .mapToObj(Duration::ofMillis)
+          .toArray(Duration[]::new);
+
+  /** By their numbers of segments. */
+  private final Map<Integer, List<Endpoint>> endpoints = new ConcurrentHashMap<>();
+
+  private final MeterRegistry meters;
+
+  /** One path of a route. */
+  final class Endpoint {
+    private final Route route;
+    private final String path;
+    private final List<String> pattern;
+    private final Map<Integer, Timer> timersByStatus = new ConcurrentHashMap<>();
+
+    private Endpoint(Route route, String path) {
+      this.route = route;
+      this.path = path;
+      this.pattern = Target.segmentsOf(path);
+    }
+
+    Route route() {
+      return route;
+    }
+
+    Parameters bind(Target target) {
+      if (path.endsWith("{id}") && target.path().endsWith("/")) {
+        throw Target.unescapedSlash(target.path());
+      }
+      for (String name : target.query().keySet()) {
+        if (!route.parameters().contains(name) && !ALWAYS_ACCEPTED.contains(name)) {
+          throw ApiException.badRequest(
+              "request [" + target.path() + "] contains unsupported parameter: [" + name + "]");
+        }
+      }
+      var values = new HashMap<>(target.query());
+      for (int i = 0; i < pattern.size(); i++) {
+        String part = pattern.get(i);
+        if (part.startsWith("{")) {
+          values.put(part.substring(1, part.length() - 1), target.segments().get(i));
+        }
+      }
+      return new Parameters(values);
+    }
+
+    void record(int status, long nanos) {
+      timersByStatus.computeIfAbsent(status, this::timer).record(nanos, TimeUnit.NANOSECONDS);
+    }
+
+    private Timer timer(int status) {
+      return Timer.builder("quillstone.http.requests")
+          .tags("method", route.methods().getFirst(), "path", path, "status", "" + status)
+          .serviceLevelObjectives(LATENCY_BUCKETS)
+          .register(meters);
+    }
+
+    private boolean fits(List<String> segments) {
+      for (int i = 0; i < pattern.size(); i++) {
+        String segment = segments.get(i);
+        boolean fits =
+            pattern.get(i).startsWith("{")
+                ? i > 0 || !segment.startsWith("_") || segment.equals("_all")
+                : pattern.get(i).equals(segment);
+        if (!fits) {
+          return false;
+        }
+      }
+      return true;
+    }
+  }
+
+  RouteTable(MeterRegistry meters) {
+    this.meters = meters;
+  }
+
+  void add(Route route) {
+    for (String path : route.paths()) {
+      var endpoint = new Endpoint(route, path);
+      List<Endpoint> asLong =
+          endpoints.computeIfAbsent(endpoint.pattern.size(), _ -> new CopyOnWriteArrayList<>());
+      if (path.startsWith("/{")) {
+        asLong.addLast(endpoint);
+      } else {
+        asLong.addFirst(endpoint);
+      }
+    }
+  }
+
+  @Nullable Endpoint find(String method, Target target) {
+    for (Endpoint endpoint : asLongAs(target)) {
+      if (endpoint.fits(target.segments()) && endpoint.route.methods().contains(method)) {
+        return endpoint;
+      }
+    }
+    return null;
+  }
+
+  private List<Endpoint> asLongAs(Target target) {
+    return endpoints.getOrDefault(target.segments().size(), List.of());
+  }
+
+  /** Explains why {@link #find} found nothing. */
+  ApiException miss(String method, Target target) {
+    List<String> allowed =
+        asLongAs(target).stream()
+            .filter(endpoint -> endpoint.fits(target.segments()))
+            .flatMap(endpoint -> endpoint.route.methods().stream())
+            .toList();
+    String request = "uri [" + target.path() + "] and method [" + method + "]";
+    return allowed.isEmpty()
+        ? ApiException.badRequest("no handler found for " + request)
+        : new ApiException(
+            405,
+            "method_not_allowed_exception",
+            "Incorrect HTTP method for " + request + ", allowed: " + allowed);
+  }
+}

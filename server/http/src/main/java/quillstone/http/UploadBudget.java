@@ -1,0 +1,122 @@
+package quillstone.http;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the memory of request bodies by making their senders wait. Once it is full, the server
+ * stops reading all bodies but one, which may go on to its end: otherwise bodies that are each half
+ * read could wait for each other for ever. So it holds its capacity, one body, and what had been
+ * read before a wait began. Thread-safe.
+ */
+final class UploadBudget {
+  /** Bytes that could not be made to wait are refused past this many times the capacity. */
+  private static final int REFUSE_AT = 2;
+
+  private final long capacity;
+  private final boolean mayWait;
+  private final NavigableSet<Share> waiting =
+      new TreeSet<>(Comparator.comparingLong(share -> share.number));
+  private @Nullable Share overdrawn;
+  private long heldBytes;
+  private long shares;
+  private long lastShortNanos = Long.MIN_VALUE;
+
+  UploadBudget(Lane lane, long capacity, MeterRegistry meters) {
+    String what = lane.label();
+    this.mayWait = lane != Lane.SEARCHES;
+    this.capacity = capacity;
+    meters.gauge("quillstone.http.bytes.in.flight", Tags.of("of", what), this, UploadBudget::held);
+    meters.gauge("quillstone.http.uploads.waiting", Tags.of("of", what), this, UploadBudget::waits);
+  }
+
+  long capacity() {
+    return capacity;
+  }
+
+  /** The listener hears of the end of each wait, on any thread, and must not block. */
+  synchronized Share open(Runnable onRoom) {
+    return new Share(shares++, onRoom);
+  }
+
+  /** Whether a body waits, or one has had to wait or was refused since then. */
+  synchronized boolean wasShortSince(long nanos) {
+    return !waiting.isEmpty() || lastShortNanos >= nanos;
+  }
+
+  private synchronized long held() {
+    return heldBytes;
+  }
+
+  private synchronized int waits() {
+    return waiting.size();
+  }
+
+  /** What one body holds. */
+  final class Share {
+    private final long number;
+    private final Runnable onRoom;
+    private long bytes;
+    private volatile boolean waits;
+
+    private Share(long number, Runnable onRoom) {
+      this.number = number;
+      this.onRoom = onRoom;
+    }
+
+    /** Whether no more of the body is to be read for now. */
+    boolean mustWait() {
+      return waits;
+    }
+
+    /**
+     * Holds at least this much from now on, or throws a 429.
+     *
+     * @param moreToRead whether waiting would keep any bytes out
+     */
+    void growTo(long totalBytes, boolean moreToRead) {
+      synchronized (UploadBudget.this) {
+        heldBytes += Math.max(0, totalBytes - bytes);
+        bytes = Math.max(bytes, totalBytes);
+        if (heldBytes > capacity && overdrawn == null) {
+          overdrawn = this;
+        }
+        boolean full = heldBytes > capacity && overdrawn != this;
+        if (full) {
+          lastShortNanos = System.nanoTime();
+        }
+        long othersBytes = heldBytes - (overdrawn == null ? 0 : overdrawn.bytes);
+        if (full && (!mayWait || othersBytes > REFUSE_AT * capacity)) {
+          throw ApiException.overloaded(
+              "this node holds its limit of " + capacity + " bytes of requests: try again shortly");
+        }
+        waits = full && moreToRead;
+        var _ = waits ? waiting.add(this) : waiting.remove(this);
+      }
+    }
+
+    void release() {
+      synchronized (UploadBudget.this) {
+        heldBytes -= bytes;
+        bytes = 0;
+        waits = false;
+        waiting.remove(this);
+        if (overdrawn == this) {
+          overdrawn = null;
+        }
+        while (!waiting.isEmpty() && (heldBytes < capacity || overdrawn == null)) {
+          Share oldest = waiting.removeFirst();
+          if (heldBytes >= capacity) {
+            overdrawn = oldest;
+          }
+          oldest.waits = false;
+          oldest.onRoom.run();
+        }
+      }
+    }
+  }
+}

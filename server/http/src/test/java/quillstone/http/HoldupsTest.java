@@ -1,0 +1,206 @@
+package quillstone.http;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import org.junit.jupiter.api.Test;
+
+class HoldupsTest {
+  private long nowNanos;
+  private long unreadNanos;
+  private final PauseWatch pauses = new PauseWatch(0);
+  private final Holdups holdups = new Holdups(pauses, () -> nowNanos, () -> nowNanos - unreadNanos);
+  private final EmbeddedChannel channel = new EmbeddedChannel(holdups);
+
+  @Test
+  void pausesWaitsAndGapsAddUpButSteadySendingDoesNot() {
+    pause(30);
+    idle(5);
+    send(20);
+    read();
+    pause(2);
+    send(20);
+    read();
+    idle(3);
+    channel.config().setAutoRead(false);
+    send(1);
+
+    assertThat(silentSecondsAfterLastRead()).isEqualTo(6);
+  }
+
+  @Test
+  void aRequestThatComesJustAfterAPauseMayHaveWaitedThroughIt() {
+    pause(8);
+    idle(1);
+    send(20);
+
+    assertThat(silentSecondsAfterLastRead()).isEqualTo(9);
+  }
+
+  @Test
+  void aRequestCannotHaveWaitedThroughPausesThatTheNodeHasSinceCaughtUpWith() {
+    for (int i = 0; i < 20; i++) {
+      pause(2);
+      idle(1);
+    }
+    pause(2);
+
+    assertThat(silentSecondsAfterLastRead()).isEqualTo(5);
+  }
+
+  @Test
+  void aRequestMayHaveWaitedThroughEveryPauseOfARunThatLeftNoTimeToCatchUp() {
+    for (int i = 0; i < 10; i++) {
+      pause(2);
+    }
+
+    assertThat(silentSecondsAfterLastRead()).isEqualTo(20);
+  }
+
+  @Test
+  void aRequestWaitsForTheHandshakeThatWasHeldUp() {
+    pause(8);
+    read();
+    idle(3);
+    read();
+    holdups.noteHandshake();
+
+    assertThat(silentSecondsAfterLastRead()).isEqualTo(11);
+  }
+
+  @Test
+  void anIdleConnectionHoldsNothingUp() {
+    pause(8);
+    read();
+    holdups.noteHandshake();
+    idle(20);
+    assertThat(silentSecondsAfterLastRead()).isZero();
+
+    idle(20);
+    assertThat(silentSecondsAfterLastRead()).isZero();
+  }
+
+  @Test
+  void aHandshakeThatIsReadLongAfterAPauseHasWaitedThroughIt() {
+    pause(8);
+    readAfter(3);
+    readAfter(1);
+    holdups.noteHandshake();
+    readAfter(3);
+
+    assertThat(silentSecondsAfterLastRead()).isEqualTo(15);
+  }
+
+  @Test
+  void aBusyProxyMayBeSlowToSendTheRequestThatWaitedForItsHandshake() {
+    pause(14);
+    read();
+    holdups.noteHandshake();
+    idle(5);
+
+    assertThat(silentSecondsAfterLastRead()).isEqualTo(19);
+  }
+
+  @Test
+  void aRequestBehindADeepPipelineHasWaitedSinceItsSocketWasLastEmptied() {
+    readRequestsAndStop(false, 4);
+    readRequestsAndStop(true, 5);
+    readRequestsAndStop(false, 6);
+
+    assertThat(silentSecondsAfterLastRead()).isEqualTo(11);
+  }
+
+  @Test
+  void aRequestThatComesWellAfterAPipelineHasNotWaitedBehindIt() {
+    readRequestsAndStop(false, 10);
+    idle(2);
+
+    assertThat(silentSecondsAfterLastRead()).isZero();
+  }
+
+  @Test
+  void readingAheadEndsABacklogOnlyOnceItsSenderHasHadTimeToSendTheRest() {
+    readRequestsAndStop(false, 4);
+    assertThat(holdups.hasOldBacklog()).isTrue();
+    holdups.noteReadingAhead(true);
+
+    assertThat(silentSecondsAfterLastRead()).isEqualTo(4);
+    idle(1);
+    assertThat(silentSecondsAfterLastRead()).isEqualTo(5);
+
+    assertThat(holdups.hasOldBacklog()).isFalse();
+    assertThat(silentSecondsAfterLastRead()).isZero();
+  }
+
+  @Test
+  void anEmptySocketAfterAStallDoesNotShowThatItsSenderHeldNothingBack() {
+    for (int stall = 0; stall < 2; stall++) {
+      holdups.noteHoldingBack(true);
+      readRequestsAndStop(true, 6);
+      holdups.noteHoldingBack(false);
+    }
+
+    assertThat(silentSecondsAfterLastRead()).isEqualTo(12);
+    idle(1);
+    assertThat(silentSecondsAfterLastRead()).isEqualTo(13);
+    assertThat(silentSecondsAfterLastRead()).isZero();
+  }
+
+  @Test
+  void briefStopsDoNotAddUp() {
+    for (int stop = 0; stop < 30; stop++) {
+      holdups.noteHoldingBack(true);
+      readRequestsAndStop(true, 0);
+      pauses.tick(nowNanos += PauseWatch.TICK_NANOS);
+      holdups.noteHoldingBack(false);
+    }
+
+    assertThat(silentSecondsAfterLastRead()).isZero();
+  }
+
+  private void readRequestsAndStop(boolean emptiesSocket, int seconds) {
+    channel.config().setAutoRead(false);
+    channel.writeInbound(Unpooled.buffer(2).writeZero(emptiesSocket ? 1 : 2));
+    holdups.noteEnd();
+    idle(seconds);
+    channel.config().setAutoRead(true);
+  }
+
+  /** Reads bytes that have lain in the socket for so long, while the loop was busy. */
+  private void readAfter(int seconds) {
+    idle(seconds);
+    unreadNanos = SECONDS.toNanos(seconds);
+    read();
+    unreadNanos = 0;
+  }
+
+  private long silentSecondsAfterLastRead() {
+    read();
+    holdups.noteEnd();
+    return NANOSECONDS.toSeconds(nowNanos - holdups.sinceNanos());
+  }
+
+  private void read() {
+    channel.writeInbound("bytes");
+  }
+
+  private void send(int seconds) {
+    for (int i = 0; i < seconds; i++) {
+      read();
+      idle(1);
+    }
+  }
+
+  private void pause(int seconds) {
+    pauses.tick(nowNanos += SECONDS.toNanos(seconds));
+  }
+
+  private void idle(int seconds) {
+    for (int tick = 0; tick < 2 * seconds; tick++) {
+      pauses.tick(nowNanos += PauseWatch.TICK_NANOS);
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package quillstone.index.analysis;
+
+import org.jspecify.annotations.Nullable;
+
+/** One document's fields, by their places in the mapping. Nothing in it changes once it is made. */
+public final class AnalyzedDocument {
+  /** The values of one field. */
+  public sealed interface Field permits TokenList, Numbers {
+    /** How many terms a text has, or how many different values any other field has. */
+    int length();
+  }
+
+  /** A date or number field, with its different values in ascending order. */
+  public record Numbers(long[] values) implements Field {
+    @Override
+    public int length() {
+      return values.length;
+    }
+  }
+
+  /** A document with no value in any field. */
+  public static final AnalyzedDocument EMPTY = new AnalyzedDocument(new Field[0]);
+
+  private final @Nullable Field[] fields;
+
+  AnalyzedDocument(@Nullable Field[] fields) {
+    this.fields = fields;
+  }
+
+  /** Null if the document has no value there. */
+  public @Nullable Field field(int number) {
+    return fields.length == 0 ? null : fields[number];
+  }
+}

@@ -1,0 +1,77 @@
+package quillstone.index.analysis;
+
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import quillstone.model.schema.Mapping;
+import quillstone.model.schema.SourceParser;
+
+/** Analyzes sources into the terms and positions that Lucene would index. Thread-safe. */
+public final class DocumentAnalyzer {
+  /** For each field of the mapping, the first that indexes the same values in the same way. */
+  private final List<Mapping.Field> fields;
+
+  private final SourceParser parser;
+
+  public DocumentAnalyzer(Mapping mapping) {
+    var first = new HashMap<List<?>, Mapping.Field>();
+    fields =
+        mapping.fields().stream()
+            .map(
+                field ->
+                    first.computeIfAbsent(
+                        List.of(field.path(), field.type(), field.analysis(), field.ignoreAbove()),
+                        _ -> field))
+            .toList();
+    parser =
+        new SourceParser(
+            new Mapping(fields.stream().distinct().toList(), mapping.k1(), mapping.b()));
+  }
+
+  /** Analyzes a source that has passed {@link SourceParser#validate}. */
+  public AnalyzedDocument analyze(byte[] source) {
+    var values = new Values();
+    parser.parse(source, values);
+    var analyzed = new AnalyzedDocument.Field[fields.size()];
+    for (int i = 0; i < analyzed.length; i++) {
+      FieldAnalyzer terms = values.terms.get(fields.get(i));
+      LongArrayList numbers = values.numbers.get(fields.get(i));
+      if (terms != null) {
+        analyzed[i] = terms.tokens();
+      } else if (numbers != null) {
+        analyzed[i] = new AnalyzedDocument.Numbers(sortedDistinct(numbers.toArray()));
+      }
+    }
+    return new AnalyzedDocument(analyzed);
+  }
+
+  /** The different values in ascending order. It reorders the array that it is given. */
+  public static long[] sortedDistinct(long[] values) {
+    Arrays.sort(values);
+    int kept = 0;
+    for (long value : values) {
+      if (kept == 0 || values[kept - 1] != value) {
+        values[kept++] = value;
+      }
+    }
+    return Arrays.copyOf(values, kept);
+  }
+
+  /** Gathers each field's values, since a source may interleave them. */
+  private static final class Values implements SourceParser.Sink {
+    final IdentityHashMap<Mapping.Field, FieldAnalyzer> terms = new IdentityHashMap<>(4);
+    final IdentityHashMap<Mapping.Field, LongArrayList> numbers = new IdentityHashMap<>(2);
+
+    @Override
+    public void text(Mapping.Field field, String value) {
+      terms.computeIfAbsent(field, FieldAnalyzer::new).add(value);
+    }
+
+    @Override
+    public void number(Mapping.Field field, long value) {
+      numbers.computeIfAbsent(field, _ -> new LongArrayList()).add(value);
+    }
+  }
+}

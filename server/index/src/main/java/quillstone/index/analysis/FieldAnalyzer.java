@@ -1,0 +1,58 @@
+package quillstone.index.analysis;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashSet;
+import java.util.Set;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
+import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
+import org.apache.lucene.util.BytesRef;
+import quillstone.model.schema.Analyzers;
+import quillstone.model.schema.Mapping;
+
+/** Gathers the values of one text or keyword field of one document. */
+final class FieldAnalyzer {
+  private final Mapping.Field field;
+  private final TokenList tokens = new TokenList();
+  private final Set<String> keywords = new HashSet<>(2);
+
+  FieldAnalyzer(Mapping.Field field) {
+    this.field = field;
+  }
+
+  void add(String value) {
+    if (field.type() == Mapping.Type.KEYWORD) {
+      if (keywords.add(value)) {
+        tokens.add(new BytesRef(value));
+      }
+      return;
+    }
+    if (field.analysis() == Mapping.Analysis.STANDARD) {
+      AsciiWords.cut(value, tokens, this::addByLucene);
+    } else {
+      addByLucene(value);
+    }
+    tokens.skip(Analyzers.POSITION_GAP);
+  }
+
+  TokenList tokens() {
+    return tokens;
+  }
+
+  private void addByLucene(String value) {
+    try (TokenStream stream = Analyzers.of(field.analysis()).tokenStream("", value)) {
+      var text = stream.getAttribute(TermToBytesRefAttribute.class);
+      var step = stream.addAttribute(PositionIncrementAttribute.class);
+      stream.reset();
+      while (stream.incrementToken()) {
+        tokens.skip(Math.max(0, step.getPositionIncrement() - 1));
+        tokens.add(text.getBytesRef());
+      }
+      stream.end();
+      tokens.skip(step.getPositionIncrement());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

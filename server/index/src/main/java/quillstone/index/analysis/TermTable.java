@@ -1,0 +1,146 @@
+package quillstone.index.analysis;
+
+import org.apache.lucene.util.BytesRef;
+import quillstone.index.io.Prefetcher;
+
+/**
+ * Numbers terms from 0, in order of arrival. One thread adds. Others may read a {@link #snapshot}
+ * meanwhile, which Lucene's {@code BytesRefHash} does not allow. Finding all but the longest terms
+ * costs one cache miss.
+ */
+public final class TermTable {
+  private static final int BATCH_TOKENS = 128;
+
+  /**
+   * Open addressing, two longs a slot: the head of a term's {@link TermKeys}, then the tail above
+   * the term's number plus one. The second is 0 in a free slot.
+   */
+  private long[] slots;
+
+  private final TermList list;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
+  private long touched;
+
+  public TermTable(int expectedTerms) {
+    this(new long[Integer.highestOneBit(expectedTerms + 1) * 8], new TermList(expectedTerms));
+  }
+
+  private TermTable(long[] slots, TermList list) {
+    this.slots = slots;
+    this.list = list;
+  }
+
+  /** The terms so far, for reading only. It shares the arrays, whose old entries never change. */
+  public TermTable snapshot() {
+    return new TermTable(slots, list.snapshot());
+  }
+
+  public TermList list() {
+    return list;
+  }
+
+  /** The term's number, or a negative one if it is absent. */
+  public int find(BytesRef text) {
+    long head = TermKeys.head(text);
+    int tail = TermKeys.tail(text);
+    return probe(text, TermKeys.hash(head, tail), head, tail);
+  }
+
+  /** Asks for what {@link #find} will read. */
+  public void prefetch(BytesRef text, Prefetcher prefetcher) {
+    prefetcher.add(slots, home(TermKeys.hash(TermKeys.head(text), TermKeys.tail(text)), slots));
+  }
+
+  /** The term's number, which is the next one if the term is new. */
+  private int add(BytesRef text, int hash, long head, int tail) {
+    int found = probe(text, hash, head, tail);
+    if (found >= 0) {
+      return found;
+    }
+    slots[-1 - found] = head;
+    slots[-found] = (long) tail << Integer.SIZE | (list.size() + 1L);
+    int term = list.append(text);
+    if (list.size() * 4 > slots.length) {
+      slots = doubled(slots);
+    }
+    return term;
+  }
+
+  /**
+   * Adds every token, and returns their terms' numbers. The slots of a batch are first loaded in a
+   * loop so short that the processor overlaps the cache misses.
+   */
+  public int[] addAll(TokenList tokens) {
+    int[] numbers = new int[tokens.length()];
+    long[] keys = new long[2 * Math.min(BATCH_TOKENS, numbers.length)];
+    for (int from = 0; from < numbers.length; from += BATCH_TOKENS) {
+      addBatch(tokens, from, Math.min(BATCH_TOKENS, numbers.length - from), keys, numbers);
+    }
+    return numbers;
+  }
+
+  private void addBatch(TokenList tokens, int from, int count, long[] keys, int[] numbers) {
+    var view = new BytesRef();
+    for (int i = 0; i < count; i++) {
+      tokens.textOf(from + i, view);
+      keys[2 * i] = TermKeys.head(view);
+      keys[2 * i + 1] = TermKeys.tail(view);
+      numbers[from + i] = TermKeys.hash(keys[2 * i], (int) keys[2 * i + 1]);
+    }
+    long loaded = 0;
+    for (int i = 0; i < count; i++) {
+      loaded += slots[home(numbers[from + i], slots)];
+    }
+    touched = loaded;
+    for (int i = 0; i < count; i++) {
+      tokens.textOf(from + i, view);
+      numbers[from + i] = add(view, numbers[from + i], keys[2 * i], (int) keys[2 * i + 1]);
+    }
+  }
+
+  public long heapBytes() {
+    return 8L * slots.length + list.heapBytes();
+  }
+
+  /** The term's number, or minus one minus the index of the free slot where it would go. */
+  private int probe(BytesRef text, int hash, long head, int tail) {
+    for (int at = home(hash, slots); ; at = (at + 2) & (slots.length - 1)) {
+      long second = slots[at + 1];
+      if (second == 0) {
+        return -1 - at;
+      }
+      int term = (int) second - 1;
+      if (slots[at] == head
+          && tailOf(second) == tail
+          && term < list.size()
+          && (TermKeys.isSpelled(text) || list.textOf(term, new BytesRef()).bytesEquals(text))) {
+        return term;
+      }
+    }
+  }
+
+  /** A slot's place rises with its hash, so this reads and writes from front to back. */
+  private static long[] doubled(long[] old) {
+    long[] slots = new long[old.length * 2];
+    for (int from = 0; from < old.length; from += 2) {
+      if (old[from + 1] != 0) {
+        int at = home(TermKeys.hash(old[from], tailOf(old[from + 1])), slots);
+        while (slots[at + 1] != 0) {
+          at = (at + 2) & (slots.length - 1);
+        }
+        slots[at] = old[from];
+        slots[at + 1] = old[from + 1];
+      }
+    }
+    return slots;
+  }
+
+  private static int tailOf(long second) {
+    return (int) (second >>> Integer.SIZE);
+  }
+
+  private static int home(int hash, long[] slots) {
+    return (int) ((Integer.toUnsignedLong(hash) * slots.length) >>> Integer.SIZE) & ~1;
+  }
+}

@@ -1,0 +1,100 @@
+package quillstone.index.buffer;
+
+import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.LongIntHashMap;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+import quillstone.index.analysis.AnalyzedDocument;
+import quillstone.index.analysis.TermTable;
+import quillstone.index.analysis.TokenList;
+import quillstone.index.segment.FieldIndex;
+import quillstone.index.segment.ImpactScale;
+import quillstone.model.schema.Mapping;
+
+/** The writer's side of one field of the write buffer. */
+final class FieldBuffer {
+  private final Mapping.Type type;
+  private final ImpactScale scale;
+  private final IntArrayList lengths = new IntArrayList();
+
+  private final TermTable terms = new TermTable(0);
+  private final @Nullable PrefixIndex prefixes;
+  private final PostingsBuffer postings;
+
+  private final IntArrayList ordinalStarts = IntArrayList.from(0);
+  private final IntArrayList ordinals = new IntArrayList();
+  private final LongArrayList numbers = new LongArrayList();
+  private final LongIntHashMap ordinalsByNumber = new LongIntHashMap();
+
+  FieldBuffer(Mapping.Type type, ImpactScale scale, boolean forLoad) {
+    this.type = type;
+    this.scale = scale;
+    prefixes = forLoad ? null : new PrefixIndex();
+    postings = forLoad ? new TermRows(scale) : new TermLists(scale);
+  }
+
+  void add(int doc, AnalyzedDocument.@Nullable Field field) {
+    switch (field) {
+      case TokenList tokens -> addTokens(doc, tokens);
+      case AnalyzedDocument.Numbers(long[] values) -> addNumbers(values);
+      case null -> {}
+    }
+    lengths.add(field == null ? FieldIndex.ABSENT : field.length());
+    ordinalStarts.add(ordinals.size());
+  }
+
+  long heapBytes() {
+    return postings.heapBytes()
+        + terms.heapBytes()
+        + (prefixes == null ? 0 : prefixes.heapBytes())
+        + 8L * lengths.buffer.length
+        + 4L * ordinals.buffer.length
+        + 8L * numbers.buffer.length
+        + 12L * ordinalsByNumber.keys.length;
+  }
+
+  FieldIndex snapshot(int docs) {
+    TermTable table = terms.snapshot();
+    var column =
+        new BufferedColumn(
+            docs,
+            ordinalStarts.buffer,
+            ordinals.buffer,
+            type.isTextual() ? table.list() : null,
+            numbers.buffer,
+            numbers.size());
+    return new BufferedField(
+        type,
+        scale,
+        docs,
+        lengths.buffer,
+        table,
+        prefixes,
+        postings.snapshot(docs, table.list().size()),
+        column);
+  }
+
+  private void addTokens(int doc, TokenList tokens) {
+    int known = terms.list().size();
+    int[] added = terms.addAll(tokens);
+    var text = new BytesRef();
+    for (int term = known; prefixes != null && term < terms.list().size(); term++) {
+      prefixes.add(term, terms.list().textOf(term, text));
+    }
+    if (type == Mapping.Type.KEYWORD) {
+      ordinals.add(added);
+    }
+    postings.add(
+        doc, tokens.rowOf(added), ImpactScale.norm(type, added.length), terms.list().size());
+  }
+
+  private void addNumbers(long[] values) {
+    for (long value : values) {
+      if (ordinalsByNumber.putIfAbsent(value, numbers.size())) {
+        numbers.add(value);
+      }
+      ordinals.add(ordinalsByNumber.get(value));
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package quillstone.index.buffer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+import quillstone.index.analysis.AnalyzedDocument;
+import quillstone.index.segment.DocWindow;
+import quillstone.index.segment.FieldIndex;
+import quillstone.index.segment.IdOrder;
+import quillstone.index.segment.ImpactScale;
+import quillstone.index.segment.Segment;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Key;
+import quillstone.model.schema.Mapping;
+
+/**
+ * Documents in order of arrival, searchable as soon as they are added. Owned by one thread at a
+ * time. A snapshot must be handed to other threads safely, as through a volatile field.
+ *
+ * <p>It has no bitmaps, pairs or ranges of shards, so a search costs several times as much for each
+ * document as in a written segment. It suits a few thousand documents while searches are running.
+ */
+public final class WriteBuffer {
+  private static final float GUESSED_TEXT_LENGTH = 100;
+
+  /** An id's array, and its entry in the map. */
+  private static final int BYTES_PER_ID = 120;
+
+  private final FieldBuffer[] fields;
+  private final Map<BytesRef, Integer> lastDocs = new ConcurrentHashMap<>();
+  private byte[][] ids = new byte[0][];
+  private int[] shards = new int[0];
+  private int size;
+  private long idBytes;
+
+  /**
+   * Makes an empty buffer.
+   *
+   * @param similar a segment whose documents are about as long as those to come. It changes no
+   *     answer, and makes the bounds on scores tighter.
+   */
+  public WriteBuffer(Mapping mapping, @Nullable Segment similar) {
+    this(mapping, similar, false);
+  }
+
+  private WriteBuffer(Mapping mapping, @Nullable Segment similar, boolean forLoad) {
+    fields = new FieldBuffer[mapping.fields().size()];
+    for (int i = 0; i < fields.length; i++) {
+      Mapping.Type type = mapping.fields().get(i).type();
+      FieldIndex known = similar == null ? null : similar.field(i);
+      float guess = type == Mapping.Type.TEXT ? GUESSED_TEXT_LENGTH : 1;
+      fields[i] =
+          new FieldBuffer(
+              type,
+              known == null ? new ImpactScale(mapping.b(), guess) : known.impactScale(),
+              forLoad);
+    }
+  }
+
+  /**
+   * Makes an empty buffer that takes documents several times as fast. The price is that the first
+   * search of each snapshot takes some 10 ns for each word in it.
+   */
+  public static WriteBuffer forLoad(Mapping mapping, @Nullable Segment similar) {
+    return new WriteBuffer(mapping, similar, true);
+  }
+
+  /** Returns the document's number. The caller marks an older version of its id as dead. */
+  public int add(Key key, AnalyzedDocument document) {
+    if (size == Segment.MAX_DOCUMENTS) {
+      throw new IllegalStateException("the write buffer is full");
+    }
+    for (int i = 0; i < fields.length; i++) {
+      fields[i].add(size, document.field(i));
+    }
+    ids = ArrayUtil.grow(ids, size + 1);
+    shards = ArrayUtil.grow(shards, size + 1);
+    ids[size] = key.id().getBytes(UTF_8);
+    shards[size] = key.shard();
+    lastDocs.put(new BytesRef(ids[size]), size);
+    idBytes += BYTES_PER_ID + ids[size].length;
+    return size++;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public long heapBytes() {
+    return idBytes + Arrays.stream(fields).mapToLong(FieldBuffer::heapBytes).sum();
+  }
+
+  /** The documents so far. */
+  public Segment snapshot() {
+    var snapshots = new FieldIndex[fields.length];
+    Arrays.setAll(snapshots, i -> fields[i].snapshot(size));
+    return new Snapshot(size, List.of(snapshots), ids, shards, lastDocs);
+  }
+
+  private record Snapshot(
+      int size,
+      List<FieldIndex> fields,
+      byte[][] ids,
+      int[] shards,
+      Map<BytesRef, Integer> lastDocs)
+      implements Segment {
+    @Override
+    public @Nullable FieldIndex field(int number) {
+      return number < fields.size() ? fields.get(number) : null;
+    }
+
+    @Override
+    public int shard(int doc) {
+      return shards[doc];
+    }
+
+    @Override
+    public byte[] id(int doc) {
+      return ids[doc];
+    }
+
+    @Override
+    public int compareId(int doc, byte[] other) {
+      return Arrays.compareUnsigned(ids[doc], other);
+    }
+
+    @Override
+    public int find(int shard, byte[] id) {
+      int doc = lastDocs.getOrDefault(new BytesRef(id), -1);
+      if (doc >= size) {
+        // The id was written again after this snapshot, which is rare enough to search for it.
+        doc = size - 1;
+        while (doc >= 0 && !Arrays.equals(ids[doc], id)) {
+          doc--;
+        }
+      }
+      return doc >= 0 && shards[doc] == shard ? doc : -1;
+    }
+
+    @Override
+    public int[] ranges(ShardSet wanted) {
+      return size == 0 ? new int[0] : new int[] {0, size};
+    }
+
+    @Override
+    public void retainShards(DocWindow window, ShardSet wanted) {
+      window.retainIf(doc -> wanted.contains(shards[doc]));
+    }
+
+    @Override
+    public @Nullable IdOrder idOrder() {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package quillstone.index.format;
+
+import java.io.IOException;
+import java.util.Arrays;
+import org.apache.lucene.store.DataOutput;
+import org.jspecify.annotations.Nullable;
+import quillstone.index.analysis.DocumentAnalyzer;
+import quillstone.index.io.PackedArray;
+import quillstone.index.io.SectionOutput;
+import quillstone.index.segment.Column;
+import quillstone.index.segment.FieldIndex;
+
+/** Gathers a {@link MappedColumn} on the heap, and then writes it. */
+final class ColumnWriter {
+  private final int[] starts;
+  private final int[] ends;
+  private final int[] ordinals;
+  private final boolean oneEach;
+  private long[] numbers = new long[0];
+
+  /** Takes how many values each document has. */
+  ColumnWriter(int[] lengths) {
+    starts = new int[lengths.length + 1];
+    for (int doc = 0; doc < lengths.length; doc++) {
+      starts[doc + 1] = Math.addExact(starts[doc], Math.max(0, lengths[doc]));
+    }
+    ends = starts.clone();
+    ordinals = new int[starts[lengths.length]];
+    oneEach = Arrays.stream(lengths).allMatch(length -> length == 1);
+  }
+
+  void addKeyword(int doc, int ordinal) {
+    ordinals[ends[doc]++] = ordinal;
+  }
+
+  void addNumbers(DocOrder order, @Nullable FieldIndex[] sources) {
+    long[] values = new long[ordinals.length];
+    for (int doc = 0; doc < order.size(); doc++) {
+      FieldIndex source = sources[order.source(doc)];
+      if (source != null) {
+        Column column = source.column();
+        for (int i = starts[doc], from = column.start(order.oldDoc(doc));
+            i < starts[doc + 1];
+            i++) {
+          values[i] = column.number(column.ordinal(from++));
+        }
+      }
+    }
+    numbers = DocumentAnalyzer.sortedDistinct(values.clone());
+    Arrays.setAll(ordinals, i -> Arrays.binarySearch(numbers, values[i]));
+  }
+
+  void write(SectionOutput out, DataOutput directory) throws IOException {
+    directory.writeVInt(oneEach ? 1 : 0);
+    PackedArray.write(oneEach ? 0 : starts.length, doc -> starts[doc], out, directory);
+    PackedArray.write(ordinals.length, i -> ordinals[i], out, directory);
+    directory.writeVInt(numbers.length);
+    directory.writeVLong(out.position());
+    for (long number : numbers) {
+      out.writeLong(number);
+    }
+    RangeBitmaps.write(starts, ordinals, numbers.length, out, directory);
+  }
+}

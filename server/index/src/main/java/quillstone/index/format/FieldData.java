@@ -1,0 +1,11 @@
+package quillstone.index.format;
+
+import quillstone.index.io.Section;
+import quillstone.index.segment.Positions;
+
+/** What it takes, beside a {@link TermEntry}, to read a term of one field. */
+record FieldData(Section section, int documents, PositionExtents extents) {
+  Positions positions(TermEntry term) {
+    return extents.open(section, term.positions(), term.size());
+  }
+}

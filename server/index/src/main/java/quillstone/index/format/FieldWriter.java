@@ -1,0 +1,105 @@
+package quillstone.index.format;
+
+import java.io.IOException;
+import java.util.Arrays;
+import org.apache.lucene.store.DataOutput;
+import org.jspecify.annotations.Nullable;
+import quillstone.index.io.PackedArray;
+import quillstone.index.io.SectionOutput;
+import quillstone.index.segment.DocumentRows;
+import quillstone.index.segment.FieldIndex;
+import quillstone.index.segment.ImpactScale;
+import quillstone.index.segment.ListPostings;
+import quillstone.model.schema.Mapping;
+
+/** Writes one {@link MappedField}. */
+final class FieldWriter {
+  private final Mapping.Type type;
+  private final DocOrder order;
+  private final SectionOutput out;
+  private final @Nullable FieldIndex[] sources;
+  private final int[] lengths;
+  private final byte[] norms;
+  private final ImpactScale scale;
+
+  private final PostingsWriter postings;
+  private final PositionsWriter positions;
+  private final DictionaryWriter terms = new DictionaryWriter();
+  private final PairWriter pairs;
+  private final ColumnWriter column;
+
+  FieldWriter(Mapping mapping, int field, DocOrder order, SectionOutput out) {
+    this.order = order;
+    this.out = out;
+    type = mapping.fields().get(field).type();
+    sources = order.segments().stream().map(each -> each.field(field)).toArray(FieldIndex[]::new);
+    lengths = new int[order.size()];
+    norms = new byte[order.size()];
+    for (int doc = 0; doc < lengths.length; doc++) {
+      FieldIndex source = sources[order.source(doc)];
+      lengths[doc] = source == null ? FieldIndex.ABSENT : source.length(order.oldDoc(doc));
+      norms[doc] = (byte) ImpactScale.norm(type, lengths[doc]);
+    }
+    double averageLength = Arrays.stream(lengths).filter(n -> n > 0).average().orElse(1);
+    scale = new ImpactScale(mapping.b(), type == Mapping.Type.TEXT ? (float) averageLength : 1);
+    postings = new PostingsWriter(order.size(), out);
+    positions = new PositionsWriter(out);
+    pairs = new PairWriter(order, sources, norms, scale);
+    column = new ColumnWriter(type == Mapping.Type.TEXT ? new int[0] : lengths);
+  }
+
+  void write(DataOutput directory) throws IOException {
+    int[] entries = new int[order.size()];
+    FieldIndex only = sources.length == 1 ? sources[0] : null;
+    DocumentRows rows = only == null ? null : only.rows();
+    TermSource source =
+        rows == null ? new TermMerger(order, sources) : new RowInverter(order, rows);
+    while (source.next()) {
+      if (type == Mapping.Type.TEXT) {
+        writeWord(source, entries);
+      } else {
+        writeKeyword(source, entries);
+      }
+    }
+    positions.finish(directory);
+    DictionaryWriter pairTerms = pairs.write(postings, directory);
+    directory.writeVInt(Float.floatToIntBits(scale.averageLength()));
+    directory.writeVLong(out.position());
+    out.writeBytes(norms, norms.length);
+    PackedArray.write(lengths.length, doc -> lengths[doc] - FieldIndex.ABSENT, out, directory);
+    terms.write(out, directory);
+    pairTerms.write(out, directory);
+    if (!type.isTextual()) {
+      column.addNumbers(order, sources);
+    }
+    column.write(out, directory);
+    directory.writeVLong(out.position());
+  }
+
+  private void writeWord(TermSource source, int[] entries) throws IOException {
+    int size = source.size();
+    int[] docs = source.docs();
+    int[] frequencies = source.frequencies();
+    long occurrences = 0;
+    for (int i = 0; i < size; i++) {
+      occurrences += frequencies[i];
+      entries[i] = entryOf(docs[i], frequencies[i]);
+    }
+    pairs.consider(source.term(), size, occurrences);
+    long positionsOffset = positions.write(frequencies, size, source);
+    postings.write(entries, size, positionsOffset, terms.add(source.term()));
+  }
+
+  private void writeKeyword(TermSource source, int[] entries) throws IOException {
+    int[] docs = source.docs();
+    for (int i = 0; i < source.size(); i++) {
+      column.addKeyword(docs[i], terms.size());
+      entries[i] = entryOf(docs[i], 1);
+    }
+    postings.write(entries, source.size(), 0, terms.add(source.term()));
+  }
+
+  private int entryOf(int doc, int frequency) {
+    return ListPostings.entryOf(doc, scale.impact(frequency, Byte.toUnsignedInt(norms[doc])));
+  }
+}

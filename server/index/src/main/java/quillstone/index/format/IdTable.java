@@ -1,0 +1,158 @@
+package quillstone.index.format;
+
+import java.io.IOException;
+import java.util.Arrays;
+import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.util.MSBRadixSorter;
+import quillstone.index.io.PackedArray;
+import quillstone.index.io.Section;
+import quillstone.index.io.SectionInput;
+import quillstone.index.io.SectionOutput;
+import quillstone.index.segment.IdOrder;
+import quillstone.model.cluster.ShardSet;
+
+/** Each document's id and shard, and the order of the ids. */
+final class IdTable implements IdOrder {
+  private final Section section;
+  private final long idsOffset;
+  private final PackedArray idStarts;
+  private final PackedArray shards;
+  private final PackedArray ranks;
+  private final PackedArray docsByRank;
+
+  /** The first document of each shard up to the last that has any, and then the end. */
+  private final int[] shardStarts;
+
+  IdTable(Section section, SectionInput directory) {
+    this.section = section;
+    idsOffset = directory.readVLong();
+    idStarts = PackedArray.read(section, directory);
+    shards = PackedArray.read(section, directory);
+    ranks = PackedArray.read(section, directory);
+    docsByRank = PackedArray.read(section, directory);
+    shardStarts = new int[directory.readVInt()];
+    Arrays.setAll(shardStarts, _ -> directory.readVInt());
+  }
+
+  static void write(DocOrder order, SectionOutput out, DataOutput directory) throws IOException {
+    int size = order.size();
+    long[] idStarts = new long[size + 1];
+    int[] shards = new int[size];
+    byte[][] ids = new byte[size][];
+    directory.writeVLong(out.position());
+    for (int doc = 0; doc < size; doc++) {
+      byte[] id = order.segmentOf(doc).id(order.oldDoc(doc));
+      ids[doc] = id;
+      out.writeBytes(id, id.length);
+      idStarts[doc + 1] = idStarts[doc] + id.length;
+      shards[doc] = order.segmentOf(doc).shard(order.oldDoc(doc));
+    }
+    PackedArray.write(size + 1, doc -> idStarts[doc], out, directory);
+    PackedArray.write(size, doc -> shards[doc], out, directory);
+    writeOrder(ids, out, directory);
+    int shardLimit = size == 0 ? 0 : shards[size - 1] + 1;
+    directory.writeVInt(shardLimit + 1);
+    for (int shard = 0, doc = 0; shard <= shardLimit; shard++) {
+      while (doc < size && shards[doc] < shard) {
+        doc++;
+      }
+      directory.writeVInt(doc);
+    }
+  }
+
+  private static void writeOrder(byte[][] ids, SectionOutput out, DataOutput directory)
+      throws IOException {
+    int[] docs = new int[ids.length];
+    Arrays.setAll(docs, doc -> doc);
+    new MSBRadixSorter(Integer.MAX_VALUE) {
+      @Override
+      protected int byteAt(int rank, int index) {
+        byte[] id = ids[docs[rank]];
+        return index < id.length ? Byte.toUnsignedInt(id[index]) : -1;
+      }
+
+      @Override
+      protected void swap(int first, int second) {
+        int doc = docs[first];
+        docs[first] = docs[second];
+        docs[second] = doc;
+      }
+    }.sort(0, docs.length);
+    int[] ranks = new int[docs.length];
+    for (int rank = 0; rank < docs.length; rank++) {
+      ranks[docs[rank]] = rank;
+    }
+    PackedArray.write(ranks.length, doc -> ranks[doc], out, directory);
+    PackedArray.write(docs.length, rank -> docs[rank], out, directory);
+  }
+
+  @Override
+  public int rank(int doc) {
+    return ranks.getInt(doc);
+  }
+
+  @Override
+  public int doc(int rank) {
+    return docsByRank.getInt(rank);
+  }
+
+  /** About the heap that sorting and writing its ids takes. */
+  long writerBytes(int documents) {
+    return 64L * documents + idStarts.get(documents);
+  }
+
+  int shard(int doc) {
+    return shards.getInt(doc);
+  }
+
+  /** The first document of this shard or a later one. */
+  int start(int shard) {
+    return shardStarts[Math.min(shard, shardStarts.length - 1)];
+  }
+
+  byte[] id(int doc) {
+    long start = idStarts.get(doc);
+    byte[] id = new byte[(int) (idStarts.get(doc + 1) - start)];
+    section.getBytes(idsOffset + start, id, 0, id.length);
+    return id;
+  }
+
+  int compare(int doc, byte[] other) {
+    long start = idStarts.get(doc);
+    int length = (int) (idStarts.get(doc + 1) - start);
+    return section.compare(idsOffset + start, length, other, 0, other.length);
+  }
+
+  int find(int shard, byte[] id) {
+    int low = start(shard);
+    int high = start(shard + 1);
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      int order = compare(middle, id);
+      if (order == 0) {
+        return middle;
+      } else if (order < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return -1;
+  }
+
+  int[] ranges(ShardSet wanted) {
+    int[] ranges = new int[2];
+    int count = 0;
+    for (int first = wanted.next(0), end; first >= 0; first = wanted.next(end)) {
+      end = wanted.nextAbsent(first);
+      if (count > 0 && ranges[count - 1] == start(first)) {
+        ranges[count - 1] = start(end);
+      } else if (start(first) < start(end)) {
+        ranges = count == ranges.length ? Arrays.copyOf(ranges, 4 * count) : ranges;
+        ranges[count++] = start(first);
+        ranges[count++] = start(end);
+      }
+    }
+    return count == ranges.length ? ranges : Arrays.copyOf(ranges, count);
+  }
+}

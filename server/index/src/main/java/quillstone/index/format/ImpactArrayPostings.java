@@ -1,0 +1,104 @@
+package quillstone.index.format;
+
+import static quillstone.index.segment.Vectors.BYTES;
+import static quillstone.index.segment.Vectors.INTS;
+
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorOperators;
+import org.jspecify.annotations.Nullable;
+import quillstone.index.io.MappedLoads;
+import quillstone.index.io.Prefetcher;
+import quillstone.index.io.Section;
+import quillstone.index.segment.ImpactScale;
+import quillstone.index.segment.Positions;
+import quillstone.index.segment.PostingBatch;
+import quillstone.index.segment.Postings;
+
+/** Postings that end with their impacts, a byte for each, of which 64 are compared at once. */
+abstract class ImpactArrayPostings implements Postings {
+  /** A longer list takes longer to load whole than the few places that a search may need. */
+  private static final int MAX_PREFETCHED_BYTES = 4096;
+
+  final Section section;
+  private final FieldData field;
+  private final TermEntry term;
+  final long impacts;
+
+  /** So many bytes tell the postings' documents. */
+  ImpactArrayPostings(FieldData field, TermEntry term, long docBytes) {
+    this.field = field;
+    this.term = term;
+    section = field.section();
+    impacts = term.postingsOffset() + docBytes;
+    section.check(term.postingsOffset(), impacts + term.size());
+  }
+
+  @Override
+  public final int size() {
+    return term.size();
+  }
+
+  @Override
+  public final int maxImpact() {
+    return term.maxImpact();
+  }
+
+  @Override
+  public final @Nullable Postings best() {
+    return term.openTier(field, impacts + term.size());
+  }
+
+  @Override
+  public final void prefetch(Prefetcher prefetcher) {
+    if (impacts + size() - term.postingsOffset() <= MAX_PREFETCHED_BYTES) {
+      prefetcher.add(section, term.postingsOffset(), impacts + size());
+    }
+  }
+
+  @Override
+  public final void toImpacts(int[] ranks, int count) {
+    for (int i = 0; i < count; i++) {
+      ranks[i] = impact(ranks[i]);
+    }
+  }
+
+  @Override
+  public final Positions positions() {
+    return field.positions(term);
+  }
+
+  /** Appends the impacts of so many postings from this rank on. Their documents are to follow. */
+  final void copyImpacts(int rank, int count, PostingBatch batch) {
+    for (int i = 0; i < count; i += INTS.length()) {
+      var some =
+          MappedLoads.byteVector(
+              BYTES,
+              section.memoryAt(impacts + rank + i, BYTES.vectorByteSize()),
+              impacts + rank + i);
+      ((IntVector) some.convertShape(VectorOperators.B2I, INTS, 0))
+          .and(ImpactScale.MAX)
+          .intoArray(batch.impacts, batch.size + i);
+    }
+  }
+
+  final int impact(int rank) {
+    return section.getByte(impacts + rank);
+  }
+
+  /** A bit for each of up to 64 impacts from one rank on, before a higher one. */
+  final long atLeast(int minImpact, int rank, int end) {
+    return atLeast(minImpact, rank) & (-1L >>> -Math.min(Long.SIZE, end - rank));
+  }
+
+  /** A bit for each of the 64 impacts from this rank on. Those past the last are undefined. */
+  final long atLeast(int minImpact, int rank) {
+    long passing = 0;
+    for (int lane = 0; lane < Long.SIZE; lane += BYTES.length()) {
+      long offset = impacts + rank + lane;
+      var some =
+          MappedLoads.byteVector(BYTES, section.memoryAt(offset, BYTES.vectorByteSize()), offset);
+      passing |= some.compare(VectorOperators.UGE, (byte) minImpact).toLong() << lane;
+    }
+    return passing;
+  }
+}

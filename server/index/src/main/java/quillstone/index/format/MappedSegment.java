@@ -1,0 +1,117 @@
+package quillstone.index.format;
+
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import quillstone.index.io.CorruptSectionException;
+import quillstone.index.io.Section;
+import quillstone.index.io.SectionInput;
+import quillstone.index.segment.DocWindow;
+import quillstone.index.segment.FieldIndex;
+import quillstone.index.segment.IdOrder;
+import quillstone.index.segment.Segment;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.Mapping;
+
+/**
+ * A segment that is read in place from what {@link SegmentWriter} wrote. Opening it, and any search
+ * of it, may throw {@link CorruptSectionException}. The memory must outlive the searches.
+ */
+public final class MappedSegment implements Segment {
+  static final int VERSION = 4;
+
+  private final Section section;
+  private final int size;
+  private final MappedField[] fields;
+  private final IdTable ids;
+  private final long writerBytes;
+
+  /** The mapping may have more fields at its end than when the segment was written. */
+  public MappedSegment(Mapping mapping, MemorySegment memory) {
+    section = Section.notingUses(memory);
+    section.checkFrom(section.root());
+    var directory = new SectionInput(section, section.root());
+    section.checkFrom(directory.readVLong());
+    int version = directory.readVInt();
+    if (version != VERSION) {
+      throw new IllegalArgumentException(
+          "the segment is of version " + version + ", not " + VERSION);
+    }
+    size = directory.readVInt();
+    fields = new MappedField[directory.readVInt()];
+    for (int i = 0; i < fields.length; i++) {
+      String name = directory.readString();
+      if (i >= mapping.fields().size() || !mapping.fields().get(i).name().equals(name)) {
+        throw new IllegalArgumentException("the mapping lacks the segment's field [" + name + "]");
+      }
+      fields[i] = new MappedField(section, size, mapping, i, directory);
+    }
+    ids = new IdTable(section, directory);
+    long mostOfFields = Arrays.stream(fields).mapToLong(MappedField::writerBytes).max().orElse(0);
+    writerBytes = 12L * size + Math.max(mostOfFields, ids.writerBytes(size));
+  }
+
+  /** About the heap that it takes to write it again. The fields are written one by one. */
+  public long writerBytes() {
+    return writerBytes;
+  }
+
+  public Section section() {
+    return section;
+  }
+
+  /** The first document of this shard or a later one, or the size if there is none. */
+  public int start(int shard) {
+    return ids.start(shard);
+  }
+
+  @Override
+  public int size() {
+    return size;
+  }
+
+  @Override
+  public @Nullable FieldIndex field(int number) {
+    return number < fields.length ? fields[number] : null;
+  }
+
+  @Override
+  public int shard(int doc) {
+    return ids.shard(doc);
+  }
+
+  @Override
+  public byte[] id(int doc) {
+    return ids.id(doc);
+  }
+
+  @Override
+  public int compareId(int doc, byte[] other) {
+    return ids.compare(doc, other);
+  }
+
+  @Override
+  public int find(int shard, byte[] id) {
+    return ids.find(shard, id);
+  }
+
+  @Override
+  public int[] ranges(ShardSet shards) {
+    return ids.ranges(shards);
+  }
+
+  @Override
+  public boolean hasExactRanges() {
+    return true;
+  }
+
+  @Override
+  public void retainShards(DocWindow window, ShardSet shards) {
+    // The ranges are exact.
+  }
+
+  @Override
+  public IdOrder idOrder() {
+    return ids;
+  }
+}

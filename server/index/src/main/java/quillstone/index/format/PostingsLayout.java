@@ -1,0 +1,26 @@
+package quillstone.index.format;
+
+/** How a term's postings are laid out. It follows from their number and the segment's size. */
+enum PostingsLayout {
+  /** {@link MappedListPostings}. */
+  LIST,
+
+  /** {@link BucketPostings}. */
+  BUCKETS,
+
+  /** {@link BitmapPostings}. */
+  BITMAP;
+
+  /** With more documents than this for each posting, most buckets would be empty. */
+  private static final int MAX_BUCKETS_SPACING = 1 << 14;
+
+  /** At one document in 24 a bitmap takes 5.5 bytes a posting, and buckets about 2. */
+  private static final int MAX_BITMAP_SPACING = 24;
+
+  static PostingsLayout of(int postings, int documents) {
+    if (postings <= TermEntry.MAX_INLINE_POSTINGS || postings < documents / MAX_BUCKETS_SPACING) {
+      return LIST;
+    }
+    return postings < documents / MAX_BITMAP_SPACING ? BUCKETS : BITMAP;
+  }
+}

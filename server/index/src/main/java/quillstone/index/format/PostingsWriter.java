@@ -1,0 +1,139 @@
+package quillstone.index.format;
+
+import static quillstone.index.segment.ListPostings.docOf;
+import static quillstone.index.segment.ListPostings.entryOf;
+import static quillstone.index.segment.ListPostings.impactOf;
+
+import com.carrotsearch.hppc.IntArrayList;
+import java.io.IOException;
+import java.util.Arrays;
+import org.apache.lucene.store.DataOutput;
+import quillstone.index.io.BitPacker;
+import quillstone.index.io.SectionOutput;
+import quillstone.index.segment.DocWindow;
+import quillstone.index.segment.ImpactScale;
+
+/** Writes each term's postings in its {@link PostingsLayout}, and then its tiers. */
+final class PostingsWriter {
+  /** A tier has at most one in so many of the postings before it. */
+  private static final int TIER_RATIO = 14;
+
+  private final int documents;
+  private final SectionOutput out;
+  private final DocWindow present;
+  private final byte[] bytes;
+  private final BitPacker packer = new BitPacker();
+  private final int[] countsByImpact = new int[ImpactScale.MAX + 1];
+  private final IntArrayList tiers = new IntArrayList();
+
+  PostingsWriter(int documents, SectionOutput out) {
+    this.documents = documents;
+    this.out = out;
+    present = new DocWindow(0, documents);
+    bytes = new byte[documents];
+  }
+
+  /**
+   * Takes the ascending entries of a list, which it overwrites, and gives the dictionary its {@link
+   * TermEntry}.
+   */
+  void write(int[] entries, int size, long positions, DataOutput dictionary) throws IOException {
+    int maxImpact = 0;
+    for (int i = 0; i < size; i++) {
+      maxImpact = Math.max(maxImpact, impactOf(entries[i]));
+    }
+    dictionary.writeVInt(size);
+    dictionary.writeByte((byte) maxImpact);
+    dictionary.writeVLong(positions);
+    if (size <= TermEntry.MAX_INLINE_POSTINGS) {
+      writeList(entries, size, dictionary);
+      return;
+    }
+    dictionary.writeVLong(out.position());
+    switch (PostingsLayout.of(size, documents)) {
+      case LIST -> writeList(entries, size, out);
+      case BUCKETS -> writeBuckets(entries, size);
+      case BITMAP -> writeBitmap(entries, size);
+    }
+    if (size >= TermEntry.MIN_TIERED_POSTINGS) {
+      writeTiers(entries, size);
+      dictionary.writeByte((byte) tiers.size());
+      writeList(tiers.buffer, tiers.size(), dictionary);
+    }
+  }
+
+  private static void writeList(int[] entries, int size, DataOutput list) throws IOException {
+    for (int i = 0; i < size; i++) {
+      list.writeInt(entries[i]);
+    }
+  }
+
+  private void writeBuckets(int[] entries, int size) throws IOException {
+    int width = BucketPostings.lowWidth(size, documents);
+    int buckets = BucketPostings.bucketCount(width, documents);
+    for (int first = 0, rank = 0; first < buckets; first += BucketPostings.GROUP_BUCKETS) {
+      while (rank < size && docOf(entries[rank]) >> width < first) {
+        rank++;
+      }
+      out.writeInt(rank);
+    }
+    int highBytes = Math.ceilDiv(buckets + size, Byte.SIZE);
+    Arrays.fill(bytes, 0, highBytes, (byte) 0);
+    for (int i = 0; i < size; i++) {
+      int bit = (docOf(entries[i]) >> width) + i;
+      bytes[bit >> 3] |= (byte) (1 << (bit & 7));
+      packer.add(docOf(entries[i]) & ((1 << width) - 1), width);
+    }
+    out.writeBytes(bytes, highBytes);
+    packer.finish();
+    packer.drainTo(out);
+    writeImpacts(entries, size);
+  }
+
+  private void writeBitmap(int[] entries, int size) throws IOException {
+    present.clear();
+    for (int i = 0; i < size; i++) {
+      present.add(docOf(entries[i]));
+    }
+    for (long word : present.bits()) {
+      out.writeLong(word);
+    }
+    int rank = 0;
+    for (long word : present.bits()) {
+      out.writeInt(rank);
+      rank += Long.bitCount(word);
+    }
+    writeImpacts(entries, size);
+  }
+
+  private void writeImpacts(int[] entries, int size) throws IOException {
+    for (int i = 0; i < size; i++) {
+      bytes[i] = (byte) impactOf(entries[i]);
+    }
+    out.writeBytes(bytes, size);
+  }
+
+  private void writeTiers(int[] entries, int size) throws IOException {
+    Arrays.fill(countsByImpact, 0);
+    for (int i = 0; i < size; i++) {
+      countsByImpact[impactOf(entries[i])]++;
+    }
+    tiers.clear();
+    for (int left = size; left >= TermEntry.MIN_TIERED_POSTINGS; ) {
+      int minImpact = ImpactScale.MAX + 1;
+      for (int room = left / TIER_RATIO; countsByImpact[minImpact - 1] <= room; ) {
+        room -= countsByImpact[--minImpact];
+      }
+      int kept = 0;
+      for (int i = 0; i < left; i++) {
+        entries[kept] = entries[i];
+        kept += (minImpact - 1 - impactOf(entries[i])) >>> 31;
+      }
+      if (kept > 0) {
+        writeList(entries, kept, out);
+        tiers.add(entryOf(kept, minImpact));
+      }
+      left = kept;
+    }
+  }
+}

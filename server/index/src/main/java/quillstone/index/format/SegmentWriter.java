@@ -1,0 +1,37 @@
+package quillstone.index.format;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import org.apache.lucene.store.ByteBuffersDataOutput;
+import quillstone.index.io.SectionOutput;
+import quillstone.model.schema.Mapping;
+
+/**
+ * Writes a {@link MappedSegment}. A flush, a merge and an erasure are all this one operation, on
+ * different sources. Nothing of a document that is left out reaches the new section.
+ *
+ * <p>{@link MappedSegment#writerBytes} tells the heap that it needs.
+ */
+public final class SegmentWriter {
+  private SegmentWriter() {}
+
+  /** The stream is left open. It gets 128 KB at a time, so it may pace the work or stop it. */
+  public static void write(Mapping mapping, DocOrder order, OutputStream stream)
+      throws IOException {
+    var out = new SectionOutput(stream);
+    var directory = new ByteBuffersDataOutput();
+    directory.writeVInt(MappedSegment.VERSION);
+    directory.writeVInt(order.size());
+    directory.writeVInt(mapping.fields().size());
+    for (int field = 0; field < mapping.fields().size(); field++) {
+      directory.writeString(mapping.fields().get(field).name());
+      new FieldWriter(mapping, field, order, out).write(directory);
+    }
+    long idsOffset = out.position();
+    IdTable.write(order, out, directory);
+    long directoryOffset = out.position();
+    out.writeVLong(idsOffset);
+    directory.copyTo(out);
+    out.finish(directoryOffset);
+  }
+}

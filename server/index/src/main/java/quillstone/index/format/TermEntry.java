@@ -1,0 +1,90 @@
+package quillstone.index.format;
+
+import org.apache.lucene.store.ByteArrayDataInput;
+import org.apache.lucene.util.BitUtil;
+import org.jspecify.annotations.Nullable;
+import quillstone.index.io.SectionInput;
+import quillstone.index.segment.ImpactScale;
+import quillstone.index.segment.ListPostings;
+import quillstone.index.segment.Postings;
+
+/**
+ * What the dictionary knows of a term: the number of its postings, their highest impact, and where
+ * its positions and postings are. A few postings follow in the dictionary itself, so that a prefix
+ * with hundreds of rare spellings reads one stretch of memory. For many, the number of tiers
+ * follows, and an int for each with its size above its lowest impact.
+ *
+ * @param positions an offset among the field's {@link PositionExtents}, above the size of its
+ *     blocks
+ * @param minImpact above {@link ImpactScale#MIN} only if this stands for a tier
+ */
+record TermEntry(
+    int size,
+    int maxImpact,
+    long positions,
+    long postingsOffset,
+    int minImpact,
+    int tiers,
+    long tiersOffset) {
+  static final int MAX_INLINE_POSTINGS = 16;
+
+  /** A shorter list is read sooner than a tier is found. */
+  static final int MIN_TIERED_POSTINGS = 512;
+
+  static TermEntry read(SectionInput in) {
+    int size = in.readVInt();
+    int maxImpact = in.readByte();
+    long positions = in.readVLong();
+    boolean inline = size <= MAX_INLINE_POSTINGS;
+    long postings = inline ? in.position() : in.readVLong();
+    int tiers = size < MIN_TIERED_POSTINGS ? 0 : in.readByte();
+    long tiersOffset = in.position();
+    in.skip((long) (inline ? size : tiers) * Integer.BYTES);
+    return new TermEntry(size, maxImpact, positions, postings, ImpactScale.MIN, tiers, tiersOffset);
+  }
+
+  /** Where an entry in a copy of the dictionary ends. The copy has eight bytes to spare. */
+  static int skip(byte[] copy, int start) {
+    int first = copy[start];
+    boolean inline = first >= 0 && first <= MAX_INLINE_POSTINGS;
+    int sizeEnd = endOfNumber(copy, start);
+    int end = endOfNumber(copy, sizeEnd + 1);
+    if (inline) {
+      return end + first * Integer.BYTES;
+    }
+    end = endOfNumber(copy, end);
+    int size = new ByteArrayDataInput(copy, start, sizeEnd - start).readVInt();
+    return size < MIN_TIERED_POSTINGS ? end : end + 1 + copy[end] * Integer.BYTES;
+  }
+
+  private static int endOfNumber(byte[] copy, int start) {
+    long ends = ~(long) BitUtil.VH_LE_LONG.get(copy, start) & 0x8080_8080_8080_8080L;
+    return start + (Long.numberOfTrailingZeros(ends) >> 3) + 1;
+  }
+
+  Postings open(FieldData field) {
+    return switch (PostingsLayout.of(size, field.documents())) {
+      case LIST -> new MappedListPostings(field, this);
+      case BUCKETS -> new BucketPostings(field, this);
+      case BITMAP -> new BitmapPostings(field, this);
+    };
+  }
+
+  /** The next tier, which starts where these postings end. */
+  @Nullable Postings openTier(FieldData field, long end) {
+    if (tiers == 0) {
+      return null;
+    }
+    int tier = field.section().getInt(tiersOffset);
+    return new MappedListPostings(
+        field,
+        new TermEntry(
+            ListPostings.docOf(tier),
+            maxImpact,
+            0,
+            end,
+            ListPostings.impactOf(tier),
+            tiers - 1,
+            tiersOffset + Integer.BYTES));
+  }
+}

@@ -1,0 +1,22 @@
+package quillstone.index.format;
+
+import org.apache.lucene.util.BytesRef;
+
+/**
+ * Walks over the terms of a new segment's field in order, with each term's postings in the new
+ * order of documents. It skips the terms that only dropped documents hold. What it gives is good
+ * until it moves.
+ */
+interface TermSource extends PositionsWriter.Source {
+  boolean next();
+
+  BytesRef term();
+
+  /** How many postings the term has. */
+  int size();
+
+  int[] docs();
+
+  /** For a text field. */
+  int[] frequencies();
+}

@@ -1,0 +1,12 @@
+/**
+ * The searchable section of a segment file: how it is written, and how it is read in place.
+ *
+ * <p>Documents are numbered by shard and then by id. So a shard is a range of documents, and a
+ * search of a few shards reads only their parts of each list.
+ *
+ * <p>For each field the section holds every term's postings and tiers, with long extents of
+ * positions between them, and then the dictionary, lengths and column. The ids and a directory
+ * follow. Postings and positions are checked when a search first reads them, and all else when the
+ * section is opened.
+ */
+package quillstone.index.format;

@@ -1,0 +1,39 @@
+package quillstone.index.io;
+
+import java.io.IOException;
+import java.util.function.IntToLongFunction;
+import org.apache.lucene.store.DataOutput;
+
+/** Numbers that are not negative, each in as many bits as the greatest needs. */
+public record PackedArray(Section section, long firstBit, int width) {
+  /** Writes the numbers to {@code out}, and where they are to {@code directory}. */
+  public static void write(
+      int count, IntToLongFunction values, SectionOutput out, DataOutput directory)
+      throws IOException {
+    long all = 0;
+    for (int i = 0; i < count; i++) {
+      all |= values.applyAsLong(i);
+    }
+    int width = BitPacker.widthOf(all);
+    directory.writeVLong(out.position());
+    directory.writeVInt(width);
+    var packer = new BitPacker();
+    for (int i = 0; i < count; i++) {
+      packer.add(values.applyAsLong(i), width);
+    }
+    packer.finish();
+    packer.drainTo(out);
+  }
+
+  public static PackedArray read(Section section, SectionInput directory) {
+    return new PackedArray(section, directory.readVLong() * Byte.SIZE, directory.readVInt());
+  }
+
+  public long get(int index) {
+    return section.getBits(firstBit + (long) index * width, width);
+  }
+
+  public int getInt(int index) {
+    return (int) get(index);
+  }
+}

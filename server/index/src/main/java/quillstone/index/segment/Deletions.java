@@ -1,0 +1,85 @@
+package quillstone.index.segment;
+
+import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The dead documents of one segment. Immutable: one more deletion copies a page of 1 KB and the
+ * table of pages, and shares the rest.
+ */
+public final class Deletions {
+  public static final Deletions NONE = new Deletions(new long[0][], 0);
+
+  private static final int PAGE_WORDS = 128;
+  private static final int PAGE_DOCS = PAGE_WORDS * Long.SIZE;
+
+  private final long[] @Nullable [] pages;
+  private final int count;
+
+  private Deletions(long[] @Nullable [] pages, int count) {
+    this.pages = pages;
+    this.count = count;
+  }
+
+  public static Deletions of(BitSet dead) {
+    long[] words = dead.toLongArray();
+    long[][] pages = new long[Math.ceilDiv(words.length, PAGE_WORDS)][];
+    Arrays.setAll(pages, i -> Arrays.copyOfRange(words, i * PAGE_WORDS, (i + 1) * PAGE_WORDS));
+    return new Deletions(pages, dead.cardinality());
+  }
+
+  public BitSet toBitSet() {
+    long[] words = new long[pages.length * PAGE_WORDS];
+    for (int i = 0; i < pages.length; i++) {
+      long[] page = page(i);
+      if (page != null) {
+        System.arraycopy(page, 0, words, i * PAGE_WORDS, PAGE_WORDS);
+      }
+    }
+    return BitSet.valueOf(words);
+  }
+
+  public int count() {
+    return count;
+  }
+
+  public boolean contains(int doc) {
+    long[] page = page(doc / PAGE_DOCS);
+    return page != null && (page[doc / Long.SIZE % PAGE_WORDS] >>> doc & 1) != 0;
+  }
+
+  public Deletions with(int doc) {
+    if (contains(doc)) {
+      return this;
+    }
+    int index = doc / PAGE_DOCS;
+    long[] old = page(index);
+    long[] page = old == null ? new long[PAGE_WORDS] : old.clone();
+    page[doc / Long.SIZE % PAGE_WORDS] |= 1L << doc;
+    long[][] copy = Arrays.copyOf(pages, Math.max(pages.length, index + 1));
+    copy[index] = page;
+    return new Deletions(copy, count + 1);
+  }
+
+  public void removeFrom(DocWindow window) {
+    if (count == 0) {
+      return;
+    }
+    DocWindow dead = window.emptySpare();
+    for (int done = 0; done < window.words(); ) {
+      int word = window.firstWord() + done;
+      int words = Math.min(PAGE_WORDS - word % PAGE_WORDS, window.words() - done);
+      long[] page = page(word / PAGE_WORDS);
+      if (page != null) {
+        System.arraycopy(page, word % PAGE_WORDS, dead.bits(), done, words);
+      }
+      done += words;
+    }
+    window.removeAll(dead);
+  }
+
+  private long @Nullable [] page(int index) {
+    return index < pages.length ? pages[index] : null;
+  }
+}

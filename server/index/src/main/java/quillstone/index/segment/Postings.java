@@ -1,0 +1,80 @@
+package quillstone.index.segment;
+
+import org.jspecify.annotations.Nullable;
+import quillstone.index.io.Prefetcher;
+
+/**
+ * The documents of a segment that hold one term, dead ones included. Owned by one thread. Calls may
+ * name documents in any order, and are quickest when those ascend.
+ */
+public interface Postings {
+  int size();
+
+  /** No posting has a higher impact. */
+  int maxImpact();
+
+  /** It has all the term's postings with this impact or more. */
+  default int minImpact() {
+    return ImpactScale.MIN;
+  }
+
+  /** A <em>tier</em>: a copy of the best sixteenth or less, with no positions. Null if short. */
+  default @Nullable Postings best() {
+    return null;
+  }
+
+  /** Asks for itself to be loaded, if it is short. */
+  default void prefetch(Prefetcher prefetcher) {}
+
+  /** The rank of the document's posting, or a negative number if it has none. */
+  int rank(int doc);
+
+  /**
+   * Finds which of so many ascending documents have a posting, and returns how many do.
+   *
+   * @param indexes gets their places among the documents
+   * @param ranks gets their postings' ranks
+   */
+  int find(int[] docs, int count, int[] indexes, int[] ranks);
+
+  /** Replaces so many ranks by their postings' impacts. */
+  void toImpacts(int[] ranks, int count);
+
+  /**
+   * Adds to {@code found} the documents of {@code among} whose impact is at least this, and perhaps
+   * some such documents that are not among them. Both windows are over the same stretch.
+   */
+  void collect(DocWindow among, int minImpact, DocWindow found);
+
+  /** Adds all of its documents that lie in the window's stretch. */
+  default void addAllTo(DocWindow found) {
+    collect(found, ImpactScale.MIN, found);
+  }
+
+  /** Keeps the documents whose impact is at least this. */
+  default void retain(DocWindow window, int minImpact) {
+    DocWindow found = window.emptySpare();
+    collect(window, minImpact, found);
+    window.retainAll(found);
+  }
+
+  /**
+   * Appends the postings from one document up to another whose impact is at least this, while the
+   * batch has room. Returns the document to go on from, which is {@code to} or more at the end.
+   */
+  int read(int from, int to, int minImpact, PostingBatch batch);
+
+  /** Asks for about the part of itself that has the documents from one up to another. */
+  default void prefetch(Prefetcher prefetcher, int from, int to) {}
+
+  /** Adds all of its postings that lie in the stretch of the sums. */
+  default void addTo(ScoreSums sums) {
+    sums.addByReading(this);
+  }
+
+  /** Writes all of its documents, in ascending order. */
+  void readDocs(int[] docs);
+
+  /** A reader of its own, for a term of a text field. */
+  Positions positions();
+}

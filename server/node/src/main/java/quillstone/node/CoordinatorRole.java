@@ -1,0 +1,113 @@
+package quillstone.node;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.stream.Stream;
+import quillstone.api.CollectionApi;
+import quillstone.api.search.SearchDefaults;
+import quillstone.api.status.StatusApi;
+import quillstone.control.ControlClient;
+import quillstone.control.Operator;
+import quillstone.control.RestoreProgress;
+import quillstone.control.shards.Group;
+import quillstone.http.Authenticator;
+import quillstone.http.Parameters;
+import quillstone.http.Route;
+import quillstone.model.cluster.HealthProblem;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.runtime.Loop;
+import quillstone.model.schema.Archive;
+import quillstone.records.api.BackupApi;
+import quillstone.records.api.ReceiptApi;
+import quillstone.records.api.RestoreApi;
+import quillstone.records.backup.RestoreGate;
+import quillstone.records.erasure.Registrar;
+import quillstone.records.listing.Lister;
+import quillstone.replication.ReplicationSettings;
+import quillstone.replication.coordinator.Coordinator;
+import quillstone.replication.coordinator.MarkReader;
+import quillstone.scatter.ScatterSettings;
+import quillstone.scatter.SearchCoordinator;
+
+/** Runs clients' writes and searches. Each has its own loop, so that a bulk delays no query. */
+final class CoordinatorRole {
+  private static final long STATUS_NANOS = SECONDS.toNanos(5);
+  private static final int SILENT_NODES_NAMED = 3;
+
+  private CoordinatorRole() {}
+
+  private static List<HealthProblem> unanswered(
+      NodeId self, List<NodeId> silent, List<Group> groups) {
+    return silent.stream()
+        .filter(node -> groups.stream().anyMatch(group -> group.seatOf(node) != null))
+        .limit(SILENT_NODES_NAMED)
+        .map(
+            node ->
+                HealthProblem.yellow(
+                    "%s does not answer the searches of %s.".formatted(node, self)))
+        .toList();
+  }
+
+  static List<Route> start(
+      Machine machine,
+      ControlClient controllers,
+      Authenticator keys,
+      Archive archive,
+      Duration eraseWithin,
+      ScatterSettings scatter) {
+    var network = machine.network();
+    var metrics = machine.metrics();
+    var settings = ReplicationSettings.forHeap(Runtime.getRuntime().maxMemory());
+    Loop writes = machine.newLoop("writes");
+    var documents = Coordinator.start(writes, network, controllers, settings, metrics);
+    var searches =
+        SearchCoordinator.start(
+            machine.newLoop("searches"),
+            network,
+            () -> controllers.state().shardMap(),
+            new MarkReader(controllers, System::nanoTime, settings, metrics),
+            scatter,
+            metrics);
+    var listings =
+        Lister.start(
+            writes,
+            network,
+            () -> controllers.state().shardMap(),
+            new MarkReader(controllers, System::nanoTime, settings, metrics));
+    var means =
+        new Registrar.Means(
+            controllers, documents, () -> controllers.status(STATUS_NANOS), InstantSource.system());
+    controllers.reportProblemsFrom(
+        Registrar.start(writes, network, means, eraseWithin, metrics)::problems);
+    controllers.reportProblemsFrom(
+        () ->
+            unanswered(network.self(), searches.outOfReach(), controllers.state().groups().list()));
+    var contact = new SearchContact(searches, System::nanoTime);
+    var readiness = new ReadinessProbe(documents, contact, System::nanoTime);
+    // On one core the searches take turns with the compiler and the warm-up.
+    Duration longest = Duration.ofSeconds(machine.cores() == 1 ? 25 : 5);
+    Thread.ofPlatform()
+        .name("rehearsal")
+        .daemon()
+        .start(() -> readiness.rehearse(archive.mapping(), longest));
+    return Stream.of(
+            List.of(
+                StatusApi.root(
+                    network.self(),
+                    () -> readiness.obstacle().thenApply(why -> why.or(keys::obstacle)))),
+            CollectionApi.routes(
+                archive,
+                new RestoreGate(documents, controllers),
+                new PacingSearches(contact, documents),
+                () -> SearchDefaults.of(new Parameters(controllers.state().settings()))),
+            new SettingsApi(new Operator(controllers)).routes(),
+            new ReceiptApi(archive, documents, listings, controllers).routes(),
+            new BackupApi(archive, listings, controllers).routes(),
+            new RestoreApi(archive, documents, listings, new RestoreProgress(controllers)).routes())
+        .flatMap(List::stream)
+        .toList();
+  }
+}

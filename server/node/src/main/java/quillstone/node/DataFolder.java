@@ -1,0 +1,118 @@
+package quillstone.node;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import quillstone.consensus.ControllerFiles;
+import quillstone.control.client.MemoryFile;
+import quillstone.control.log.StoredFormat;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.runtime.DurableFiles;
+import quillstone.model.wire.Codec;
+import quillstone.model.wire.MalformedException;
+import quillstone.records.backup.Origin;
+import quillstone.store.StoreSettings;
+import quillstone.store.upkeep.BadSectors;
+
+/**
+ * A node's stored state. One process at a time may use it, and only under the name that made it.
+ */
+public final class DataFolder implements AutoCloseable {
+  /**
+   * Version 2 says that the folder may hold added components. A program that knows only version 1
+   * would take those for damage, so it must not open the folder at all. Version 3 keeps out those
+   * that would skip what the manifest and the log now record, or trim the log without recording it.
+   */
+  private static final StoredFormat<NodeId> LABEL =
+      new StoredFormat<>("the owner file", 1, 3, Codec.of(NodeId.class));
+
+  private static final String OWNER = "owner";
+  private static final String MEMBERSHIP = "membership";
+
+  private final Path root;
+  private final FileChannel lock;
+
+  DataFolder(Path root, NodeId owner) throws IOException {
+    this.root = root;
+    DurableFiles.createFolders(root);
+    lock = FileChannel.open(root.resolve("lock"), CREATE, WRITE);
+    if (lock.tryLock() == null) {
+      lock.close();
+      throw new IOException("another process is using the data folder " + root);
+    }
+    try {
+      BadSectors.zeroInEach(smallFiles(), StoreSettings.BAD_SECTOR_AGE);
+      claim(root.resolve(OWNER), owner);
+    } catch (IOException | RuntimeException e) {
+      lock.close();
+      throw e;
+    }
+  }
+
+  /** The {@code cluster_uuid} of the cluster that the folder's node has joined, if it has. */
+  public static Optional<String> clusterOf(Path root) throws IOException {
+    long cluster = MemoryFile.clusterIn(root.resolve(MEMBERSHIP));
+    return cluster == 0 ? Optional.empty() : Optional.of(Origin.uuidOf(cluster));
+  }
+
+  /** Those that are read whole at a start, and whose readers can do without a damaged one. */
+  private List<Path> smallFiles() {
+    var files = new ArrayList<>(List.of(root.resolve(OWNER), MemoryFile.in(membership())));
+    files.addAll(ControllerFiles.smallOnesIn(raft()));
+    return files;
+  }
+
+  private static void claim(Path label, NodeId owner) throws IOException {
+    byte[] current = LABEL.encode(owner);
+    try {
+      byte[] stored = Files.readAllBytes(label);
+      NodeId found = LABEL.decode(stored);
+      if (!found.equals(owner)) {
+        throw new IOException(
+            label + " says that this is the data of " + found + ", not of " + owner);
+      }
+      if (Arrays.equals(stored, current)) {
+        return;
+      }
+    } catch (NoSuchFileException | MalformedException _) {
+      // The folder is new, or the label is damaged.
+    }
+    DurableFiles.replace(label, current);
+  }
+
+  /** What this node remembers of its cluster. */
+  Path membership() {
+    return root.resolve(MEMBERSHIP);
+  }
+
+  Path raft() {
+    return root.resolve("raft");
+  }
+
+  Path log() {
+    return root.resolve("log");
+  }
+
+  Path index() {
+    return root.resolve("index");
+  }
+
+  /** Has the era in which the controllers know of any override that left this data out. */
+  Path overridesOnRecord() {
+    return root.resolve("overrides-on-record");
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+}

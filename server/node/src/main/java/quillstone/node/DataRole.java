@@ -1,0 +1,95 @@
+package quillstone.node;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import quillstone.control.ControlClient;
+import quillstone.control.status.Fitness;
+import quillstone.engine.IndexSettings;
+import quillstone.engine.NodeIndex;
+import quillstone.model.cluster.HealthProblem;
+import quillstone.model.runtime.Loop;
+import quillstone.model.schema.Archive;
+import quillstone.records.erasure.Copies;
+import quillstone.records.erasure.Eraser;
+import quillstone.records.erasure.Purger;
+import quillstone.records.listing.PageReader;
+import quillstone.replication.ReplicationSettings;
+import quillstone.replication.replica.Replica;
+import quillstone.scatter.SearchLeaf;
+import quillstone.store.upkeep.BadSectors;
+
+/** Holds shard replicas: stores their changes, proves them fresh and searches them. */
+final class DataRole {
+  private DataRole() {}
+
+  /** Returns once the node takes searches. Its replicas may still be catching up. */
+  static void start(
+      Machine machine,
+      ControlClient controllers,
+      Archive archive,
+      Duration eraseWithin,
+      CompletableFuture<?> warmUp)
+      throws IOException {
+    var network = machine.network();
+    var metrics = machine.metrics();
+    var settings = IndexSettings.forMachine(machine.cores(), Runtime.getRuntime().maxMemory());
+    var index =
+        NodeIndex.open(machine.folder().index(), archive, machine.diskGate(), settings, metrics);
+
+    controllers.reportProblemsFrom(index.store()::problems);
+
+    // Replicas may start before the leaf does, and green must mean that they can be searched.
+    var listening = new AtomicBoolean();
+    var cold =
+        HealthProblem.yellow(
+            "%s is warming up, and takes no searches yet.".formatted(network.self()));
+    controllers.reportProblemsFrom(() -> listening.get() ? List.of() : List.of(cold));
+
+    // The leaf shares the replica's loop, so that nothing can come between a proof and its search.
+    Loop loop = machine.newLoop("replica");
+    BadSectors.zeroIn(machine.folder().log(), settings.store().badSectorAge());
+    var log = machine.disk(machine.folder().log());
+    var replica =
+        Replica.start(
+            loop,
+            network,
+            log,
+            index.store(),
+            controllers,
+            ReplicationSettings.forHeap(Runtime.getRuntime().maxMemory()),
+            metrics);
+    long era = controllers.state().position().era();
+    var _ =
+        replica
+            .overridesOnRecord()
+            .thenRunAsync(
+                () -> RetiredData.noteOverridesOnRecord(machine.folder(), era),
+                Thread::startVirtualThread);
+    controllers.explainWaitsWith(() -> replica.status().waits());
+    controllers.reportProblemsFrom(
+        () -> replica.status().alarms().stream().map(HealthProblem::yellow).toList());
+    controllers.reportFitnessFrom(
+        () -> new Fitness(!machine.diskProblems().isEmpty(), replica.status().silentPeers()));
+    PageReader.start(loop, network, replica, index.store(), () -> controllers.state().groups());
+
+    // A cold node is a hundred times slower. Until it listens, queries are routed around it.
+    warmUp.join();
+    SearchLeaf.start(loop, network, replica, machine.withFaults(index.searcher()), metrics);
+    listening.set(true);
+    var copies = new Copies(index.store(), replica::inUse, replica::trimLog);
+    var eraser =
+        Eraser.start(
+            loop,
+            network,
+            copies,
+            () -> controllers.state().groups(),
+            () -> replica.status().serving(),
+            eraseWithin,
+            metrics);
+    controllers.reportProblemsFrom(() -> eraser.problems(replica.keepsDamagedFiles()));
+    Purger.start(loop, network.self(), controllers, copies, eraseWithin);
+  }
+}

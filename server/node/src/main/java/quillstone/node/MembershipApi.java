@@ -1,0 +1,103 @@
+package quillstone.node;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import quillstone.control.ControlClient;
+import quillstone.control.Operator;
+import quillstone.http.Access;
+import quillstone.http.ApiException;
+import quillstone.http.Request;
+import quillstone.http.Response;
+import quillstone.http.Route;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Requester;
+import quillstone.records.api.ControlFailures;
+
+/** {@code /_cluster/drain} and {@code /_cluster/override}. */
+final class MembershipApi {
+  private static final String DRAIN = "/_cluster/drain/{node}";
+  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** The most impatient stock client gives up after 10 s. */
+  private static final Duration LONGEST_SILENCE = Duration.ofSeconds(9);
+
+  private MembershipApi() {}
+
+  /** For any node, and at once: while the controllers wait, a node may be unable to join. */
+  static List<Route> beforeJoining(ControlClient control) {
+    Route.Handler acceptLoss =
+        asked ->
+            answer(
+                control.acceptLoss(requester(asked), PATIENCE_NANOS), _ -> Response.acknowledged());
+    return List.of(
+        Route.of("POST", "/_cluster/override/accept-loss", Access.ADMIN, acceptLoss)
+            .evenBeforeReady());
+  }
+
+  /** For a coordinator that has joined. */
+  static List<Route> afterJoining(Operator operator) {
+    return List.of(
+        Route.of(
+            "PUT",
+            DRAIN,
+            Access.ADMIN,
+            asked -> duties(operator.onBehalfOf(requester(asked)).drain(node(asked), true))),
+        Route.of(
+            "DELETE",
+            DRAIN,
+            Access.ADMIN,
+            asked -> duties(operator.onBehalfOf(requester(asked)).drain(node(asked), false))),
+        Route.of("GET", DRAIN, Access.ADMIN, asked -> duties(operator.dutiesOf(node(asked)))),
+        Route.of(
+            "POST",
+            "/_cluster/override/trust/{node}",
+            Access.ADMIN,
+            asked -> shards(operator.onBehalfOf(requester(asked)).trust(node(asked)))),
+        Route.of(
+            "POST",
+            "/_cluster/override/wiped/{node}",
+            Access.ADMIN,
+            asked -> shards(operator.onBehalfOf(requester(asked)).declareWiped(node(asked)))));
+  }
+
+  private static CompletableFuture<Response> shards(CompletableFuture<ShardSet> result) {
+    return answer(
+        result,
+        shards -> Response.json(200, json -> json.writeStringField("shards", shards.toString())));
+  }
+
+  /** A proxy may hide a hang-up, so a request that has lain here for long is not carried out. */
+  static Requester requester(Request request) {
+    return request.sender().givingUpAfterSilenceOf(LONGEST_SILENCE);
+  }
+
+  private static NodeId node(Request request) {
+    String name = request.parameters().text("node", "");
+    if (name.isEmpty()) {
+      throw ApiException.badRequest("the path must end with a node's name");
+    }
+    return new NodeId(name);
+  }
+
+  private static CompletableFuture<Response> duties(CompletableFuture<Operator.NodeDuties> result) {
+    return answer(
+        result,
+        duties ->
+            Response.json(
+                200,
+                json -> {
+                  json.writeNumberField("replicas", duties.replicas());
+                  json.writeBooleanField("controller", duties.controller());
+                  json.writeBooleanField("unpurged", duties.unpurged());
+                }));
+  }
+
+  static <T> CompletableFuture<Response> answer(
+      CompletableFuture<T> result, Function<T, Response> render) {
+    return result.thenApply(render).exceptionally(ControlFailures::explain);
+  }
+}

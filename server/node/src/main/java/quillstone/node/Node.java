@@ -1,0 +1,146 @@
+package quillstone.node;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quillstone.api.status.FaultsApi;
+import quillstone.api.status.RackPauseApi;
+import quillstone.api.status.StatusApi;
+import quillstone.console.Console;
+import quillstone.control.ControlClient;
+import quillstone.control.Operator;
+import quillstone.control.state.ClusterState;
+import quillstone.http.Authenticator;
+import quillstone.http.HttpServer;
+import quillstone.model.cluster.HealthProblem;
+import quillstone.model.cluster.Member;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.Role;
+import quillstone.model.schema.Archive;
+import quillstone.node.warmup.WarmUp;
+import quillstone.records.backup.Origin;
+import quillstone.records.erasure.Purger;
+import quillstone.scatter.SearchRelay;
+import quillstone.search.SearchWarmUp;
+import quillstone.transport.fault.Pause;
+import quillstone.transport.thread.SocketThreads;
+
+/** Starts a node's roles, in the order in which they need each other. */
+public final class Node {
+  private static final Logger log = LoggerFactory.getLogger(Node.class);
+
+  private Node() {}
+
+  /** Runs the node until the process is told to stop. */
+  public static void run(NodeConfig config) throws IOException, InterruptedException {
+    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> Machine.crash(failure));
+    var protection = Protection.of(config);
+    var machine = new Machine(config, protection.links());
+    // Clients have threads of their own, so that a flood of them delays no message between nodes.
+    var clients =
+        new SocketThreads("clients", clientThreads(machine.cores(), config.self().has(Role.DATA)));
+    var http = new HttpServer(protection.http(), clients, machine.metrics());
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(http, machine), "shutdown"));
+    DataFolder.clusterOf(config.data()).ifPresent(http::belongTo);
+    http.serve(StatusApi.metrics(machine.metrics()::scrape));
+    http.serve(FaultsApi.routes(config.faults() ? machine.faults() : null));
+
+    ControlClient control = Membership.start(config, machine);
+    // Without this, its heartbeat would make health green while it takes no requests.
+    var starting =
+        new AtomicBoolean(config.self().has(Role.COORDINATOR) || config.self().has(Role.RELAY));
+    var refusal = HealthProblem.yellow("it is starting, and takes no requests yet");
+    control.reportProblemsFrom(() -> starting.get() ? List.of(refusal) : List.of());
+    Authenticator keys = protection.http().authenticator();
+    control.reportProblemsFrom(() -> keys.obstacle().map(HealthProblem::yellow).stream().toList());
+    http.serve(StatusApi.routes(config.self().id(), new StatusView(control, config.archive())));
+    http.serve(MembershipApi.beforeJoining(control));
+    log.info("{} is waiting to join through {}", config.self().id(), config.controllers());
+    Priorities.keep();
+    var warmUp = warmUp(config.self(), machine.cores());
+    ClusterState joined = Membership.awaitJoined(control, machine);
+    http.belongTo(Origin.uuidOf(joined.cluster()));
+    Archive archive = joined.archive();
+
+    if (config.self().has(Role.DATA)) {
+      DataRole.start(machine, control, archive, config.eraseWithin(), warmUp);
+    } else {
+      NodeId self = config.self().id();
+      var retired = new RetiredData(self, machine.folder(), control);
+      control.reportProblemsFrom(retired::problems);
+      Purger.start(machine.newLoop("purges"), self, control, retired, config.eraseWithin());
+    }
+    if (config.self().has(Role.RELAY)) {
+      // Until it listens, queries are routed around a cold relay.
+      warmUp.join();
+      SearchRelay.start(
+          machine.newLoop("relay"),
+          machine.network(),
+          () -> control.state().shardMap(),
+          config.scatter(),
+          machine.metrics());
+    }
+    if (config.self().has(Role.COORDINATOR)) {
+      http.serve(Console.routes(config.faults()));
+      http.serve(MembershipApi.afterJoining(new Operator(control)));
+      http.serve(
+          CoordinatorRole.start(
+              machine, control, keys, archive, config.eraseWithin(), config.scatter()));
+    }
+    if (config.faults()) {
+      serveRackPauses(machine, control, http);
+    }
+    warmUp.join();
+    http.ready();
+    starting.set(false);
+    log.info("{} is ready at {}", config.self().id(), config.self().http());
+    new CountDownLatch(1).await();
+  }
+
+  /** Runs beside the rest of the start, which mostly waits for the disk and for peers. */
+  private static CompletableFuture<Void> warmUp(Member self, int cores) {
+    // With few cores the compiler shares one with the exercises, and later with the searches.
+    Duration time = Duration.ofSeconds(Math.max(2, 12 / (cores * cores)));
+    boolean searches = self.has(Role.DATA) || self.has(Role.RELAY) || self.has(Role.COORDINATOR);
+    return CompletableFuture.allOf(
+        inBackground(searches, () -> WarmUp.run(self.has(Role.RELAY), time)),
+        inBackground(self.has(Role.DATA), () -> SearchWarmUp.run(time)));
+  }
+
+  private static CompletableFuture<Void> inBackground(boolean needed, Runnable exercise) {
+    return needed
+        ? CompletableFuture.runAsync(exercise, Thread.ofPlatform().name("warm-up").daemon()::start)
+            .exceptionally(
+                failure -> {
+                  log.warn("The warm-up failed, so the first searches may be slow", failure);
+                  return null;
+                })
+        : CompletableFuture.completedFuture(null);
+  }
+
+  private static void serveRackPauses(Machine machine, ControlClient control, HttpServer http) {
+    var network = machine.network();
+    network.listen(Pause.PROTOCOL, machine.newLoop("pauses"), (_, pause) -> pause.suffer());
+    http.serve(
+        new RackPauseApi(() -> control.state().members(), network.port(Pause.PROTOCOL)).routes());
+  }
+
+  /** With no shards to search, a second core would idle while one thread fell behind a flood. */
+  static int clientThreads(int cores, boolean holdsData) {
+    return Math.clamp(cores / 2, holdsData ? 1 : Math.min(cores, 2), 8);
+  }
+
+  /**
+   * Nothing needs saving: every acknowledged write is in the log, and peers treat a stop as a
+   * crash.
+   */
+  private static void stop(HttpServer http, Machine machine) {
+    http.close();
+    machine.disconnect();
+  }
+}

@@ -1,0 +1,32 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>quillstone</groupId>
+    <artifactId>quillstone</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>quillstone-records</artifactId>
+  <description>Receipts of takedowns, erasure, and backups.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>quillstone</groupId>
+      <artifactId>quillstone-control</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>quillstone</groupId>
+      <artifactId>quillstone-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>quillstone</groupId>
+      <artifactId>quillstone-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

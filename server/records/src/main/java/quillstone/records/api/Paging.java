@@ -1,0 +1,116 @@
+package quillstone.records.api;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import quillstone.api.input.Names;
+import quillstone.control.Controllers;
+import quillstone.control.state.ClusterState;
+import quillstone.http.ApiException;
+import quillstone.http.Parameters;
+import quillstone.http.Request;
+import quillstone.http.Response;
+import quillstone.model.document.Key;
+import quillstone.model.schema.Archive;
+import quillstone.records.backup.Origin;
+import quillstone.records.listing.Listings;
+import quillstone.records.listing.Page;
+import quillstone.records.listing.Selection;
+
+/** Listings as a client walks them to export them. */
+record Paging(Archive archive, Listings listings, Controllers controllers) {
+  /** A walk names its cluster, since another may come to answer at the same address. */
+  static final String PARAMETERS = "after cluster_uuid";
+
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final long READ_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final Pattern CURSOR = Pattern.compile("([0-9]{1,5}):(.*)", Pattern.DOTALL);
+
+  /**
+   * What is walked.
+   *
+   * @param lacking whether it would pass for whole in that state, though a restore has more to
+   *     write
+   */
+  record Export(Selection selection, Predicate<ClusterState> lacking, String refusal) {
+    static final Export BACKUP =
+        new Export(
+            Selection.EVERYTHING,
+            ClusterState::restoring,
+            "this cluster is being restored, so it gives no backup until that has ended");
+    static final Export LIST =
+        new Export(
+            Selection.TAKEDOWNS,
+            ClusterState::mayLackTakedowns,
+            "this cluster is being restored, and has no whole list until `quillstone restore` has written the earlier takedowns. `quillstone receipts --incomplete` exports those that it has");
+    static final Export INCOMPLETE_LIST = new Export(Selection.TAKEDOWNS, _ -> false, "");
+
+    private void requireWhole(ClusterState state) {
+      if (lacking.test(state)) {
+        throw new ApiException(409, "restore_in_progress_exception", refusal);
+      }
+    }
+  }
+
+  /** Where the request wants to go on. */
+  Key after(Request request) {
+    Parameters url = request.parameters();
+    Names.requireIndex(archive, url.text("index"));
+    String cluster = Origin.of(controllers.state()).cluster();
+    if (!url.text("cluster_uuid", cluster).equals(cluster)) {
+      throw url.invalid("cluster_uuid", "that of this cluster, " + cluster);
+    }
+    Matcher parts = CURSOR.matcher(url.text("after", Page.cursor(Listings.START)));
+    if (!parts.matches() || Integer.parseInt(parts.group(1)) >= archive.shardCount()) {
+      throw url.invalid("after", "the [next] of an earlier page");
+    }
+    return new Key(Integer.parseInt(parts.group(1)), parts.group(2));
+  }
+
+  CompletableFuture<Response> describeOrigin(Request request, Export export) {
+    Names.requireIndex(archive, request.parameters().text("index"));
+    return stateUnless(ClusterState::restoring)
+        .thenApply(
+            state -> {
+              export.requireWhole(state);
+              ObjectNode origin = JSON.valueToTree(Origin.of(state));
+              if (state.restoring()) {
+                origin.put("restoring", true);
+              }
+              return Response.jsonValue(200, json -> JSON.writeValue(json, origin));
+            });
+  }
+
+  CompletableFuture<Page> page(Export export, Key after, int endShard) {
+    return stateUnless(export.lacking)
+        .thenCompose(
+            state -> {
+              export.requireWhole(state);
+              return read(export.selection, after, endShard);
+            });
+  }
+
+  /** The restore may just have got further, through another coordinator. */
+  private CompletableFuture<ClusterState> stateUnless(Predicate<ClusterState> worthAsking) {
+    ClusterState known = controllers.state();
+    return worthAsking.test(known)
+        ? controllers.read(READ_NANOS).exceptionally(_ -> known)
+        : CompletableFuture.completedFuture(known);
+  }
+
+  CompletableFuture<Page> read(Selection selection, Key after, int endShard) {
+    return listings
+        .page(selection, after, endShard)
+        .exceptionally(
+            failure -> {
+              String reason = String.valueOf(failure.getMessage());
+              throw failure instanceof Listings.UnavailableException
+                  ? new ApiException(503, "unavailable_shards_exception", reason)
+                  : ApiException.overloaded(reason);
+            });
+  }
+}

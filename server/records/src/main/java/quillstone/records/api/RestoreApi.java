@@ -1,0 +1,201 @@
+package quillstone.records.api;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import quillstone.api.document.Receipt;
+import quillstone.api.document.Timeouts;
+import quillstone.api.document.WriteResult;
+import quillstone.api.input.Names;
+import quillstone.control.RestoreProgress;
+import quillstone.control.state.Command;
+import quillstone.control.state.Ledger;
+import quillstone.http.Access;
+import quillstone.http.ApiException;
+import quillstone.http.Lane;
+import quillstone.http.Parameters;
+import quillstone.http.Request;
+import quillstone.http.Response;
+import quillstone.http.Route;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Action;
+import quillstone.model.document.Change;
+import quillstone.model.document.Documents;
+import quillstone.model.document.Key;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Write;
+import quillstone.model.document.WriteTerms;
+import quillstone.model.schema.Archive;
+import quillstone.model.schema.InvalidValueException;
+import quillstone.model.schema.SourceParser;
+import quillstone.model.wire.MalformedException;
+import quillstone.records.backup.Bundle;
+import quillstone.records.backup.BundleWriter;
+import quillstone.records.listing.Listings;
+import quillstone.records.listing.Page;
+import quillstone.records.listing.Selection;
+
+/** Takes a backup's bundles back in. Every request is safe to repeat. */
+public final class RestoreApi {
+  /** A page, and one document of the largest size after it. */
+  private static final int BUNDLE_BYTES = 64 << 20;
+
+  private final Archive archive;
+  private final Documents documents;
+  private final RestoreProgress progress;
+  private final Paging paging;
+  private final SourceParser sources;
+
+  public RestoreApi(
+      Archive archive, Documents documents, Listings listings, RestoreProgress progress) {
+    this.paging = new Paging(archive, listings, progress.client());
+    this.archive = archive;
+    this.documents = documents;
+    this.progress = progress;
+    this.sources = new SourceParser(archive.mapping());
+  }
+
+  public List<Route> routes() {
+    return List.of(
+        Route.of("PUT", "/{index}/_restore", Access.ADMIN, this::begin)
+            .taking("backup parts restored_from list_as_of takedowns_in_place"),
+        Route.of("GET", "/{index}/_restore", Access.ADMIN, this::listUnbound)
+            .taking(Paging.PARAMETERS),
+        Route.of("POST", "/{index}/_restore", Access.ADMIN, this::restore)
+            .taking("timeout backup part bundle more")
+            .in(Lane.BULKS)
+            .withBodyUpTo(BUNDLE_BYTES),
+        Route.of("DELETE", "/_cluster/restoring", Access.ADMIN, _ -> end()));
+  }
+
+  private CompletableFuture<Response> begin(Request request) {
+    Parameters url = request.parameters();
+    Names.requireIndex(archive, url.text("index"));
+    return progress
+        .begin(
+            new Command.BeginRestore(
+                url.required("backup"),
+                number(url, "parts", 1, ShardSet.MAX_SHARDS),
+                url.list("restored_from"),
+                url.number("list_as_of", 0, 0, Long.MAX_VALUE),
+                url.flag("takedowns_in_place", false)))
+        .thenApply(restore -> restore.finished().stream().toArray())
+        .thenApply(
+            finished ->
+                Response.json(
+                    200,
+                    json -> {
+                      json.writeFieldName("finished");
+                      json.writeArray(finished, 0, finished.length);
+                    }))
+        .exceptionally(ControlFailures::explain);
+  }
+
+  /** The digests of what b975c48 has restored, which did not bind the cluster to its backup. */
+  private CompletableFuture<Response> listUnbound(Request request) {
+    Key after = paging.after(request);
+    CompletableFuture<Page> read =
+        progress.client().state().restore() == null
+            ? paging.read(Selection.EVERYTHING, after, archive.shardCount())
+            : CompletableFuture.completedFuture(new Page(List.of(), null));
+    return read.thenApply(
+        page ->
+            Response.json(
+                200,
+                json -> {
+                  json.writeArrayFieldStart("unbound");
+                  for (Change change : page.changes()) {
+                    if (change.version().isRestored()) {
+                      json.writeNumber(Bundle.digest(Bundle.writeOf(change)));
+                    }
+                  }
+                  json.writeEndArray();
+                  json.writeStringField(
+                      "next", page.next() == null ? null : Page.cursor(page.next()));
+                }));
+  }
+
+  private CompletableFuture<Response> end() {
+    return progress
+        .end()
+        .thenApply(_ -> Response.acknowledged())
+        .exceptionally(ControlFailures::explain);
+  }
+
+  /** It answers 200 only once every write is settled. */
+  private CompletableFuture<Response> restore(Request request) {
+    Parameters url = request.parameters();
+    Names.requireIndex(archive, url.text("index"));
+    if (!progress.client().state().restoring()) {
+      throw ApiException.badRequest(Ledger.NOT_RESTORING);
+    }
+    Bundle bundle = decode(request.body());
+    WriteTerms terms =
+        WriteTerms.within(Timeouts.remainingNanos(request, bundle.writes().size()))
+            .onBehalfOf(request.sender());
+    if (url.text("backup") == null && bundle.count(Action.TAKEDOWN) == bundle.writes().size()) {
+      return documents.write(bundle.writes(), terms).thenApply(RestoreApi::respond);
+    }
+    var place =
+        new BundleWriter.Place(
+            url.required("backup"),
+            number(url, "part", 0, ShardSet.MAX_SHARDS - 1),
+            number(url, "bundle", 0, Integer.MAX_VALUE - 1));
+    var writer = new BundleWriter(documents, progress);
+    return (url.flag("more", false)
+            ? writer.writePiece(place, bundle, terms)
+            : writer.write(place, bundle, terms))
+        .thenApply(RestoreApi::respond)
+        .exceptionally(ControlFailures::explain);
+  }
+
+  private static int number(Parameters url, String name, int min, int max) {
+    var _ = url.required(name);
+    return (int) url.number(name, min, min, max);
+  }
+
+  private Bundle decode(byte[] body) {
+    try {
+      Bundle sent = Bundle.decode(body);
+      return new Bundle(sent.writes().stream().map(this::checked).toList(), sent.last());
+    } catch (MalformedException e) {
+      throw ApiException.badRequest("the body is not a bundle of a backup: " + e.getMessage());
+    }
+  }
+
+  private Write checked(Write write) {
+    String id = Names.requireId(write.id());
+    if (write.externalVersion() < 0
+        || (write.action() == Action.DELETE && write.body().length > 0)) {
+      throw new MalformedException("[" + id + "] is no valid write");
+    }
+    try {
+      if (write.action() == Action.PUT) {
+        // It was acknowledged once, so only the heap that this node has can keep it out.
+        sources.validate(write.body(), Runtime.getRuntime().maxMemory());
+      }
+      // That another cluster erased the text says nothing of this one's disks.
+      return write.action() == Action.TAKEDOWN
+          ? Receipt.parse(write.body()).withErased(null).takedown(id)
+          : write.asRestored();
+    } catch (InvalidValueException e) {
+      throw ApiException.badRequest("[" + id + "]: " + e.getMessage());
+    }
+  }
+
+  private static Response respond(List<Outcome> outcomes) {
+    long takenDown = outcomes.stream().filter(RestoreApi::isTakenDown).count();
+    for (Outcome outcome : outcomes) {
+      if (!BundleWriter.isSettled(outcome)) {
+        // Not the outcome's own status, which might say that none of the others was written.
+        String reason = WriteResult.errorOf(outcome).getMessage() + ": send the bundle again";
+        return new ApiException(500, "write_outcome_unknown_exception", reason).toResponse();
+      }
+    }
+    return Response.json(200, json -> json.writeNumberField("taken_down", takenDown));
+  }
+
+  private static boolean isTakenDown(Outcome outcome) {
+    return outcome instanceof Outcome.Refused refused
+        && refused.reason() == Outcome.Reason.TAKEN_DOWN;
+  }
+}

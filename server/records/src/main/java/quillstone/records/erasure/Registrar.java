@@ -1,0 +1,275 @@
+package quillstone.records.erasure;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quillstone.api.document.Receipt;
+import quillstone.control.Controllers;
+import quillstone.control.shards.Group;
+import quillstone.control.state.ClusterState;
+import quillstone.control.status.ClusterStatus;
+import quillstone.model.cluster.HealthProblem;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.Role;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Change;
+import quillstone.model.document.Documents;
+import quillstone.model.document.Key;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Write;
+import quillstone.model.runtime.Loop;
+import quillstone.model.runtime.Network;
+import quillstone.model.runtime.RedactedFailure;
+
+/**
+ * Writes into receipts when their text was erased. Each <em>round</em> takes the groups in turn,
+ * and amends a receipt once both of these hold, in this order. Owned by the loop.
+ *
+ * <ol>
+ *   <li>Each of the three replicas has reported a pass, in one view, that covered the takedown.
+ *   <li>The controllers show that the shard still has that view, is not moving, and has no former
+ *       holder. So those three copies are the only ones, and any later copy is of them.
+ * </ol>
+ *
+ * <p>The live coordinator with the first name does it, but two at once do no harm: the first
+ * amendment stands. The others take turns at an extra round, in case it cannot reach a replica.
+ */
+public final class Registrar {
+  private static final Logger LOG = LoggerFactory.getLogger(Registrar.class);
+  private static final long READ_NANOS = SECONDS.toNanos(5);
+  private static final long WRITE_NANOS = SECONDS.toNanos(20);
+  private static final long LONGEST_PAUSE_NANOS = SECONDS.toNanos(60);
+  private static final int ROUNDS_PER_PERIOD = 8;
+  private static final int ROUNDS_PER_EXTRA = 4;
+  private static final int RECEIPTS_PER_WRITE = 250;
+
+  /**
+   * What it uses of its coordinator.
+   *
+   * @param clock only dates the amendments
+   */
+  public record Means(
+      Controllers controllers,
+      Documents documents,
+      Supplier<CompletableFuture<ClusterStatus>> status,
+      InstantSource clock) {}
+
+  private final Loop loop;
+  private final NodeId self;
+  private final Means means;
+  private final ReplicaPoll poll;
+  private final long withinNanos;
+  private final AtomicLong unerased = new AtomicLong();
+
+  /** Since when each former holder has kept receipts waiting. */
+  private final Map<NodeId, Long> awaitedNanos = new TreeMap<>();
+
+  /** Since when each replica has left every round unanswered, though it is up. */
+  private final Map<NodeId, Long> silentNanos = new TreeMap<>();
+
+  private volatile List<HealthProblem> problems = List.of();
+  private long rounds;
+
+  private Registrar(
+      Loop loop, Network network, Means means, Duration within, MeterRegistry meters) {
+    this.loop = loop;
+    this.self = network.self();
+    this.means = means;
+    this.poll = new ReplicaPoll(loop, network);
+    this.withinNanos = within.toNanos();
+    meters.gauge("quillstone.takedowns.unerased", unerased);
+  }
+
+  public static Registrar start(
+      Loop loop, Network network, Means means, Duration within, MeterRegistry meters) {
+    var registrar = new Registrar(loop, network, means, within, meters);
+    loop.execute(registrar::pause);
+    return registrar;
+  }
+
+  /** Any thread may call it. */
+  public List<HealthProblem> problems() {
+    return problems;
+  }
+
+  private void pause() {
+    loop.schedule(Math.min(withinNanos / ROUNDS_PER_PERIOD, LONGEST_PAUSE_NANOS), this::round);
+  }
+
+  private void round() {
+    loop.when(
+        means.status.get().thenComposeAsync(status -> new Round(status).run(), loop),
+        _ -> pause(),
+        failure -> {
+          LOG.warn(
+              "cannot tell yet which takedowns are erased: {}", RedactedFailure.describe(failure));
+          pause();
+        });
+  }
+
+  /** The shards that have only the three copies that they had in the view. */
+  private static ShardSet confinedTo(long view, ClusterState state) {
+    return ShardSet.unionOf(
+            state.groups().list(),
+            group -> group.view() == view && !group.moving() ? group.shards() : ShardSet.EMPTY)
+        .minus(state.formerHolders().shards());
+  }
+
+  private static List<Write> amendments(List<Outcome> found, Instant erased) {
+    var writes = new ArrayList<Write>();
+    for (Outcome outcome : found) {
+      if (outcome instanceof Outcome.Found(Change change) && change.version().takenDown()) {
+        writes.add(Receipt.parse(change.body()).withErased(erased).takedown(change.key().id()));
+      }
+    }
+    return writes;
+  }
+
+  private static CompletableFuture<Void> done() {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /** One turn of every group. Its steps run on the loop. */
+  private final class Round {
+    private final ClusterStatus status;
+    private final Set<NodeId> alive;
+    private final Set<NodeId> silent = new TreeSet<>();
+    private ShardSet heldUp = ShardSet.EMPTY;
+    private long open;
+
+    Round(ClusterStatus status) {
+      this.status = status;
+      this.alive = status.alive();
+    }
+
+    CompletableFuture<Void> run() {
+      CompletableFuture<Void> steps = done();
+      rounds++;
+      boolean acts = isOnDuty() || hasExtraTurn();
+      for (Group group : acts ? means.controllers.state().groups().list() : List.<Group>of()) {
+        steps = steps.thenComposeAsync(_ -> inspect(group, group.shards()), loop);
+      }
+      return steps.thenRunAsync(this::publish, loop);
+    }
+
+    private boolean isOnDuty() {
+      return coordinators().indexOf(self) == 0;
+    }
+
+    /** However many they are, the others together add a quarter to the rounds. */
+    private boolean hasExtraTurn() {
+      List<NodeId> all = coordinators();
+      int place = all.indexOf(self);
+      return place > 0
+          && rounds % (ROUNDS_PER_EXTRA * (all.size() - 1L)) == ROUNDS_PER_EXTRA * (place - 1L);
+    }
+
+    private List<NodeId> coordinators() {
+      return status.nodes().stream()
+          .filter(node -> node.alive() && node.member().has(Role.COORDINATOR))
+          .map(node -> node.member().id())
+          .toList();
+    }
+
+    private CompletableFuture<Void> inspect(Group group, ShardSet shards) {
+      if (shards.isEmpty()) {
+        return done();
+      }
+      return poll.ask(
+              group.members().stream().filter(alive::contains).toList(), group.view(), shards)
+          .thenCompose(
+              result -> {
+                open += result.open();
+                silent.addAll(result.silent());
+                return confirm(result.erased(), group.view())
+                    .thenComposeAsync(_ -> inspect(group, shards.minus(result.shards())), loop);
+              });
+    }
+
+    private CompletableFuture<Void> confirm(List<Key> keys, long view) {
+      if (keys.isEmpty()) {
+        return done();
+      }
+      return means
+          .controllers
+          .read(READ_NANOS)
+          .thenComposeAsync(
+              after -> {
+                ShardSet clean = confinedTo(view, after);
+                heldUp = heldUp.union(ShardSet.of(keys, Key::shard).minus(clean));
+                return amend(
+                    keys.stream().filter(key -> clean.contains(key.shard())).toList(),
+                    means.clock.instant());
+              },
+              loop);
+    }
+
+    /**
+     * Reads each receipt from a majority, since one replica's may have lost to an overlapping one.
+     */
+    private CompletableFuture<Void> amend(List<Key> keys, Instant erased) {
+      if (keys.isEmpty()) {
+        return done();
+      }
+      int count = Math.min(keys.size(), RECEIPTS_PER_WRITE);
+      return means
+          .documents
+          .get(keys.subList(0, count).stream().map(Key::id).toList(), WRITE_NANOS)
+          .thenCompose(found -> means.documents.write(amendments(found, erased), WRITE_NANOS))
+          .thenComposeAsync(
+              outcomes -> {
+                open -= outcomes.stream().filter(Outcome.Written.class::isInstance).count();
+                return amend(keys.subList(count, keys.size()), erased);
+              },
+              loop);
+    }
+
+    private void publish() {
+      unerased.set(isOnDuty() ? open : 0);
+      Map<NodeId, ShardSet> former = means.controllers.state().formerHolders().byNode();
+      awaitedNanos.keySet().removeIf(node -> !isOnDuty() || !former.containsKey(node));
+      former.forEach(
+          (node, shards) -> {
+            if (shards.intersects(heldUp)) {
+              awaitedNanos.putIfAbsent(node, loop.nanos());
+            }
+          });
+      silentNanos.keySet().removeIf(node -> !isOnDuty() || !silent.contains(node));
+      silent.forEach(node -> silentNanos.putIfAbsent(node, loop.nanos()));
+      problems =
+          Stream.concat(
+                  overdue(awaitedNanos)
+                      .map(
+                          node ->
+                              "erasure is overdue on "
+                                  + node
+                                  + ", whose disk may have the text of taken-down documents"),
+                  overdue(silentNanos)
+                      .map(node -> node + " does not say what it has erased, so receipts may wait"))
+              .map(HealthProblem::yellow)
+              .toList();
+    }
+
+    /** The replicas' passes have had the first half of the time. */
+    private Stream<NodeId> overdue(Map<NodeId, Long> sinceNanos) {
+      return sinceNanos.entrySet().stream()
+          .filter(since -> loop.nanos() - since.getValue() > withinNanos / 2)
+          .map(Map.Entry::getKey);
+    }
+  }
+}

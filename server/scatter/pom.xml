@@ -1,0 +1,46 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>quillstone</groupId>
+    <artifactId>quillstone</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>quillstone-scatter</artifactId>
+  <description>Scatter-gather under a deadline: ticks, relays, hedges and shedding.</description>
+
+  <properties>
+    <!-- A study of 1,000 simulated nodes needs about 20g. -->
+    <heap>3g</heap>
+  </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>quillstone</groupId>
+      <artifactId>quillstone-model</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>quillstone</groupId>
+      <artifactId>quillstone-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>quillstone</groupId>
+      <artifactId>quillstone-control</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <argLine>-Xmx${heap}</argLine>
+          <forkCount>${testForks}</forkCount>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
+</project>

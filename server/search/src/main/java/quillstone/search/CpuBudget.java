@@ -1,0 +1,68 @@
+package quillstone.search;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The processor time that one search has for its present turn. By the wall clock, a cheap search
+ * that met a collection or a busy machine would pass for a costly one.
+ */
+final class CpuBudget {
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+  /** Reading the processor time is a system call. Most searches end within this, and make none. */
+  private static final long UNMEASURED_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
+
+  /** No ordinary step takes a turn nearly so far past its end. */
+  private static final long OVERRUN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private static final int RETRY_FACTOR = 4;
+
+  private long nanos;
+  private long leastNextNanos;
+  private boolean measuring;
+  private long endCpuNanos;
+  private long startNanos;
+
+  /** It cannot be spent before this moment. */
+  private long earliestEndNanos;
+
+  void startTurn(long offeredNanos) {
+    nanos = Math.max(offeredNanos, leastNextNanos);
+    leastNextNanos = 0;
+    measuring = false;
+    startNanos = System.nanoTime();
+    earliestEndNanos = startNanos + UNMEASURED_NANOS;
+  }
+
+  /** Until it has, a turn is too short to be worth ending for any reason. */
+  boolean hasRunLong() {
+    return System.nanoTime() - startNanos >= UNMEASURED_NANOS;
+  }
+
+  /** For work that cannot pause, was cut short and must start again. */
+  void lengthenNextTurn() {
+    leastNextNanos = RETRY_FACTOR * nanos;
+  }
+
+  /** Whether a step has gone on long after the turn's end, and not just waited. */
+  boolean isOverrun() {
+    return isSpent() && THREADS.getCurrentThreadCpuTime() - endCpuNanos > OVERRUN_NANOS;
+  }
+
+  boolean isSpent() {
+    long now = System.nanoTime();
+    if (now - earliestEndNanos < 0) {
+      return false;
+    }
+    long cpuNanos = THREADS.getCurrentThreadCpuTime();
+    if (!measuring) {
+      measuring = true;
+      endCpuNanos = cpuNanos + nanos - UNMEASURED_NANOS;
+    }
+    long left = endCpuNanos - cpuNanos;
+    earliestEndNanos = now + left;
+    return left <= 0;
+  }
+}

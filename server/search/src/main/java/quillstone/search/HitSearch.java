@@ -1,0 +1,232 @@
+package quillstone.search;
+
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import org.jspecify.annotations.Nullable;
+import quillstone.index.segment.DocWindow;
+import quillstone.index.segment.SegmentView;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.Fetch;
+import quillstone.model.search.Finding;
+import quillstone.model.search.Hit;
+import quillstone.model.search.Search;
+import quillstone.model.search.Task;
+import quillstone.search.account.SearchAccount;
+import quillstone.search.facet.FacetCounter;
+import quillstone.search.match.PassRanker;
+import quillstone.search.match.QueryPlan;
+import quillstone.search.match.SegmentSearch;
+import quillstone.search.match.TopScores;
+import quillstone.store.Snapshot;
+
+/**
+ * Finds a search's hits, total and facets in one pass over the segments, and then fetches the hits'
+ * text. While anything is to be counted, each window is first cut down to exactly its matches.
+ * Otherwise only what may be a hit is looked at.
+ */
+final class HitSearch implements SteppedTask {
+  /** A search that is split starts again. Past this share of its documents, it goes on instead. */
+  private static final double MAX_SHARE_THROWN_AWAY = 0.25;
+
+  private final Mapping mapping;
+  private final Search search;
+  private final Snapshot snapshot;
+  private final ShardSet shards;
+
+  /** Of all the collection's shards. */
+  private final double share;
+
+  private final SearchAccount account;
+  private final CpuBudget budget;
+  private final QueryPlan plan;
+  private final HitCollector collector;
+  private final @Nullable FacetCounter facets;
+  private final WindowSizer windows;
+  private final boolean hasFloor;
+
+  private int nextView;
+  private int doneViews;
+  private boolean opening;
+  private @Nullable SegmentSearch open;
+  private @Nullable PassRanker passes;
+
+  /** Whether the open segment is only to be counted. */
+  private boolean hasItsHits;
+
+  private long searchedDocs;
+  private long total;
+  private boolean countedAll = true;
+  private @Nullable HitFetcher fetcher;
+
+  HitSearch(
+      SearchContext context,
+      Task.Rank task,
+      Snapshot snapshot,
+      ShardSet shards,
+      SearchAccount account,
+      CpuBudget budget) {
+    this.snapshot = snapshot;
+    this.shards = shards;
+    this.account = account;
+    this.budget = budget;
+    mapping = context.archive().mapping();
+    search = task.search();
+    share = (double) shards.size() / context.archive().shardCount();
+    hasFloor = task.floor().score() > 0 || task.floor().lastId() != null;
+    account.charge(search.limit() * Finding.ITEM_BYTES);
+    plan =
+        new QueryPlan(
+            context.archive(),
+            search.query(),
+            task.statistics(),
+            account,
+            () -> opening && budget.isSpent());
+    HitCollector byScore = ScoreCollector.of(mapping, search, task.floor());
+    collector = byScore == null ? new SortCollector(mapping, search, account) : byScore;
+    windows =
+        new WindowSizer(wantedDocs(snapshot.views().size()), byScore == null || plan.hasPhrases());
+    facets =
+        search.facets().isEmpty()
+            ? null
+            : new FacetCounter(
+                mapping, search.facets(), snapshot.views(), context.bucketTables(), account);
+  }
+
+  @Override
+  public @Nullable Finding step() {
+    if (open != null) {
+      open = searchNextWindow(open) ? open : null;
+    } else if (passes != null || nextView < snapshot.views().size()) {
+      advance();
+    } else {
+      return fetchSome();
+    }
+    return null;
+  }
+
+  @Override
+  public boolean isWorthSplitting() {
+    // Passes cover no windows, so the segments that are done count as well.
+    double searched =
+        Math.max(
+            (double) searchedDocs,
+            wantedDocs(open == null && passes == null ? nextView : doneViews));
+    return fetcher == null
+        && searched < MAX_SHARE_THROWN_AWAY * wantedDocs(snapshot.views().size());
+  }
+
+  /** About how many documents of the wanted shards the first so many segments have. */
+  private double wantedDocs(int views) {
+    long documents = 0;
+    for (SegmentView view : snapshot.views().subList(0, views)) {
+      documents += view.segment().size();
+    }
+    return documents * (shards.size() / (double) snapshot.held().size());
+  }
+
+  /** Expanding a pattern cannot pause. If it outlasts the turn, it starts again in a longer one. */
+  private void advance() {
+    opening = true;
+    try {
+      if (passes == null) {
+        openNextViews();
+      }
+      if (passes != null && !passes.rankSome()) {
+        open = passes.takeForWindows();
+        passes = open == null ? null : passes;
+      }
+    } catch (CancellationException _) {
+      budget.lengthenNextTurn();
+    } finally {
+      opening = false;
+    }
+  }
+
+  private void openNextViews() {
+    List<SegmentView> views = snapshot.views();
+    if (nextView == 0) {
+      plan.prefetch(views);
+    }
+    doneViews = nextView;
+    TopScores top = collector.topForPasses();
+    if (top != null && !isCounting() && !collector.startsEachSegment()) {
+      passes = new PassRanker(plan, views.subList(nextView, views.size()), shards, top);
+      nextView = views.size();
+      countedAll = false;
+      hasItsHits = false;
+    } else {
+      SegmentView view = views.get(nextView);
+      open = new SegmentSearch(plan, view, shards, isCounting() ? 0 : collector.barScore());
+      nextView++;
+      hasItsHits = collector.startSegment(view.segment(), open);
+    }
+  }
+
+  private boolean searchNextWindow(SegmentSearch segment) {
+    boolean counting = isCounting();
+    countedAll &= counting;
+    if (!counting && hasItsHits) {
+      return false;
+    }
+    TopScores top = collector.topForPasses();
+    if (!counting && top != null && passes == null) {
+      passes = segment.turnToPasses(top);
+      return false;
+    }
+    if (!segment.nextWindow(windows.start())) {
+      return false;
+    }
+    searchedDocs += (long) segment.window().words() * Long.SIZE;
+    if (!counting) {
+      collector.collectAmong(segment);
+    } else {
+      countAndCollect(segment);
+    }
+    windows.end();
+    return true;
+  }
+
+  private boolean isCounting() {
+    return facets != null || (search.countUpTo() > 0 && total <= search.countUpTo());
+  }
+
+  private void countAndCollect(SegmentSearch segment) {
+    DocWindow matches = segment.retainMatches();
+    int count = matches.count();
+    if (count > 0) {
+      total += count;
+      if (facets != null) {
+        facets.count(snapshot.views().get(nextView - 1).segment(), matches);
+      }
+      if (!hasItsHits) {
+        collector.collectMatches(segment);
+      }
+    }
+  }
+
+  private @Nullable Finding fetchSome() {
+    if (fetcher == null) {
+      List<HitCollector.Candidate> candidates = collector.hits();
+      fetcher =
+          new HitFetcher(
+              mapping,
+              search.query(),
+              candidates.isEmpty() ? Fetch.NOTHING : search.fetchFrom(share),
+              false,
+              candidates,
+              snapshot,
+              account);
+    }
+    return fetcher.fetchSome() ? null : finding(fetcher.hits());
+  }
+
+  private Finding finding(List<Hit> hits) {
+    boolean hitsAreAll = hits.size() < search.limit() && !hasFloor && search.after() == null;
+    return new Finding.Ranked(
+        hits,
+        Math.max(total, hits.size()),
+        countedAll || hitsAreAll,
+        facets == null ? List.of() : facets.finish());
+  }
+}

@@ -1,0 +1,232 @@
+package quillstone.search;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quillstone.index.io.BlockUses;
+import quillstone.index.io.CheckingThread;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.Finding;
+import quillstone.model.search.Task;
+import quillstone.model.store.ShardSearcher.Job;
+import quillstone.search.account.SearchAccount;
+import quillstone.search.account.SearchStoppedException;
+import quillstone.search.account.TooMuchWorkException;
+import quillstone.store.Snapshot;
+
+/**
+ * One job on its held shards, in one snapshot. It answers or declines them all together: the bar
+ * that one shard sets hides the hits of the others, so no part of its finding stands alone.
+ */
+final class JobExecution implements ScheduledWork {
+  private static final Logger LOG = LoggerFactory.getLogger(JobExecution.class);
+
+  /** With less time left, a search that overruns its turn soon ends anyway. */
+  private static final long WORTH_RESTARTING_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** One overrun may have been code that was not compiled yet. */
+  private static final int OVERRUNS_TO_BE_SURE = 2;
+
+  private final SearchContext context;
+  private final Job job;
+  private final ShardSet shards;
+  private final Snapshot snapshot;
+  private final SearchKind kind;
+  private final CpuBudget budget = new CpuBudget();
+  private final BlockUses uses = new BlockUses();
+  private final ComputeMeter meter;
+  private @Nullable SteppedTask task;
+  private SearchAccount account;
+  private boolean isPart;
+  private int overruns;
+  private boolean overran;
+  private long spentNanos;
+
+  /** Closes the snapshot when it is over. */
+  JobExecution(SearchContext context, Job job, ShardSet shards, Snapshot snapshot) {
+    this.context = context;
+    this.job = job;
+    this.shards = shards;
+    this.snapshot = snapshot;
+    meter = new ComputeMeter(job::computed);
+    account = new SearchAccount(context.heap(), this::mustStop);
+    kind = SearchKind.of(job.task(), shards.size(), job.remainingNanos());
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Two clients' equal searches share no floor.
+  boolean ranksTheSameAs(JobExecution other) {
+    return job.task() instanceof Task.Rank mine
+        && other.job.task() instanceof Task.Rank theirs
+        && mine.search() == theirs.search();
+  }
+
+  @Override
+  public SearchKind kind() {
+    return kind;
+  }
+
+  @Override
+  public boolean urgent() {
+    return job.urgent();
+  }
+
+  @Override
+  public long remainingNanos() {
+    return job.remainingNanos();
+  }
+
+  @Override
+  public Progress runFor(long nanos) {
+    Finding finding = null;
+    spentNanos -= System.nanoTime();
+    CheckingThread.noteIn(uses);
+    meter.startTurn();
+    try {
+      context.source().awaitDisk();
+      budget.startTurn(nanos);
+      boolean wanted = !isUnwanted();
+      while (wanted && finding == null) {
+        finding = task().step();
+        if (finding == null && budget.hasRunLong()) {
+          meter.poll();
+          if (budget.isSpent()) {
+            return Progress.UNFINISHED;
+          }
+          wanted = !isUnwanted();
+        }
+      }
+      if (finding != null) {
+        uses.verify();
+      }
+    } catch (TooMuchWorkException e) {
+      finding = new Finding.Rejected(String.valueOf(e.getMessage()));
+    } catch (TooComplexToDeterminizeException _) {
+      finding = new Finding.Rejected("a wildcard pattern is too complex");
+    } catch (SearchStoppedException _) {
+      if (overran) {
+        startAfresh();
+        return Progress.UNFINISHED;
+      }
+      // Abandoned in the middle of a step, or left no memory.
+    } catch (RuntimeException | Error e) {
+      finding = null;
+      LOG.warn("A search of shards {} failed", shards, e);
+      context.source().suspect(shards);
+    } finally {
+      CheckingThread.noteIn(null);
+      spentNanos += System.nanoTime();
+      meter.endTurn();
+    }
+    finish(finding);
+    return finding == null ? Progress.DROPPED : Progress.ANSWERED;
+  }
+
+  @Override
+  public boolean hasLongSteps() {
+    return overruns >= OVERRUNS_TO_BE_SURE;
+  }
+
+  @Override
+  public boolean isDivisible() {
+    return !isPart && shards.size() > 1;
+  }
+
+  @Override
+  public List<ScheduledWork> split(int most) {
+    if (Math.min(most, shards.size()) < 2 || task == null || !task.isWorthSplitting()) {
+      return List.of();
+    }
+    var parts = new ArrayList<ScheduledWork>(most);
+    for (ShardSet some : shards.cut(most)) {
+      var part = new JobExecution(context, job, some, snapshot.pinAgain());
+      part.isPart = true;
+      parts.add(part);
+    }
+    release();
+    return parts;
+  }
+
+  @Override
+  public boolean isPart() {
+    return isPart;
+  }
+
+  @Override
+  public void giveUp() {
+    finish(null);
+  }
+
+  @Override
+  public void refuse() {
+    finish(Finding.Rejected.BUSY);
+  }
+
+  private boolean isUnwanted() {
+    return job.abandoned() || snapshot.isRecalled();
+  }
+
+  /**
+   * A step cannot pause, and a few long ones would take every thread. So a search that overruns a
+   * turn is thrown away and starts again, at last among the {@link LongSteps}.
+   */
+  private boolean mustStop() {
+    meter.poll();
+    if (isUnwanted()) {
+      return true;
+    }
+    overran = !hasLongSteps() && budget.isOverrun() && hasTimeToRestart();
+    return overran;
+  }
+
+  private boolean hasTimeToRestart() {
+    long withThisTurnNanos = spentNanos + System.nanoTime();
+    return job.remainingNanos() > Math.max(WORTH_RESTARTING_NANOS, 2 * withThisTurnNanos);
+  }
+
+  private void startAfresh() {
+    overran = false;
+    overruns++;
+    task = null;
+    account.close();
+    account = new SearchAccount(context.heap(), this::mustStop);
+  }
+
+  private SteppedTask task() {
+    if (task == null) {
+      Mapping mapping = context.archive().mapping();
+      task =
+          switch (job.task()) {
+            case Task.Rank rank -> new HitSearch(context, rank, snapshot, shards, account, budget);
+            case Task.Read read -> new TextReader(mapping, read, snapshot, shards, account);
+            case Task.Measure measure -> new TermSurvey(mapping, measure.terms(), snapshot, shards);
+            case Task.ListWords list -> new WordLister(mapping, list.slice(), snapshot, shards);
+            case Task.CountWords count -> new WordCounter(mapping, count.words(), snapshot, shards);
+          };
+    }
+    return task;
+  }
+
+  private void release() {
+    snapshot.close();
+    account.close();
+  }
+
+  private void finish(@Nullable Finding finding) {
+    release();
+    try {
+      if (finding == null) {
+        job.decline(shards);
+      } else {
+        job.spent(shards, spentNanos);
+        job.answer(shards, finding);
+      }
+    } catch (RuntimeException e) {
+      LOG.error("The caller could not take the result of a search", e);
+    }
+  }
+}

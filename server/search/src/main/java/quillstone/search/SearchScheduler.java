@@ -1,0 +1,302 @@
+package quillstone.search;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import quillstone.index.io.CheckingThread;
+import quillstone.search.ScheduledWork.Progress;
+
+/**
+ * Runs searches in order of arrival, each for as long as an ordinary one could need. One that needs
+ * more is <i>costly</i>: it goes on in short turns from the {@link CostlyBacklog}, mostly while no
+ * other search waits, and on at most a bounded number of cores. A fraction of a core is kept to by
+ * pausing between turns.
+ *
+ * <p>On a node with little else to do, a search that is still far from done after a short trial is
+ * split between half of the threads. That costs more processor time, and less waiting.
+ */
+final class SearchScheduler implements AutoCloseable {
+  /** Far more than a node can answer within a deadline. Later searches are declined. */
+  private static final int MAX_WAITING = 20_000;
+
+  private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  /** The backlog gets a turn this often however many others wait: 5% of one thread. */
+  private static final long MAX_NEGLECT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+  /**
+   * Waking a thread costs a virtual machine as much as a small search. So one is woken only if each
+   * of those that run has this much work ahead of it, or they have all been long at one search.
+   */
+  private static final long WORTH_WAKING_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
+  /** On a busy node another thread will soon be free anyway, so up to this much more work waits. */
+  private static final double MAX_PATIENCE = 4;
+
+  /** A turn that was long by the clock mostly waited for the processor, and earns no more. */
+  private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(16);
+
+  private static final long MIN_FIRST_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final long MAX_FIRST_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
+
+  /** A pasted paragraph needs some thirty times the mean, and is still an ordinary search. */
+  private static final int FIRST_TURN_IN_MEANS = 64;
+
+  private static final int SEARCHES_IN_MEAN = 64;
+
+  private static final long TRIAL_NANOS = TimeUnit.MICROSECONDS.toNanos(700);
+
+  /** A node is quiet while its threads have lately worked less than this share of their time. */
+  private static final double QUIET_SHARE = 0.1;
+
+  private final RecentLoad load = new RecentLoad();
+  private final int threads;
+  private final int parallelism;
+  private final ReentrantLock lock = new ReentrantLock();
+
+  /** The latest to fall idle is woken first, since its buffers are still in some core's cache. */
+  private final Deque<Condition> idle = new ArrayDeque<>();
+
+  private final ArrivalQueue fresh = new ArrivalQueue();
+  private final CostlyBacklog backlog = new CostlyBacklog();
+  private final LongSteps longSteps;
+  private final int maxCostlyRunning;
+  private final double pausePerTurn;
+  private final ExecutorService workers;
+  private final Counter demoted;
+  private final Counter shed;
+  private final Counter refused;
+  private int freshRunning;
+  private long startedNanos;
+  private long lastTurnNanos;
+  private int costlyRunning;
+  private long nextCostlyNanos = System.nanoTime();
+  private long batches;
+  private long meanNanos = MIN_FIRST_TURN_NANOS / FIRST_TURN_IN_MEANS;
+  private boolean closed;
+
+  SearchScheduler(int threads, double costlyCores, MeterRegistry meters) {
+    this.threads = threads;
+    parallelism = Math.min(threads, Runtime.getRuntime().availableProcessors());
+    maxCostlyRunning = Math.max(1, (int) costlyCores);
+    longSteps = new LongSteps(maxCostlyRunning);
+    pausePerTurn = Math.max(0, 1 / costlyCores - 1);
+    demoted = meters.counter("quillstone.index.searches.costly");
+    shed = meters.counter("quillstone.index.searches.costly.shed");
+    refused = meters.counter("quillstone.index.searches.refused");
+    workers = Executors.newThreadPerTaskExecutor(CheckingThread.named("index-search-"));
+    for (int i = 0; i < threads; i++) {
+      workers.execute(this::serve);
+    }
+  }
+
+  /** The threads that can run at once. Any other stands in for one that is long at a search. */
+  int parallelism() {
+    return parallelism;
+  }
+
+  /** Wakes at most one thread. Each that finds much work behind its own wakes the next. */
+  void submit(List<? extends ScheduledWork> batch) {
+    lock.lock();
+    try {
+      if (!closed && fresh.size() + backlog.size() < MAX_WAITING) {
+        batches++;
+        batch.forEach(fresh::add);
+        if (freshRunning == 0
+            || needsHelp()
+            || System.nanoTime() - startedNanos > WORTH_WAKING_NANOS) {
+          wakeOne();
+        }
+        return;
+      }
+    } finally {
+      lock.unlock();
+    }
+    refused.increment(batch.size());
+    batch.forEach(ScheduledWork::giveUp);
+  }
+
+  @Override
+  public void close() {
+    lock.lock();
+    try {
+      closed = true;
+      idle.forEach(Condition::signal);
+    } finally {
+      lock.unlock();
+    }
+    workers.close();
+    longSteps.close();
+    while (!fresh.isEmpty()) {
+      fresh.remove().giveUp();
+    }
+    backlog.close();
+  }
+
+  private void serve() {
+    Condition workCame = lock.newCondition();
+    lock.lock();
+    try {
+      while (!closed) {
+        boolean costlyWaits = backlog.hasWaiting() && costlyRunning < maxCostlyRunning;
+        long dueForNanos = costlyWaits ? System.nanoTime() - nextCostlyNanos : -1;
+        if (dueForNanos >= (fresh.isEmpty() ? 0 : MAX_NEGLECT_NANOS)) {
+          runCostly(backlog.next());
+        } else if (!fresh.isEmpty()) {
+          runFreshOrSplit(fresh.remove());
+        } else {
+          idle.push(workCame);
+          if (costlyWaits) {
+            var _ = workCame.awaitNanos(-dueForNanos);
+          } else {
+            workCame.await();
+          }
+          idle.remove(workCame);
+        }
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void wakeOne() {
+    if (!idle.isEmpty()) {
+      idle.pop().signal();
+    }
+  }
+
+  private boolean needsHelp() {
+    double patience = Math.min(1 + load.lastBusyThreads(), MAX_PATIENCE);
+    return freshRunning < parallelism
+        && (double) (fresh.size() * meanNanos) > freshRunning * patience * WORTH_WAKING_NANOS;
+  }
+
+  private long firstTurnNanos() {
+    return Math.clamp(FIRST_TURN_IN_MEANS * meanNanos, MIN_FIRST_TURN_NANOS, MAX_FIRST_TURN_NANOS);
+  }
+
+  private boolean isQuiet() {
+    return freshRunning + fresh.size() + backlog.size() == 0
+        && load.busyThreads(System.nanoTime()) < QUIET_SHARE * threads;
+  }
+
+  private void runFreshOrSplit(ScheduledWork work) {
+    if (threads < 4 || !work.isDivisible() || !isQuiet()) {
+      runFresh(work);
+    } else if (runFirstTurn(work, TRIAL_NANOS) == Progress.UNFINISHED) {
+      List<ScheduledWork> parts = isQuiet() ? work.split(threads / 2) : List.of();
+      for (ScheduledWork part : parts) {
+        fresh.add(part);
+        wakeOne();
+      }
+      if (parts.isEmpty()) {
+        runFresh(work);
+      }
+    }
+  }
+
+  private Progress runFirstTurn(ScheduledWork work, long nanos) {
+    startedNanos = System.nanoTime();
+    freshRunning++;
+    if (needsHelp()) {
+      wakeOne();
+    }
+    Progress progress = runUnlocked(work, nanos);
+    freshRunning--;
+    return progress;
+  }
+
+  private void runFresh(ScheduledWork work) {
+    long turnNanos = firstTurnNanos();
+    long countedNanos = turnNanos;
+    // One whose time ran out in a pause ends at once, and must not count against its kind.
+    if (!work.isPart() && backlog.suspects(work.kind()) && work.remainingNanos() > 0) {
+      countedNanos = demote(work, 0) ? turnNanos : meanNanos;
+    } else {
+      switch (runFirstTurn(work, turnNanos)) {
+        case UNFINISHED -> {
+          var _ = demote(work, turnNanos);
+        }
+        case ANSWERED -> {
+          backlog.noteCheap(work.kind());
+          countedNanos = Math.min(turnNanos, lastTurnNanos);
+        }
+        case DROPPED -> countedNanos = meanNanos;
+      }
+    }
+    meanNanos += (countedNanos - meanNanos) / SEARCHES_IN_MEAN;
+  }
+
+  /** Returns whether the backlog took it. */
+  private boolean demote(ScheduledWork work, long ranNanos) {
+    long nowNanos = System.nanoTime();
+    if (backlog.size() == 0 && nowNanos - nextCostlyNanos > 0) {
+      nextCostlyNanos = nowNanos;
+    }
+    if (backlog.offer(work, ranNanos, nowNanos)) {
+      demoted.increment();
+      return true;
+    }
+    refuse(work);
+    return false;
+  }
+
+  private void runCostly(CostlyBacklog.Entry entry) {
+    long start = System.nanoTime();
+    long batchesBefore = batches;
+    Progress progress = Progress.DROPPED;
+    nextCostlyNanos = start;
+    if (backlog.isHopeless(entry)) {
+      refuse(entry.work);
+    } else {
+      costlyRunning++;
+      if (!fresh.isEmpty() || (costlyRunning < maxCostlyRunning && backlog.hasWaiting())) {
+        wakeOne();
+      }
+      progress = runUnlocked(entry.work, TURN_NANOS);
+      costlyRunning--;
+    }
+    long now = System.nanoTime();
+    if (batches > batchesBefore || !fresh.isEmpty()) {
+      nextCostlyNanos = now + Math.min(MAX_PAUSE_NANOS, (long) ((now - start) * pausePerTurn));
+    }
+    backlog.settle(entry, progress, now - start, firstTurnNanos(), now);
+  }
+
+  private Progress runUnlocked(ScheduledWork work, long nanos) {
+    lock.unlock();
+    long start = System.nanoTime();
+    try {
+      Progress progress = work.runFor(nanos);
+      if (progress == Progress.UNFINISHED && work.hasLongSteps()) {
+        longSteps.add(work);
+        return Progress.DROPPED;
+      }
+      return progress;
+    } finally {
+      long end = System.nanoTime();
+      lock.lock();
+      lastTurnNanos = end - start;
+      load.add(lastTurnNanos, end);
+    }
+  }
+
+  private void refuse(ScheduledWork work) {
+    shed.increment();
+    lock.unlock();
+    try {
+      work.refuse();
+    } finally {
+      lock.lock();
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package quillstone.search;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.ArrayList;
+import java.util.List;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.Archive;
+import quillstone.model.store.ShardSearcher;
+import quillstone.search.account.SearchHeap;
+import quillstone.search.facet.BucketTables;
+import quillstone.store.Snapshot;
+import quillstone.store.SnapshotSource;
+
+/** Searches the latest snapshot of a store, on threads of its own. */
+public final class SnapshotSearcher implements ShardSearcher, AutoCloseable {
+  private final SearchContext context;
+  private final SearchScheduler scheduler;
+
+  /**
+   * Starts the threads.
+   *
+   * @param costlyCores how many of the threads costly searches may keep busy while others wait
+   */
+  public SnapshotSearcher(
+      Archive archive,
+      SnapshotSource source,
+      int threads,
+      double costlyCores,
+      MeterRegistry meters) {
+    context = new SearchContext(archive, source, SearchHeap.ofProcess(), new BucketTables());
+    scheduler = new SearchScheduler(threads, costlyCores, meters);
+  }
+
+  @Override
+  public void search(List<? extends Job> jobs) {
+    var batch = new ArrayList<JobExecution>(jobs.size());
+    context.source().countSearches(jobs.size());
+    ShardSet unsearchable = context.source().unsearchable();
+    // Pinned here, not when a job's turn comes: by then a shard that the caller proved fresh may
+    // have been dropped and created again, empty.
+    try (Snapshot snapshot = context.source().pin()) {
+      unsearchable = unsearchable.union(context.source().unsearchable());
+      ShardSet held = snapshot.held().minus(unsearchable);
+      for (Job job : jobs) {
+        ShardSet shards = job.shards();
+        if (!held.containsAll(shards)) {
+          job.decline(shards.minus(held));
+          shards = shards.intersect(held);
+        }
+        if (!shards.isEmpty()) {
+          batch.add(new JobExecution(context, job, shards, snapshot.pinAgain()));
+        }
+      }
+    }
+    scheduler.submit(inSequences(batch));
+  }
+
+  @Override
+  public int parallelism() {
+    return scheduler.parallelism();
+  }
+
+  /** Joins the neighbours that are pieces of one search. */
+  private static List<ScheduledWork> inSequences(List<JobExecution> batch) {
+    var joined = new ArrayList<ScheduledWork>(batch.size());
+    for (int from = 0, to = 1; from < batch.size(); from = to++) {
+      while (to < batch.size() && batch.get(to).ranksTheSameAs(batch.get(from))) {
+        to++;
+      }
+      joined.add(to - from == 1 ? batch.get(from) : new JobSequence(batch.subList(from, to)));
+    }
+    return joined;
+  }
+
+  /** Waits for the turns that are running, and declines all other jobs. */
+  @Override
+  public void close() {
+    scheduler.close();
+  }
+}

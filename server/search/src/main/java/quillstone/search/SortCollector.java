@@ -1,0 +1,199 @@
+package quillstone.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quillstone.index.segment.Bisection;
+import quillstone.index.segment.DocWindow;
+import quillstone.index.segment.IdOrder;
+import quillstone.index.segment.Segment;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.HitOrder;
+import quillstone.model.search.Search;
+import quillstone.model.search.SortKey;
+import quillstone.model.search.Value;
+import quillstone.search.account.SearchAccount;
+import quillstone.search.match.SegmentSearch;
+
+/**
+ * The best hits in {@link HitOrder} of a search that names a sort. Its limit is positive. It
+ * compares values only for the write buffer, and for the hits that a {@link SegmentSorter} leaves.
+ */
+final class SortCollector implements HitCollector {
+  private static final SortKey TIE_BREAK = new SortKey(SortKey.ID, false);
+
+  /** About the heap of one key of one hit without its text: its value, and its place in a row. */
+  private static final int KEY_BYTES = 64;
+
+  private final SearchAccount account;
+  private final Mapping mapping;
+  private final List<SortKey> sort;
+  private final SortKey firstKey;
+  private final @Nullable List<Value> after;
+  private final int limit;
+  private final boolean needsScores;
+  private final HitOrder hitOrder;
+  private final Comparator<Candidate> order;
+  private final SortColumn[] columns;
+
+  /** Hits of the write buffer that wait to be sorted into {@link #hits}. */
+  private final List<Candidate> pending = new ArrayList<>();
+
+  private List<Candidate> hits = List.of();
+  private @Nullable Segment segment;
+
+  /** Null for the write buffer. */
+  private @Nullable SegmentSorter sorter;
+
+  /** What a match must beat: null until there are enough. */
+  private @Nullable Candidate last;
+
+  /** What is charged for the text of the values in {@link #hits} and {@link #pending}. */
+  private long valueBytes;
+
+  /** The largest segment so far, for which a sorter may make one bitmap. */
+  private int mostDocs;
+
+  SortCollector(Mapping mapping, Search search, SearchAccount account) {
+    account.charge((long) KEY_BYTES * search.limit() * search.sort().size());
+    this.account = account;
+    this.mapping = mapping;
+    sort = search.sort();
+    firstKey = sort.getFirst();
+    after = search.after();
+    limit = search.limit();
+    needsScores = sort.stream().anyMatch(key -> key.field().equals(SortKey.SCORE));
+    hitOrder = new HitOrder(sort);
+    order =
+        Comparator.comparing(Candidate::sortValues, hitOrder::compareValues)
+            .thenComparing((a, b) -> a.segment().compareId(a.doc(), idOf(b)));
+    columns = new SortColumn[sort.size() + 1];
+  }
+
+  @Override
+  public boolean startSegment(Segment next, SegmentSearch search) {
+    settle();
+    segment = next;
+    if (next.size() > mostDocs) {
+      account.charge(DocWindow.bytesOf(next.size() - mostDocs));
+      mostDocs = next.size();
+    }
+    Arrays.setAll(
+        columns,
+        i -> new SortColumn(mapping, i < sort.size() ? sort.get(i) : TIE_BREAK, next, account));
+    return false;
+  }
+
+  @Override
+  public void collectMatches(SegmentSearch search) {
+    narrow(search);
+    offerAll(search);
+  }
+
+  @Override
+  public void collectAmong(SegmentSearch search) {
+    narrow(search);
+    if (!search.window().isEmpty()) {
+      search.retainMatches();
+      offerAll(search);
+    }
+  }
+
+  @Override
+  public List<Candidate> hits() {
+    settle();
+    return hits;
+  }
+
+  private void settle() {
+    if (sorter == null) {
+      pending.sort(order);
+    } else {
+      sorter.forEach((doc, score) -> keep(candidate(doc, score)));
+      sorter = null;
+    }
+    if (!pending.isEmpty()) {
+      hits = Bisection.merge(hits, pending, order, limit);
+      last = hits.size() == limit ? hits.getLast() : null;
+      pending.clear();
+      long keptBytes = hits.stream().mapToLong(SortCollector::valueBytesOf).sum();
+      account.refund(valueBytes - keptBytes);
+      valueBytes = keptBytes;
+    }
+  }
+
+  private void keep(Candidate hit) {
+    long bytes = valueBytesOf(hit);
+    valueBytes += bytes;
+    account.charge(bytes);
+    pending.add(hit);
+  }
+
+  private static long valueBytesOf(Candidate hit) {
+    return Character.BYTES * Value.textBytes(hit.sortValues());
+  }
+
+  private void narrow(SegmentSearch search) {
+    IdOrder ids = requireNonNull(segment).idOrder();
+    if (ids != null) {
+      if (sorter == null) {
+        sorter = new SegmentSorter(columns, ids, limit, after, last == null ? null : keysOf(last));
+      }
+      sorter.narrow(search);
+      return;
+    }
+    Value bar = last == null ? null : last.sortValues().getFirst();
+    if (bar instanceof Value.Numeric(long number)) {
+      columns[0].retainUpTo(search.window(), number);
+    } else if (bar instanceof Value.Score(float score) && firstKey.descending()) {
+      search.narrowToScore(score);
+    }
+  }
+
+  private static List<Value> keysOf(Candidate hit) {
+    var keys = new ArrayList<>(hit.sortValues());
+    keys.add(new Value.Text(new String(idOf(hit), UTF_8)));
+    return keys;
+  }
+
+  private void offerAll(SegmentSearch search) {
+    if (sorter != null) {
+      sorter.collect(search);
+    } else if (needsScores) {
+      search.scoreWindow(this::offer);
+    } else {
+      search.window().forEach(doc -> offer(doc, Float.NaN));
+    }
+  }
+
+  private void offer(int doc, float score) {
+    Value first = columns[0].value(doc, score);
+    if (last != null
+        && HitOrder.compareValue(first, last.sortValues().getFirst(), firstKey.descending()) > 0) {
+      return;
+    }
+    Candidate hit = candidate(doc, score);
+    if ((after == null || hitOrder.compareValues(hit.sortValues(), after) > 0)
+        && (last == null || order.compare(hit, last) < 0)) {
+      keep(hit);
+      if (pending.size() == limit) {
+        settle();
+      }
+    }
+  }
+
+  private Candidate candidate(int doc, float score) {
+    var values = new Value[sort.size()];
+    Arrays.setAll(values, i -> columns[i].value(doc, score));
+    return new Candidate(requireNonNull(segment), doc, score, Arrays.asList(values));
+  }
+
+  private static byte[] idOf(Candidate hit) {
+    return hit.segment().id(hit.doc());
+  }
+}

@@ -1,0 +1,183 @@
+package quillstone.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import org.apache.lucene.util.NumericUtils;
+import org.jspecify.annotations.Nullable;
+import quillstone.index.segment.Bisection;
+import quillstone.index.segment.Column;
+import quillstone.index.segment.DocWindow;
+import quillstone.index.segment.FieldIndex;
+import quillstone.index.segment.NumberRange;
+import quillstone.index.segment.Segment;
+import quillstone.index.segment.TermCursor;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.HitOrder;
+import quillstone.model.search.SortKey;
+import quillstone.model.search.Value;
+import quillstone.search.account.SearchAccount;
+
+/**
+ * One key of a sort in one segment. In a written segment each value has a <em>place</em>, a number
+ * that sorts as it does, the lowest first. Documents have even places, and a value that the segment
+ * lacks has an odd one between them.
+ */
+final class SortColumn {
+  enum Kind {
+    SCORE,
+    ID,
+    NUMBER,
+    KEYWORD
+  }
+
+  /** The place of a document with no value. */
+  static final long LAST = 1L << 40;
+
+  private static final Value MISSING = new Value.Missing();
+
+  final Kind kind;
+  final boolean descending;
+  private final Segment segment;
+  private final SearchAccount account;
+
+  // Both are null for a score, an id, and a field that the segment is older than.
+  private final @Nullable FieldIndex field;
+  private final @Nullable Column column;
+
+  SortColumn(Mapping mapping, SortKey key, Segment segment, SearchAccount account) {
+    this.account = account;
+    this.segment = segment;
+    descending = key.descending();
+    int number = mapping.numberOf(key.field());
+    field = number < 0 ? null : segment.field(number);
+    column = field == null ? null : field.column();
+    boolean numeric = number >= 0 && !mapping.fields().get(number).type().isTextual();
+    kind =
+        switch (key.field()) {
+          case SortKey.SCORE -> Kind.SCORE;
+          case SortKey.ID -> Kind.ID;
+          default -> numeric ? Kind.NUMBER : Kind.KEYWORD;
+        };
+  }
+
+  /** Of several values, the one that comes first. */
+  Value value(int doc, float score) {
+    if (kind == Kind.SCORE) {
+      return new Value.Score(score);
+    }
+    if (kind == Kind.ID) {
+      return new Value.Text(new String(segment.id(doc), UTF_8));
+    }
+    Value best = MISSING;
+    if (column != null) {
+      for (int i = column.start(doc), end = column.start(doc + 1); i < end; i++) {
+        Value value = column.value(column.ordinal(i));
+        account.poll(value instanceof Value.Text(String text) ? text.length() : 1);
+        best = HitOrder.compareValue(value, best, descending) < 0 ? value : best;
+      }
+    }
+    return best;
+  }
+
+  long place(int doc, float score) {
+    if (column != null) {
+      long place = LAST;
+      int start = column.start(doc);
+      int end = column.start(doc + 1);
+      account.poll(end - start);
+      for (int i = start; i < end; i++) {
+        place = Math.min(place, placeOfIndex(column.ordinal(i)));
+      }
+      return place;
+    }
+    return switch (kind) {
+      case SCORE -> placeOfIndex(NumericUtils.floatToSortableInt(score));
+      case ID -> placeOfIndex(requireNonNull(segment.idOrder()).rank(doc));
+      case NUMBER, KEYWORD -> LAST;
+    };
+  }
+
+  long placeOf(Value value) {
+    if (value instanceof Value.Missing) {
+      return LAST;
+    }
+    if (value instanceof Value.Score(float score)) {
+      return placeOfIndex(NumericUtils.floatToSortableInt(score));
+    }
+    int index = Bisection.first(0, count(), i -> HitOrder.compareValue(at(i), value, false) >= 0);
+    boolean present = index < count() && at(index).equals(value);
+    return placeOfIndex(index) - (present ? 0 : sign());
+  }
+
+  int documents() {
+    return segment.size();
+  }
+
+  float scoreAt(long place) {
+    return NumericUtils.sortableIntToFloat((int) (sign() * place / 2));
+  }
+
+  /** The lowest ordinal or rank whose place is from one to another, both included. */
+  int fromIndex(long first, long last) {
+    return Math.clamp(Math.ceilDiv(descending ? -last : first, 2), 0, Integer.MAX_VALUE);
+  }
+
+  /** The end of the ordinals or ranks whose place is from one to another, both included. */
+  int toIndex(long first, long last) {
+    return Math.clamp(Math.floorDiv(descending ? -first : last, 2) + 1, 0, count());
+  }
+
+  /** The documents with any number whose place is from one to another. Null if there are none. */
+  @Nullable NumberRange between(long first, long last) {
+    int from = fromIndex(first, last);
+    int to = toIndex(first, last);
+    return column == null || from >= to
+        ? null
+        : column.range(column.number(from), column.number(to - 1));
+  }
+
+  /** The segment's documents with any keyword whose place is from one to another. */
+  DocWindow withKeywordBetween(long first, long last) {
+    var docs = new DocWindow(0, segment.size());
+    int from = fromIndex(first, last);
+    int to = toIndex(first, last);
+    if (field != null && from < to) {
+      TermCursor terms = field.terms(field.column().keywordReader().apply(from), null);
+      for (int left = to - from; left > 0 && terms.next(); left--) {
+        terms.postings().addAllTo(docs);
+      }
+    }
+    return docs;
+  }
+
+  /** Keeps the documents with a number that does not sort after this one. */
+  void retainUpTo(DocWindow window, long last) {
+    if (column == null) {
+      window.clear();
+    } else {
+      column
+          .range(descending ? last : Long.MIN_VALUE, descending ? Long.MAX_VALUE : last)
+          .retain(window);
+    }
+  }
+
+  /** How many different values have places. */
+  private int count() {
+    return column != null ? column.valueCount() : kind == Kind.ID ? segment.size() : 0;
+  }
+
+  private Value at(int index) {
+    return column == null
+        ? value(requireNonNull(segment.idOrder()).doc(index), Float.NaN)
+        : column.value(index);
+  }
+
+  private long placeOfIndex(int index) {
+    return 2L * sign() * index;
+  }
+
+  private int sign() {
+    return descending ? -1 : 1;
+  }
+}

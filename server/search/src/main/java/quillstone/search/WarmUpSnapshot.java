@@ -1,0 +1,125 @@
+package quillstone.search;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import quillstone.index.analysis.DocumentAnalyzer;
+import quillstone.index.buffer.WriteBuffer;
+import quillstone.index.format.DocOrder;
+import quillstone.index.format.MappedSegment;
+import quillstone.index.format.SegmentWriter;
+import quillstone.index.segment.Deletions;
+import quillstone.index.segment.Segment;
+import quillstone.index.segment.SegmentView;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Key;
+import quillstone.model.document.Version;
+import quillstone.model.schema.Archive;
+import quillstone.model.search.Statistics;
+import quillstone.store.Snapshot;
+import quillstone.store.SnapshotSource;
+import quillstone.store.StoredDocument;
+import quillstone.store.Summary;
+
+/** Two written segments with some deletions and a write buffer, all in memory. */
+final class WarmUpSnapshot implements Snapshot, SnapshotSource {
+  private static final int LARGE = 2700;
+  private static final int SMALL = 300;
+  private static final int BUFFERED = 150;
+  private static final int DELETED_ONE_IN = 50;
+  private static final int AVERAGE_LENGTH = 20;
+
+  private record Stored(int shard, byte[] id, Version version, byte[] summary, byte[] body)
+      implements StoredDocument {
+    @Override
+    public int bodyBytes() {
+      return body.length;
+    }
+  }
+
+  private final Archive archive;
+  private final Map<String, Stored> documents = new HashMap<>();
+  private final List<SegmentView> views;
+
+  WarmUpSnapshot(Archive archive, Supplier<byte[]> sources) throws IOException {
+    this.archive = archive;
+    views = List.of(written(LARGE, sources), written(SMALL, sources), buffer(BUFFERED, sources));
+  }
+
+  private SegmentView written(int count, Supplier<byte[]> sources) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    var order = new DocOrder(List.of(buffer(count, sources)), _ -> true);
+    SegmentWriter.write(archive.mapping(), order, bytes);
+    var memory = Arena.ofAuto().allocateFrom(ValueLayout.JAVA_BYTE, bytes.toByteArray());
+    var written = new SegmentView(new MappedSegment(archive.mapping(), memory), Deletions.NONE);
+    for (int doc = 0; doc < count; doc += DELETED_ONE_IN) {
+      written = written.without(doc);
+    }
+    return written;
+  }
+
+  @Override
+  public ShardSet held() {
+    return ShardSet.range(0, archive.shardCount());
+  }
+
+  @Override
+  public List<SegmentView> views() {
+    return views;
+  }
+
+  @Override
+  public List<? extends StoredDocument> documents(Segment segment, int[] docs) {
+    return Arrays.stream(docs)
+        .mapToObj(doc -> requireNonNull(documents.get(new String(segment.id(doc), UTF_8))))
+        .toList();
+  }
+
+  @Override
+  public Statistics.Field totals(int field, ShardSet shards) {
+    return new Statistics.Field(documents.size(), (long) AVERAGE_LENGTH * documents.size());
+  }
+
+  @Override
+  public Snapshot pin() {
+    return this;
+  }
+
+  @Override
+  public Snapshot pinAgain() {
+    return this;
+  }
+
+  @Override
+  public void suspect(ShardSet shards) {}
+
+  @Override
+  public void awaitDisk() {}
+
+  @Override
+  public void close() {}
+
+  private SegmentView buffer(int count, Supplier<byte[]> sources) throws IOException {
+    var analyzer = new DocumentAnalyzer(archive.mapping());
+    var buffer = new WriteBuffer(archive.mapping(), null);
+    for (int i = 0; i < count; i++) {
+      byte[] source = sources.get();
+      Key key = Key.of("d" + documents.size(), archive.shardCount());
+      documents.put(
+          key.id(),
+          new Stored(
+              key.shard(), key.id().getBytes(UTF_8), Version.NONE, Summary.of(source), source));
+      buffer.add(key, analyzer.analyze(source));
+    }
+    return new SegmentView(buffer.snapshot(), Deletions.NONE);
+  }
+}

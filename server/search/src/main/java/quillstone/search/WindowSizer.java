@@ -1,0 +1,50 @@
+package quillstone.search;
+
+import java.util.concurrent.TimeUnit;
+import quillstone.index.segment.DocWindow;
+
+/**
+ * Chooses the length of a search's next window. Long ones are cheapest, but a search can yield or
+ * stop only between two, and counting a phrase in long filings takes microseconds for each. A sort
+ * also prunes only from its second window on.
+ */
+final class WindowSizer {
+  private static final int MIN_DOCS = 512;
+
+  private static final int FIRST_DOCS = 2048;
+
+  /** After a first window of this share, a search is still worth splitting. */
+  private static final int FIRST_ONE_IN = 8;
+
+  private static final int FACTOR = 4;
+  private static final long SHORT_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
+  private static final long LONG_NANOS = 2 * FACTOR * SHORT_NANOS;
+
+  private int docs;
+  private long startNanos;
+
+  /**
+   * Sizes the windows of a search of so many documents.
+   *
+   * @param startsShort whether it sorts or reads positions
+   */
+  WindowSizer(double documents, boolean startsShort) {
+    int share = (int) (documents / FIRST_ONE_IN) & -Long.SIZE;
+    docs = startsShort ? FIRST_DOCS : Math.clamp(share, FIRST_DOCS, DocWindow.MAX_DOCS);
+  }
+
+  /** Returns the most documents that the window may have. */
+  int start() {
+    startNanos = System.nanoTime();
+    return docs;
+  }
+
+  void end() {
+    long nanos = System.nanoTime() - startNanos;
+    if (nanos < SHORT_NANOS) {
+      docs = Math.min(DocWindow.MAX_DOCS, docs * FACTOR);
+    } else if (nanos > LONG_NANOS) {
+      docs = Math.max(MIN_DOCS, (docs / FACTOR) & -Long.SIZE);
+    }
+  }
+}

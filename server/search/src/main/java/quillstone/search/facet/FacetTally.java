@@ -1,0 +1,101 @@
+package quillstone.search.facet;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+import quillstone.index.segment.Column;
+import quillstone.index.segment.FieldIndex;
+import quillstone.index.segment.Segment;
+import quillstone.index.segment.SegmentView;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.Facet;
+import quillstone.model.search.FacetCounts;
+
+/** One search's counts of one facet: by code for segments that have a table, and else by key. */
+final class FacetTally {
+  private static final int SMALL_SHARE = 4;
+
+  private final Facet facet;
+  private final int fieldNumber;
+  private final boolean numeric;
+  private final BucketTables cache;
+  private @Nullable FacetTables tables;
+  private int[] byCode = new int[0];
+  private FacetCounts total = FacetCounts.EMPTY;
+
+  /** The counts of small segments, which meet a much larger total only once, at the end. */
+  private FacetCounts small = FacetCounts.EMPTY;
+
+  FacetTally(Mapping mapping, Facet facet, BucketTables cache) {
+    this.facet = facet;
+    this.cache = cache;
+    fieldNumber = mapping.numberOf(facet.field());
+    numeric = fieldNumber >= 0 && !mapping.fields().get(fieldNumber).type().isTextual();
+  }
+
+  /**
+   * Null if the segment lacks the field. The counter before it must have finished.
+   *
+   * @param reserve is told of the bytes of each bucket that is kept by key
+   * @param grow is told of a large array before it is made
+   */
+  @Nullable SegmentCounter counterOf(
+      Segment segment, List<SegmentView> views, LongConsumer reserve, LongConsumer grow) {
+    FieldIndex field = fieldNumber < 0 ? null : segment.field(fieldNumber);
+    if (field == null) {
+      return null;
+    }
+    Column column = field.column();
+    if (!column.isOrdered()) {
+      return new HashCounter(facet, column, numeric, this::addByCode, reserve);
+    }
+    tables = tables == null ? cache.of(facet, numeric) : tables;
+    BucketTable table = tables.tableOf(segment, column, views);
+    if (table == null) {
+      return new OrdinalCounter(facet, column, numeric, reserve, grow);
+    }
+    if (byCode.length < table.codeLimit()) {
+      byCode = Arrays.copyOf(byCode, table.codeLimit());
+    }
+    return table.newCounter(byCode);
+  }
+
+  void add(FacetCounts counts) {
+    small = small.plus(counts);
+    if (small.heapBytes() > total.heapBytes() / SMALL_SHARE) {
+      addSmallToTotal();
+    }
+  }
+
+  FacetCounts finish() {
+    if (tables != null) {
+      add(tables.codes().withCounts(byCode));
+    }
+    addSmallToTotal();
+    return total;
+  }
+
+  /** The least that the result will take. */
+  long resultBytes() {
+    return total.heapBytes();
+  }
+
+  long heapBytes() {
+    return total.heapBytes() + small.heapBytes() + (long) byCode.length * Integer.BYTES;
+  }
+
+  private boolean addByCode(BytesRef key, int count) {
+    int code = tables == null ? byCode.length : tables.codes().find(key);
+    if (code < byCode.length) {
+      byCode[code] += count;
+    }
+    return code < byCode.length;
+  }
+
+  private void addSmallToTotal() {
+    total = total.plus(small);
+    small = FacetCounts.EMPTY;
+  }
+}

@@ -1,0 +1,63 @@
+package quillstone.search.highlight;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.Fetch.Highlight;
+import quillstone.model.search.Query;
+import quillstone.search.account.SearchAccount;
+
+/** Finds the snippets of a search's hits in their sources. One search owns it. */
+public final class Highlighter {
+  /** A longer source gets a text of its own, so that no thread holds on to much. */
+  private static final int MAX_REUSED_BYTES = 128 << 10;
+
+  private static final ThreadLocal<FieldText> TEXTS = ThreadLocal.withInitial(FieldText::new);
+
+  private record Field(FieldReader reader, FieldHighlighter highlighter) {}
+
+  private final SearchAccount account;
+  private final List<Field> fields = new ArrayList<>();
+
+  /** Prepares for one search. */
+  public Highlighter(
+      Mapping mapping, Query query, List<Highlight> highlights, SearchAccount account) {
+    this.account = account;
+    for (Highlight highlight : highlights) {
+      var sought =
+          new SoughtTerms(requireNonNull(mapping.field(highlight.field())), query, account);
+      if (sought.clauses() > 0) {
+        fields.add(
+            new Field(
+                new FieldReader(mapping, sought.field()),
+                new FieldHighlighter(highlight, sought, account)));
+      }
+    }
+  }
+
+  /** Whether the query has no words of the fields, so that no source has any snippet. */
+  public boolean marksNothing() {
+    return fields.isEmpty();
+  }
+
+  /** The snippets of each field that has any, in the order of its text. */
+  public Map<String, List<String>> snippets(byte[] source) {
+    FieldText text =
+        source.length > MAX_REUSED_BYTES ? new FieldText(account::charge) : TEXTS.get();
+    var snippets = new LinkedHashMap<String, List<String>>();
+    for (Field field : fields) {
+      account.poll(source.length);
+      field.reader.read(source, text, account);
+      List<String> found = field.highlighter.snippets(text);
+      if (!found.isEmpty()) {
+        snippets.put(field.highlighter.highlight().field(), found);
+      }
+    }
+    account.refund(source.length > MAX_REUSED_BYTES ? text.grownBytes() : 0);
+    return snippets;
+  }
+}

@@ -1,0 +1,211 @@
+package quillstone.search.highlight;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import quillstone.index.segment.Bisection;
+import quillstone.model.search.Query;
+import quillstone.search.account.SearchAccount;
+import quillstone.search.highlight.SoughtTerms.Phrase;
+
+/**
+ * The words of one text that a query matches. It is given the text's terms in order. Its heap is
+ * charged to the search until it is closed.
+ */
+final class Matches implements AutoCloseable {
+  /** About the heap of a word, with its places in lists that grow. */
+  private static final int WORD_BYTES = 48;
+
+  /**
+   * A term's words are not looked through for those that no phrase can use until they are so many.
+   */
+  private static final int MANY_WORDS = 64;
+
+  /** A term of the text that is marked, or may yet be as part of a phrase. */
+  static final class Word {
+    final int start;
+    final int end;
+    private final int position;
+    private int clause = SoughtTerms.NO_CLAUSE;
+
+    // Where a match ends that begins here: the longest of an exact phrase, and the shortest of one
+    // with slop.
+    int exactEnd;
+    int looseEnd;
+
+    private Word(int start, int end, int position) {
+      this.start = start;
+      this.end = end;
+      this.position = position;
+    }
+
+    int clause() {
+      return clause;
+    }
+  }
+
+  private final SoughtTerms sought;
+  private final SearchAccount account;
+  private final List<Word> words = new ArrayList<>();
+
+  /** For each term of a phrase, its latest words: at least those that a match may yet have. */
+  private final Map<String, List<Word>> phraseWords = new HashMap<>();
+
+  private final int[] counts;
+  private final int enough;
+  private int fullClauses;
+  private long chargedBytes;
+
+  /** Up to here, a word may complete a phrase. */
+  private long lastOpenPosition = -1;
+
+  /** A clause that has matched {@code enough} times may be left unmarked from there on. */
+  Matches(SoughtTerms sought, int enough, SearchAccount account) {
+    this.sought = sought;
+    this.account = account;
+    this.enough = enough;
+    counts = new int[sought.clauses()];
+  }
+
+  /** The marked words, in the order of the text. */
+  List<Word> marked() {
+    if (!phraseWords.isEmpty()) {
+      words.sort(Comparator.comparingInt(word -> word.start));
+    }
+    return words;
+  }
+
+  int clauses() {
+    return counts.length;
+  }
+
+  /** How often the clause has matched. */
+  int count(int clause) {
+    return counts[clause];
+  }
+
+  boolean hasEnough(int clause) {
+    return counts[clause] >= enough;
+  }
+
+  /** Whether every clause has enough. */
+  boolean haveEnough() {
+    return fullClauses == counts.length;
+  }
+
+  /** Whether no clause has enough, so that every match is marked. */
+  boolean areAll() {
+    return fullClauses == 0;
+  }
+
+  /** Whether a phrase may have begun that reaches this far, so that no word may be left out. */
+  boolean awaits(int position) {
+    return position <= lastOpenPosition;
+  }
+
+  void add(String term, int start, int end, int position) {
+    int clause = sought.clauseOf(term);
+    List<Phrase> phrases = sought.phrasesWith(term);
+    if (phrases.isEmpty() && (clause == SoughtTerms.NO_CLAUSE || hasEnough(clause))) {
+      return;
+    }
+    var word = new Word(start, end, position);
+    if (clause != SoughtTerms.NO_CLAUSE && !hasEnough(clause)) {
+      mark(word, clause);
+      countMatch(clause);
+    }
+    if (!phrases.isEmpty()) {
+      remember(word, phraseWords.computeIfAbsent(term, _ -> new ArrayList<>()));
+    }
+    account.poll(phrases.size());
+    for (Phrase phrase : phrases) {
+      if (!hasEnough(phrase.clause())) {
+        lastOpenPosition = Math.max(lastOpenPosition, position + phrase.reach());
+        matchUpTo(word, phrase);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    account.refund(chargedBytes);
+  }
+
+  private void remember(Word word, List<Word> seen) {
+    if (seen.size() >= MANY_WORDS
+        && word.position - seen.get(seen.size() / 2).position > sought.longestReach()) {
+      chargeWords(-(seen.size() / 2));
+      seen.subList(0, seen.size() / 2).clear();
+    }
+    chargeWords(1);
+    seen.add(word);
+  }
+
+  private void matchUpTo(Word last, Phrase phrase) {
+    boolean exact = phrase.query().slop() == 0;
+    account.poll(phrase.query().terms().size());
+    List<Word> match =
+        exact ? exactlyUpTo(last.position, phrase.query()) : looselyUpTo(last.position, phrase);
+    if (match.isEmpty()) {
+      return;
+    }
+    countMatch(phrase.clause());
+    Word first = last;
+    for (Word word : match) {
+      mark(word, phrase.clause());
+      first = word.start < first.start ? word : first;
+    }
+    if (exact) {
+      first.exactEnd = last.end;
+    } else if (first.looseEnd == 0) {
+      first.looseEnd = last.end;
+    }
+  }
+
+  private void mark(Word word, int clause) {
+    if (word.clause == SoughtTerms.NO_CLAUSE) {
+      chargeWords(1);
+      words.add(word);
+    }
+    word.clause = clause;
+  }
+
+  private void chargeWords(int count) {
+    chargedBytes += (long) WORD_BYTES * count;
+    account.charge((long) WORD_BYTES * count);
+  }
+
+  private void countMatch(int clause) {
+    fullClauses += ++counts[clause] == enough ? 1 : 0;
+  }
+
+  private List<Word> exactlyUpTo(int last, Query.Phrase phrase) {
+    var match = new ArrayList<Word>();
+    for (int i = phrase.terms().size() - 1; i >= 0; i--) {
+      int wanted = last - phrase.positions().getLast() + phrase.positions().get(i);
+      List<Word> seen = phraseWords.getOrDefault(phrase.terms().get(i), List.of());
+      int at = Bisection.first(0, seen.size(), each -> seen.get(each).position >= wanted);
+      if (at == seen.size() || seen.get(at).position != wanted) {
+        return List.of();
+      }
+      match.add(seen.get(at));
+    }
+    return match;
+  }
+
+  /** As in Lucene's highlighter, the words of a phrase with slop may stand in any order. */
+  private List<Word> looselyUpTo(int last, Phrase phrase) {
+    var match = new ArrayList<Word>();
+    for (var term : phrase.repeats().entrySet()) {
+      List<Word> seen = phraseWords.getOrDefault(term.getKey(), List.of());
+      int first = seen.size() - term.getValue();
+      if (first < 0 || last - seen.get(first).position > phrase.reach()) {
+        return List.of();
+      }
+      match.addAll(seen.subList(first, seen.size()));
+    }
+    return match;
+  }
+}

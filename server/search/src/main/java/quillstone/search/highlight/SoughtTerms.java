@@ -1,0 +1,203 @@
+package quillstone.search.highlight;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.search.WildcardQuery;
+import org.apache.lucene.util.automaton.CharacterRunAutomaton;
+import org.apache.lucene.util.automaton.Operations;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.HitOrder;
+import quillstone.model.search.Query;
+import quillstone.search.account.SearchAccount;
+
+/**
+ * What a query looks for in one field, as numbered <em>clauses</em>: terms, patterns and phrases.
+ * What it forbids is never marked.
+ */
+final class SoughtTerms {
+  static final int NO_CLAUSE = -1;
+
+  /** A stem starts like its word, but for its last letters: "possibility" becomes "possibl". */
+  private static final int STEM_CHANGED_LETTERS = 2;
+
+  private static final int MAX_OPENING_TERMS = 4;
+
+  /** With more, searching the text for each would cost as much as analyzing it. */
+  private static final int MAX_OPENINGS = 256;
+
+  /** About the heap of one term or pattern that is sought, without its text. */
+  private static final int TERM_BYTES = 128;
+
+  /**
+   * A phrase.
+   *
+   * @param repeats how often it has each of its terms
+   */
+  record Phrase(Query.Phrase query, int clause, Map<String, Integer> repeats) {
+    /** The most positions from the first word of a match to its last. */
+    long reach() {
+      return (long) query.slop() + query.positions().getLast() - query.positions().getFirst();
+    }
+  }
+
+  private record Pattern(Predicate<String> fits, int clause) {}
+
+  private final SearchAccount account;
+  private final Mapping.Field field;
+  private final Map<String, Integer> terms = new HashMap<>();
+  private final List<Pattern> patterns = new ArrayList<>();
+  private final Map<String, List<Phrase>> phrasesByTerm = new HashMap<>();
+  private final List<Opening> openings = new ArrayList<>();
+  private boolean skims;
+  private int clauses;
+  private long longestReach;
+
+  SoughtTerms(Mapping.Field field, Query query, SearchAccount account) {
+    this.account = account;
+    this.field = field;
+    skims = field.type() == Mapping.Type.TEXT;
+    add(query);
+  }
+
+  Mapping.Field field() {
+    return field;
+  }
+
+  int clauses() {
+    return clauses;
+  }
+
+  /** The greatest {@link Phrase#reach}. */
+  long longestReach() {
+    return longestReach;
+  }
+
+  /** Where the matches may begin. Empty if all of a text must be analyzed. */
+  List<Opening> openings() {
+    return skims && openings.size() <= MAX_OPENINGS ? openings : List.of();
+  }
+
+  /** The clause that marks this term wherever it stands, or {@link #NO_CLAUSE}. */
+  int clauseOf(String term) {
+    account.poll((long) term.length() * (1 + patterns.size()));
+    Integer clause = terms.get(term);
+    for (int i = 0; clause == null && i < patterns.size(); i++) {
+      clause = patterns.get(i).fits.test(term) ? patterns.get(i).clause : null;
+    }
+    return clause == null ? NO_CLAUSE : clause;
+  }
+
+  List<Phrase> phrasesWith(String term) {
+    return phrasesByTerm.getOrDefault(term, List.of());
+  }
+
+  private void add(Query query) {
+    account.poll(1);
+    switch (query) {
+      case Query.Term term when isOfField(term.field()) -> addTerm(term.text());
+      case Query.Terms any when isOfField(any.field()) -> any.texts().forEach(this::addTerm);
+      case Query.Phrase phrase when isOfField(phrase.field()) -> addPhrase(phrase);
+      case Query.Wildcard like when isOfField(like.field()) -> addWildcard(like.pattern());
+      case Query.TermRange range when isOfField(range.field()) ->
+          addPattern(
+              "",
+              term ->
+                  isOrdered(range.from(), term, range.fromIncluded())
+                      && isOrdered(term, range.to(), range.toIncluded()));
+      case Query.Bool bool -> {
+        bool.must().forEach(this::add);
+        bool.should().forEach(this::add);
+        bool.filter().forEach(this::add);
+      }
+      case Query.DisMax best -> best.clauses().forEach(this::add);
+      case Query.Boost(Query inner, _) -> add(inner);
+      case Query.ConstantScore(Query inner) -> add(inner);
+      default -> {} // No words of this field.
+    }
+  }
+
+  private void addTerm(String term) {
+    account.charge(TERM_BYTES);
+    if (terms.putIfAbsent(term, clauses) == null) {
+      openings.add(opening(term, true, null, clauses++));
+    }
+  }
+
+  private void addPhrase(Query.Phrase query) {
+    account.charge((long) TERM_BYTES * query.terms().size());
+    var phrase = new Phrase(query, clauses++, new LinkedHashMap<>());
+    query.terms().forEach(term -> phrase.repeats.merge(term, 1, Integer::sum));
+    longestReach = Math.max(longestReach, phrase.reach());
+    for (String term : phrase.repeats.keySet()) {
+      phrasesByTerm.computeIfAbsent(term, _ -> new ArrayList<>()).add(phrase);
+      if (query.slop() > 0) {
+        openings.add(opening(term, true, null, phrase.clause));
+      }
+    }
+    if (query.slop() == 0) {
+      openings.add(openingOf(phrase, 0));
+    }
+  }
+
+  /** An exact phrase, from this term on. */
+  private Opening openingOf(Phrase phrase, int term) {
+    List<Integer> positions = phrase.query.positions();
+    boolean followed =
+        term + 1 < Math.min(positions.size(), MAX_OPENING_TERMS)
+            && positions.get(term + 1) == positions.get(term) + 1;
+    Opening next = followed ? openingOf(phrase, term + 1) : null;
+    return opening(phrase.query.terms().get(term), true, next, phrase.clause);
+  }
+
+  private void addWildcard(String pattern) {
+    int literal = 0;
+    while (literal < pattern.length() && "*?\\".indexOf(pattern.charAt(literal)) < 0) {
+      literal++;
+    }
+    String prefix = pattern.substring(0, literal);
+    if (pattern.substring(literal).equals("*")) {
+      addPattern(prefix, term -> term.startsWith(prefix));
+    } else {
+      account.poll();
+      var automaton =
+          new CharacterRunAutomaton(
+              WildcardQuery.toAutomaton(
+                  new Term(field.name(), pattern), Operations.DEFAULT_DETERMINIZE_WORK_LIMIT));
+      account.charge(automaton.ramBytesUsed());
+      addPattern(prefix, automaton::run);
+    }
+  }
+
+  private void addPattern(String prefix, Predicate<String> fits) {
+    patterns.add(new Pattern(fits, clauses));
+    openings.add(opening(prefix, false, null, clauses++));
+  }
+
+  /** A match with no known start could be anywhere, and its opening is never used. */
+  private Opening opening(String start, boolean whole, @Nullable Opening next, int clause) {
+    if (start.isEmpty()) {
+      skims = false;
+      return new Opening(" ", false, null, clause);
+    }
+    if (field.analysis() == Mapping.Analysis.STANDARD) {
+      boolean cutOff = start.length() >= Opening.CUT_CHARS;
+      return new Opening(start, whole && !cutOff, next, clause);
+    }
+    int length = Math.max(start.length() - STEM_CHANGED_LETTERS, 1);
+    return new Opening(start.substring(0, length), false, null, clause);
+  }
+
+  private boolean isOfField(String name) {
+    return name.equals(field.name());
+  }
+
+  private static boolean isOrdered(@Nullable String low, @Nullable String high, boolean orEqual) {
+    return low == null || high == null || HitOrder.compareText(low, high) < (orEqual ? 1 : 0);
+  }
+}

@@ -1,0 +1,74 @@
+package quillstone.search.match;
+
+import com.carrotsearch.hppc.IntHashSet;
+import java.util.function.Consumer;
+import quillstone.index.segment.Segment;
+
+/** Scores the live candidates of one segment exactly, and offers each at most once. */
+final class CandidateScorer {
+  private final Matcher root;
+  private final Segment segment;
+
+  private final Scope scope;
+
+  /** Is shown each batch with its scores, or else with the bounds by which most were dropped. */
+  private final Consumer<DocBatch> observer;
+
+  CandidateScorer(Matcher root, Scope scope) {
+    this(root, scope, _ -> {});
+  }
+
+  CandidateScorer(Matcher root, Scope scope, Consumer<DocBatch> observer) {
+    this.observer = observer;
+    this.root = root;
+    this.scope = scope;
+    segment = scope.segment();
+  }
+
+  /** Takes a window's candidates. */
+  void offer(DocBatch batch, TopScores top) {
+    score(batch, top);
+    IntHashSet offered = scope.offered;
+    if (offered != null) {
+      top.retainWanted(segment, batch);
+      batch.removeIf(offered::contains);
+    }
+    top.offer(segment, batch);
+  }
+
+  /** Takes a pass's candidates with their bounds. The best raise the bar for the others. */
+  void offerBestFirst(DocBatch batch, TopScores top) {
+    for (long count = top.limit() + 4L; batch.size > 2 * count; count *= 3) {
+      offerOnce(batch.takeBest((int) count), top);
+      batch.retainFrom(root.needOf(top.barScore()));
+    }
+    offerOnce(batch, top);
+  }
+
+  /** Takes candidates that may be found again. */
+  void offerOnce(DocBatch batch, TopScores top) {
+    score(batch, top);
+    top.retainWanted(segment, batch);
+    if (batch.size > 0) {
+      IntHashSet seen = scope.offered == null ? new IntHashSet(2 * batch.size) : scope.offered;
+      scope.offered = seen;
+      batch.removeIf(doc -> !seen.add(doc));
+      top.offer(segment, batch);
+    }
+  }
+
+  private void score(DocBatch batch, TopScores top) {
+    // With no bar, closer bounds would rule nothing out.
+    if (batch.size > 0 && !root.narrowsExactly && (top.barScore() > 0 || top.ties() > 0)) {
+      root.score(batch, Precision.LENGTHS);
+      observer.accept(batch);
+      top.retainWanted(segment, batch);
+    }
+    if (batch.size > 0) {
+      root.score(batch, Precision.EXACT);
+      if (root.narrowsExactly) {
+        observer.accept(batch);
+      }
+    }
+  }
+}

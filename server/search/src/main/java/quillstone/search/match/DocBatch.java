@@ -1,0 +1,191 @@
+package quillstone.search.match;
+
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import org.apache.lucene.util.VectorUtil;
+import org.jspecify.annotations.Nullable;
+import quillstone.index.segment.DocWindow;
+import quillstone.index.segment.PostingBatch;
+
+/**
+ * Ascending documents, with a score or a bound for each. A loop over many documents for one clause
+ * lets the processor overlap their cache misses. Each thread has one, and reuses it.
+ */
+final class DocBatch extends PostingBatch {
+  private static final int SCORE_BINS = 64;
+  private static final ThreadLocal<DocBatch> BATCHES =
+      ThreadLocal.withInitial(() -> new DocBatch(new int[LENGTH]));
+
+  /** Doubles, since Lucene adds scores as doubles. A clause's exact score is a float. */
+  final double[] scores = new double[LENGTH];
+
+  // Room for the clause that is scoring the batch.
+  final int[] indexes = new int[LENGTH];
+  final int[] counts = new int[LENGTH];
+
+  private int nextWord;
+  private @Nullable DocBatch spare;
+  private @Nullable DocBatch best;
+
+  private DocBatch(int[] docs) {
+    super(docs);
+  }
+
+  static DocBatch ofThread() {
+    return BATCHES.get();
+  }
+
+  /** It needs no branch. */
+  static int oneIfAtLeast(double score, double least) {
+    return (int) (~Double.doubleToRawLongBits(score - least) >>> 63);
+  }
+
+  /** The same documents with other scores. Spares form a stack, as those of a window do. */
+  DocBatch spare() {
+    if (spare == null) {
+      spare = new DocBatch(docs);
+    }
+    spare.size = size;
+    return spare;
+  }
+
+  /** Makes the next call of {@link #takeNext} begin at the start of its window. */
+  void start() {
+    nextWord = 0;
+  }
+
+  /** Moves the window's next documents here, and out of it. False if it has no more. */
+  boolean takeNext(DocWindow window) {
+    return takeNext(window, CAPACITY);
+  }
+
+  /** The same, but it stops after the word of the window that takes it past so many. */
+  boolean takeNext(DocWindow window, int enough) {
+    long[] bits = window.bits();
+    int count = 0;
+    int word = window.nextOccupiedWord(nextWord);
+    while (word < window.words() && count <= Math.min(enough, CAPACITY - Long.SIZE)) {
+      count = DocWindow.appendDocs(bits[word], window.firstWord() + word, docs, count);
+      bits[word] = 0;
+      word = window.nextOccupiedWord(word + 1);
+    }
+    nextWord = word;
+    size = count;
+    return count > 0;
+  }
+
+  void addTo(DocWindow window) {
+    for (int i = 0; i < size; i++) {
+      window.add(docs[i]);
+    }
+  }
+
+  void setScores(double score) {
+    Arrays.fill(scores, 0, size, score);
+  }
+
+  /** Adds a clause's scores, where one that does not match counts as this. */
+  void addScores(DocBatch clause, double noMatch) {
+    for (int i = 0; i < size; i++) {
+      scores[i] += Math.max(noMatch, clause.scores[i]);
+    }
+  }
+
+  /** Gives no match to the documents that an excluded clause matches. */
+  void ruleOut(DocBatch clause) {
+    for (int i = 0; i < size; i++) {
+      scores[i] = clause.scores[i] == Matcher.NO_MATCH ? scores[i] : Matcher.NO_MATCH;
+    }
+  }
+
+  void roundScores() {
+    for (int i = 0; i < size; i++) {
+      scores[i] = (float) scores[i];
+    }
+  }
+
+  /** Keeps the documents whose score is at least this. */
+  void retainFrom(double least) {
+    size = VectorUtil.filterByScore(docs, scores, least, size);
+  }
+
+  /** Keeps the documents whose score lies between these, both included. */
+  void retainBetween(double least, double most) {
+    int kept = 0;
+    for (int i = 0; i < size; i++) {
+      double score = scores[i];
+      docs[kept] = docs[i];
+      scores[kept] = score;
+      kept += oneIfAtLeast(score, least) & oneIfAtLeast(most, score);
+    }
+    size = kept;
+  }
+
+  /** Impacts and scores move with their documents. */
+  void removeIf(IntPredicate unwanted) {
+    int kept = 0;
+    for (int i = 0; i < size; i++) {
+      int doc = docs[i];
+      docs[kept] = doc;
+      impacts[kept] = impacts[i];
+      scores[kept] = scores[i];
+      kept += unwanted.test(doc) ? 0 : 1;
+    }
+    size = kept;
+  }
+
+  /** Keeps, with their impacts, the documents in some ranges. None is after the last range. */
+  void retainRanges(int[] ranges) {
+    int kept = 0;
+    for (int i = 0, edge = 0; i < size; i++) {
+      while (ranges[edge] <= docs[i]) {
+        edge++;
+      }
+      docs[kept] = docs[i];
+      impacts[kept] = impacts[i];
+      kept += edge & 1;
+    }
+    size = kept;
+  }
+
+  /** Moves to another batch the documents with the highest scores: so many or a few more. */
+  DocBatch takeBest(int count) {
+    double least = scoreOfBest(count);
+    if (best == null) {
+      best = new DocBatch(new int[LENGTH]);
+    }
+    int kept = 0;
+    int taken = 0;
+    for (int i = 0; i < size; i++) {
+      int isBest = oneIfAtLeast(scores[i], least);
+      best.docs[taken] = docs[i];
+      docs[kept] = docs[i];
+      scores[kept] = scores[i];
+      taken += isBest;
+      kept += 1 - isBest;
+    }
+    size = kept;
+    best.size = taken;
+    return best;
+  }
+
+  /** A score that so many documents reach, from a histogram. */
+  private double scoreOfBest(int count) {
+    double low = scores[0];
+    double high = low;
+    for (int i = 1; i < size; i++) {
+      low = scores[i] < low ? scores[i] : low;
+      high = scores[i] > high ? scores[i] : high;
+    }
+    double binsPerPoint = SCORE_BINS / (high - low + Float.MIN_NORMAL);
+    Arrays.fill(counts, 0, SCORE_BINS + 1, 0);
+    for (int i = 0; i < size; i++) {
+      counts[(int) ((scores[i] - low) * binsPerPoint)]++;
+    }
+    int bin = SCORE_BINS;
+    for (int reached = counts[bin]; reached < count; reached += counts[bin]) {
+      bin--;
+    }
+    return Math.min(high, low + bin / binsPerPoint);
+  }
+}

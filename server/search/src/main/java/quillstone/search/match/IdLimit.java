@@ -1,0 +1,80 @@
+package quillstone.search.match;
+
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+import quillstone.index.segment.DocWindow;
+import quillstone.index.segment.IdOrder;
+import quillstone.index.segment.Segment;
+
+/**
+ * A segment's documents up to some id, included. Each id that it compares also settles all higher
+ * or all lower ranks, so of n documents it reads the ids of only about 2 ln n.
+ */
+final class IdLimit {
+  /** With fewer documents, that is fewer ids than a binary search would read. */
+  private static final int FEW_DOCS = 512;
+
+  private static final byte[] NO_ID = new byte[0];
+
+  private final Segment segment;
+  private final @Nullable IdOrder order;
+  private final byte[] id;
+
+  // Ranks below the first are admitted, and those from the second on are not.
+  private int low;
+  private int high;
+
+  private IdLimit(Segment segment, byte[] id, int low, int high) {
+    this.segment = segment;
+    this.id = id;
+    this.low = low;
+    this.high = high;
+    order = segment.idOrder();
+  }
+
+  static IdLimit upTo(Segment segment, byte[] id) {
+    return new IdLimit(segment, id, 0, segment.size());
+  }
+
+  /** The segment must have an order of ids. */
+  static IdLimit first(Segment segment, int count) {
+    return new IdLimit(segment, NO_ID, count, count);
+  }
+
+  boolean admits(int doc) {
+    if (order == null) {
+      return segment.compareId(doc, id) <= 0;
+    }
+    int rank = order.rank(doc);
+    if (low <= rank && rank < high) {
+      learn(rank, doc);
+    }
+    return rank < low;
+  }
+
+  void retain(DocWindow window) {
+    if (order == null || (low < high && window.count() < FEW_DOCS)) {
+      window.retainIf(this::admits);
+    } else {
+      order.retain(window, 0, count());
+    }
+  }
+
+  /** How many it admits. The segment must have an order of ids. */
+  int count() {
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      learn(middle, requireNonNull(order).doc(middle));
+    }
+    return low;
+  }
+
+  private void learn(int rank, int doc) {
+    if (segment.compareId(doc, id) <= 0) {
+      low = rank + 1;
+    } else {
+      high = rank;
+    }
+  }
+}

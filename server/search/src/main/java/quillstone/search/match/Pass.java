@@ -1,0 +1,172 @@
+package quillstone.search.match;
+
+import org.jspecify.annotations.Nullable;
+import quillstone.index.io.Prefetcher;
+import quillstone.index.segment.ImpactScale;
+import quillstone.index.segment.PostingBatch;
+import quillstone.index.segment.Postings;
+import quillstone.index.segment.Segment;
+import quillstone.model.cluster.ShardSet;
+
+/**
+ * Reads the postings of one term or phrase, its <em>driver</em>, in each segment of a group, and
+ * looks those candidates up in the other clauses. That lowers the driver's {@link Matcher#bound}.
+ */
+final class Pass {
+  /** A list of so few postings is loaded whole. */
+  private static final int SHORT_LIST = 128;
+
+  private static final int MAX_PREFETCHED_EDGES = 32;
+
+  private final Matcher root;
+  private final SegmentGroup group;
+  private final ShardSet shards;
+  private final GroupMatcher driver;
+  private final CandidateChecks checks = new CandidateChecks();
+
+  /** The driver's bound afterwards. It reads only the postings that may score more. */
+  private final float below;
+
+  private final double firstNeed;
+
+  // For each scope: its matcher, unless the scope has no hit for it, and what the checks may add.
+  private final @Nullable PostingsMatcher[] drivers;
+  private final double[] others;
+
+  // Where reading goes on.
+  private int scope;
+  private int range;
+  private int nextDoc;
+
+  /** With a tier of the driver's lead it reads about that, and otherwise all that may be hits. */
+  Pass(
+      Matcher root,
+      SegmentGroup group,
+      ShardSet shards,
+      GroupMatcher driver,
+      @Nullable Tier tier,
+      double need) {
+    this.root = root;
+    this.group = group;
+    this.shards = shards;
+    this.driver = driver;
+    below = tier == null ? Matcher.NO_MATCH : driver.boundBelow(tier);
+    checks.prepare(driver, need);
+    firstNeed = need;
+    drivers = new PostingsMatcher[group.scopes.length];
+    others = new double[drivers.length];
+    for (int i = 0; i < drivers.length; i++) {
+      if (group.isOpen(i)
+          && driver.in(i) instanceof PostingsMatcher clause
+          && clause.maxScore >= need - checks.sumOfBounds()
+          && clause.maxScore > below) {
+        group.current = i;
+        others[i] = checks.enterSegment();
+        drivers[i] = clause;
+      }
+    }
+  }
+
+  /** Loads the starts of what it will read in all segments together. */
+  void prefetch(Prefetcher prefetcher) {
+    for (int i = 0; i < drivers.length; i++) {
+      PostingsMatcher clause = driverIn(i, firstNeed);
+      if (clause == null) {
+        continue;
+      }
+      int minImpact = minImpact(clause, firstNeed - others[i]);
+      Tier source = clause.source(minImpact);
+      int[] ranges = group.scopes[i].ranges;
+      if (source.size <= SHORT_LIST || readsAcrossGaps(source, minImpact, ranges)) {
+        if (!group.isMostlySearched() || source.minImpact > ImpactScale.MIN) {
+          source.postings.prefetch(prefetcher);
+        }
+        continue;
+      }
+      long room = (long) PostingBatch.CAPACITY * group.scopes[i].segment().size() / source.size;
+      for (int r = 0; r < Math.min(ranges.length, MAX_PREFETCHED_EDGES) && room > 0; r += 2) {
+        int docs = (int) Math.min(room, ranges[r + 1] - ranges[r]);
+        source.postings.prefetch(prefetcher, ranges[r], ranges[r] + docs);
+        room -= docs;
+      }
+    }
+    prefetcher.load();
+  }
+
+  /** Ranks some candidates, and returns how many. With no more, it lowers the driver's bound. */
+  int rankBatch(DocBatch batch, TopScores top) {
+    double need = root.needOf(top.barScore());
+    for (; scope < drivers.length; scope++, range = 0, nextDoc = 0) {
+      PostingsMatcher clause = driverIn(scope, need);
+      while (clause != null && range < group.scopes[scope].ranges.length) {
+        read(clause, minImpact(clause, need - others[scope]), batch);
+        int candidates = batch.size;
+        if (candidates > 0) {
+          rank(clause, batch, need, top);
+          return candidates;
+        }
+      }
+    }
+    driver.bound = below < need - checks.sumOfBounds() ? Matcher.NO_MATCH : below;
+    return 0;
+  }
+
+  private @Nullable PostingsMatcher driverIn(int index, double need) {
+    PostingsMatcher clause = drivers[index];
+    double own = need - others[index];
+    return clause == null || clause.maxScore < own || driver.bound < own ? null : clause;
+  }
+
+  private int minImpact(PostingsMatcher clause, double own) {
+    return below < own || below < 0 ? clause.minImpact(own) : clause.bm25.firstImpactAbove(below);
+  }
+
+  private void rank(PostingsMatcher clause, DocBatch batch, double need, TopScores top) {
+    clause.nominate(batch);
+    if (driver.bound < driver.maxScore) {
+      // An earlier pass has had those above the bound.
+      batch.retainBetween(need - others[scope], driver.bound);
+    } else if (!clause.narrowsExactly) {
+      batch.retainFrom(need - others[scope]);
+    }
+    if (batch.size > 0) {
+      group.current = scope;
+      checks.apply(batch, need);
+    }
+    if (batch.size > 0) {
+      Scope searched = group.scopes[scope];
+      batch.removeIf(searched.view.deletions()::contains);
+      new CandidateScorer(root, searched).offerBestFirst(batch, top);
+    }
+  }
+
+  private void read(PostingsMatcher clause, int minImpact, DocBatch batch) {
+    Tier tier = clause.source(minImpact);
+    Postings source = tier.postings;
+    Scope searched = group.scopes[scope];
+    int[] ranges = searched.ranges;
+    batch.size = 0;
+    if (range == 0 && readsAcrossGaps(tier, minImpact, ranges)) {
+      nextDoc = source.read(nextDoc, searched.to(), minImpact, batch);
+      range = nextDoc < searched.to() ? 0 : ranges.length;
+      batch.retainRanges(ranges);
+    } else {
+      while (range < ranges.length && batch.hasRoom()) {
+        int to = ranges[range + 1];
+        nextDoc =
+            nextDoc < to
+                ? source.read(Math.max(nextDoc, ranges[range]), to, minImpact, batch)
+                : nextDoc;
+        range += nextDoc < to ? 0 : 2;
+      }
+    }
+    Segment segment = searched.segment();
+    if (!segment.hasExactRanges()) {
+      batch.removeIf(doc -> !shards.contains(segment.shard(doc)));
+    }
+  }
+
+  private static boolean readsAcrossGaps(Tier source, int minImpact, int[] ranges) {
+    return PassChooser.readsAcrossGaps(source.size, source.estimate(minImpact), ranges.length / 2);
+  }
+}

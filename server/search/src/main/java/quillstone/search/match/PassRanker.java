@@ -1,0 +1,181 @@
+package quillstone.search.match;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quillstone.index.segment.SegmentView;
+import quillstone.model.cluster.ShardSet;
+
+/**
+ * Ranks segments by MaxScore, in {@link Pass passes}, until the query's bound is below the bar. So
+ * the cost follows the shortest lists, and not the number of documents. Each pass covers a whole
+ * group of segments, which is mostly all of them, so a small segment costs little more than finding
+ * the words in it. Where passes would be too dear, it leaves the largest segment to windows and
+ * goes on with the others. Owned by one thread at a time.
+ */
+public final class PassRanker {
+  /** Looking up one candidate costs about as much as taking so many documents through windows. */
+  private static final int DOCS_PER_LOOKUP = 32;
+
+  /** The same for starting on windows at all. */
+  private static final int WINDOWS_COST = 1000;
+
+  /** Scoring a document that ties costs so many lookups. Windows drop ties unscored. */
+  private static final int TIE_COST = 60;
+
+  private static final int MANY_TIES = 16;
+
+  /** For more hits, remembering which have been offered costs more than all the windows. */
+  private static final int MAX_HITS = 1000;
+
+  /** A step ends after so many batches, or sooner if they have a full one's candidates. */
+  private static final int BATCHES_PER_STEP = 8;
+
+  private final QueryPlan plan;
+  private final ShardSet shards;
+  private final TopScores top;
+  private final List<Scope> scopes;
+  private final PassChooser chooser = new PassChooser();
+
+  /** The first scope that is in no group yet. */
+  private int nextScope;
+
+  // The group at hand. There is none if the root is null.
+  private @Nullable SegmentGroup group;
+  private @Nullable Matcher root;
+  private @Nullable Pass pass;
+
+  /** The work that passes may still take before windows would have been cheaper. */
+  private double budget;
+
+  public PassRanker(QueryPlan plan, List<SegmentView> views, ShardSet shards, TopScores top) {
+    this(plan, shards, top, scopes(views, shards));
+  }
+
+  PassRanker(QueryPlan plan, ShardSet shards, TopScores top, List<Scope> scopes) {
+    this.plan = plan;
+    this.shards = shards;
+    this.top = top;
+    this.scopes = scopes;
+  }
+
+  /** Offers all the hits. */
+  public void rankAll() {
+    while (true) {
+      if (!rankSome()) {
+        SegmentSearch windows = takeForWindows();
+        if (windows == null) {
+          return;
+        }
+        while (windows.nextWindow()) {
+          windows.rankWindow(top);
+        }
+      }
+    }
+  }
+
+  /**
+   * Offers some hits. False if it cannot go on before {@link #takeForWindows}. It may be called
+   * again after a {@link java.util.concurrent.CancellationException}.
+   */
+  public boolean rankSome() {
+    if (root == null && !bindNextGroup()) {
+      return false;
+    }
+    DocBatch batch = DocBatch.ofThread();
+    for (int left = DocBatch.CAPACITY; left > 0 && root != null; ) {
+      if (pass != null) {
+        left -= Math.max(goOn(pass, batch), DocBatch.CAPACITY / BATCHES_PER_STEP);
+      } else if (root.findBound(false) < root.needOf(top.barScore())) {
+        root = null;
+      } else if (!startPass(root)) {
+        return false;
+      }
+    }
+    return root != null || nextScope < scopes.size();
+  }
+
+  /** A search whose windows must be ranked before passes go on. Null if all hits are found. */
+  public @Nullable SegmentSearch takeForWindows() {
+    if (root == null) {
+      return null;
+    }
+    SegmentGroup segments = requireNonNull(group);
+    int scope = segments.largest();
+    Binding rest = segments.leave(scope);
+    root = segments.open == 0 ? null : root;
+    if (budget >= 0) {
+      // Otherwise passes have met ties, as they would in the other segments.
+      renewBudget(segments);
+    }
+    return new SegmentSearch(plan, segments.scopes[scope], rest, shards, top.barScore());
+  }
+
+  private boolean bindNextGroup() {
+    if (nextScope == scopes.size()) {
+      return false;
+    }
+    int end = nextScope + 1;
+    long docs = scopes.get(nextScope).segment().size();
+    while (end < scopes.size()
+        && plan.bindsAtOnce(end + 1 - nextScope, docs += scopes.get(end).segment().size())) {
+      end++;
+    }
+    group = new SegmentGroup(scopes.subList(nextScope, end));
+    root = plan.bind(group, top.barScore());
+    nextScope = end;
+    renewBudget(group);
+    if (root != null && group.isMostlySearched()) {
+      root.prefetch(plan.prefetcher);
+      plan.prefetcher.load();
+    }
+    return true;
+  }
+
+  private void renewBudget(SegmentGroup segments) {
+    long docs = 0;
+    for (int i = 0; i < segments.scopes.length; i++) {
+      docs += segments.isOpen(i) ? segments.scopes[i].docs : 0;
+    }
+    budget = WINDOWS_COST + (double) docs / DOCS_PER_LOOKUP;
+  }
+
+  private boolean startPass(Matcher query) {
+    SegmentGroup segments = requireNonNull(group);
+    double need = query.needOf(top.barScore());
+    chooser.reset(segments.scopes[segments.largest()].ranges.length / 2);
+    query.propose(chooser, need, 1);
+    if (chooser.driver == null || chooser.work > budget || top.limit() > MAX_HITS) {
+      return false;
+    }
+    budget -= chooser.work / 2;
+    pass = new Pass(query, segments, shards, chooser.driver, chooser.tier, need);
+    pass.prefetch(plan.prefetcher);
+    return true;
+  }
+
+  /** Returns how many candidates it read. */
+  private int goOn(Pass current, DocBatch batch) {
+    int ties = top.ties();
+    int candidates = current.rankBatch(batch, top);
+    if (top.ties() - ties > MANY_TIES) {
+      budget -= TIE_COST * (top.ties() - ties);
+    }
+    pass = candidates > 0 && budget >= 0 ? current : null;
+    return candidates;
+  }
+
+  private static List<Scope> scopes(List<SegmentView> views, ShardSet shards) {
+    var scopes = new ArrayList<Scope>(views.size());
+    for (int i = 0; i < views.size(); i++) {
+      SegmentView view = views.get(i);
+      int[] ranges = view.segment().ranges(shards);
+      if (ranges.length > 0) {
+        scopes.add(new Scope(view, ranges));
+      }
+    }
+    return scopes;
+  }
+}

@@ -1,0 +1,310 @@
+package quillstone.search.match;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import quillstone.index.io.Prefetcher;
+import quillstone.index.segment.FieldIndex;
+import quillstone.index.segment.HashedTerm;
+import quillstone.index.segment.NumberRange;
+import quillstone.index.segment.Postings;
+import quillstone.index.segment.SegmentView;
+import quillstone.model.document.Key;
+import quillstone.model.schema.Archive;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.Query;
+import quillstone.model.search.Statistics;
+import quillstone.search.account.SearchAccount;
+
+/** A query with its weights, ready for any segment. Owned by one thread at a time. */
+public final class QueryPlan {
+  /** So many terms of a list are cheaper as a disjunction than joined in a bitmap beforehand. */
+  private static final int MAX_LISTED_TERMS = 8;
+
+  // Binding cannot pause, and its matchers are all held together.
+  private static final int MAX_BOUND_TERMS = 2048;
+  private static final int MAX_SET_BITS = 1 << 23;
+
+  /** About the heap of a clause, and of a leaf's matcher in one segment. */
+  private static final int CLAUSE_BYTES = 128;
+
+  /** Finding an id is about as much work as reading so many postings. */
+  private static final int ID_WORK = 256;
+
+  /** A field that the mapping lacks has a negative number and no type. */
+  private record Field(String name, int number, Mapping.@Nullable Type type, float averageLength) {}
+
+  final Prefetcher prefetcher = new Prefetcher();
+
+  private final Archive archive;
+  private final Statistics statistics;
+  private final SearchAccount account;
+  private final Workspace space;
+  private final BooleanSupplier turnIsOver;
+  private final QueryTerms lookups = new QueryTerms();
+  private final Clause root;
+
+  /** How many of its clauses make a bitmap of each segment. */
+  private int sets;
+
+  private boolean hasPhrases;
+
+  // A query mostly names a title and a body by turns.
+  private @Nullable Field lastField;
+  private @Nullable Field fieldBefore;
+
+  /**
+   * Compiles a query.
+   *
+   * @param statistics may be {@link Statistics#NONE} if no score will be asked for
+   * @param turnIsOver once it is true, a binding that is reading many terms throws {@link
+   *     java.util.concurrent.CancellationException}, and may be tried again
+   */
+  public QueryPlan(
+      Archive archive,
+      Query query,
+      Statistics statistics,
+      SearchAccount account,
+      BooleanSupplier turnIsOver) {
+    this.archive = archive;
+    this.statistics = statistics;
+    this.account = account;
+    this.turnIsOver = turnIsOver;
+    space = new Workspace(account);
+    root = compile(query, 1);
+  }
+
+  /** A plan for a search that has the process to itself. */
+  public QueryPlan(Archive archive, Query query, Statistics statistics) {
+    this(archive, query, statistics, SearchAccount.alone(), () -> false);
+  }
+
+  /** Whether a document may cost more than a look at its postings. */
+  public boolean hasPhrases() {
+    return hasPhrases;
+  }
+
+  /** Makes the searches of these segments, which are about to begin, a little quicker. */
+  public void prefetch(List<SegmentView> views) {
+    lookups.prefetch(views, prefetcher);
+  }
+
+  @Nullable Matcher bind(Binding binding, float bar) {
+    if (binding.segments() > 0) {
+      space.dropMatchers();
+      space.chargeMatchers((long) CLAUSE_BYTES * lookups.count() * binding.segments());
+    }
+    return binding.bind(root, Matcher.needOf(bar, root.ceiling));
+  }
+
+  /** Whether it may be bound to so many segments at once, which have so many documents. */
+  boolean bindsAtOnce(int segments, long docs) {
+    return (long) lookups.count() * segments <= MAX_BOUND_TERMS && sets * docs <= MAX_SET_BITS;
+  }
+
+  /** As in Lucene, boosts multiply on the way down. */
+  private Clause compile(Query query, float boost) {
+    account.charge(CLAUSE_BYTES);
+    return switch (query) {
+      case Query.Term term -> term(term, boost);
+      case Query.Phrase phrase -> phrase(phrase, boost);
+      case Query.Bool bool -> bool(bool, boost);
+      case Query.DisMax disMax -> disMax(disMax, boost);
+      case Query.Boost(Query inner, float factor) -> compile(inner, factor * boost);
+      case Query.ConstantScore(Query inner) -> constant(compile(inner, 0), boost);
+      case Query.Terms terms when terms.texts().size() <= MAX_LISTED_TERMS ->
+          constant(anyOf(terms), boost);
+      case Query.Terms terms -> termSet(terms.field(), TermSetClause.expand(terms, account), boost);
+      case Query.TermRange range -> termSet(range.field(), TermSetClause.expand(range), boost);
+      case Query.Wildcard like -> termSet(like.field(), TermSetClause.expand(like, account), boost);
+      case Query.Range range -> range(range, boost);
+      case Query.Ids(List<String> ids) -> ids(ids, boost);
+      case Query.Exists(String name) -> exists(name, boost);
+      case Query.MatchAll _ -> all(boost);
+      case Query.MatchNone _ -> Clause.none();
+    };
+  }
+
+  private List<Clause> compileAll(List<Query> queries, float boost) {
+    var clauses = new ArrayList<Clause>(queries.size());
+    for (Query query : queries) {
+      clauses.add(compile(query, boost));
+    }
+    return clauses;
+  }
+
+  private Clause term(Query.Term term, float boost) {
+    account.charge(HashedTerm.bytesOf(term.text()));
+    var text = new HashedTerm(term.text());
+    Field known = field(term.field());
+    lookups.add(known.number, text);
+    Bm25.Weight weight = weight(known, boost == 0 ? 0 : boost * statistics.idf(term));
+    boolean keyword = known.type == Mapping.Type.KEYWORD;
+    return new LeafClause.OnField(known.number, weight.weight()) {
+      @Override
+      @Nullable Matcher bindIn(FieldIndex field, Scope scope) {
+        Postings postings = field.postings(text);
+        return postings == null
+            ? null
+            : TermMatcher.of(space, postings, new Bm25(weight, field), keyword);
+      }
+    };
+  }
+
+  private Clause phrase(Query.Phrase query, float boost) {
+    Field known = field(query.field());
+    if (known.type != Mapping.Type.TEXT) {
+      return Clause.none();
+    }
+    double idf = 0;
+    for (String text : query.terms()) {
+      account.charge(HashedTerm.bytesOf(text));
+      idf += statistics.idf(new Query.Term(query.field(), text));
+    }
+    Bm25.Weight weight = weight(known, boost * (float) idf);
+    var phrase = PhraseTerms.of(query);
+    hasPhrases = true;
+    phrase.terms().forEach(text -> lookups.add(known.number, text));
+    return new LeafClause.OnField(known.number, weight.weight()) {
+      @Override
+      @Nullable Matcher bindIn(FieldIndex field, Scope scope) {
+        Postings[] words = phrase.postings(field);
+        if (words == null) {
+          return null;
+        }
+        return phrase.slop() == 0
+            ? PhraseMatcher.of(space, field, phrase, words, new Bm25(weight, field))
+            : ProximityMatcher.of(space, field, phrase, words, weight);
+      }
+    };
+  }
+
+  private Clause bool(Query.Bool bool, float boost) {
+    List<Clause> required = compileAll(bool.must(), boost);
+    required.addAll(compileAll(bool.filter(), 0));
+    return new BooleanClause(
+        required,
+        compileAll(bool.should(), boost),
+        Math.max(bool.minimumShouldMatch(), required.isEmpty() ? 1 : 0),
+        compileAll(bool.mustNot(), 0));
+  }
+
+  private Clause disMax(Query.DisMax disMax, float boost) {
+    List<Clause> clauses = compileAll(disMax.clauses(), boost);
+    double best = 0;
+    for (Clause clause : clauses) {
+      best = Math.max(best, clause.ceiling);
+    }
+    double ceiling = best + disMax.tieBreaker() * (Clause.sumOfCeilings(clauses) - best);
+    if (disMax.tieBreaker() > 0) {
+      return Clause.of(
+          ceiling,
+          (binding, _) -> DisMaxMatcher.of(binding.bindAll(clauses, 0), disMax.tieBreaker()));
+    }
+    return Clause.of(
+        ceiling, (binding, need) -> DisMaxMatcher.of(binding.bindAll(clauses, need), 0));
+  }
+
+  private Clause anyOf(Query.Terms terms) {
+    List<Clause> each =
+        terms.texts().stream().map(text -> term(new Query.Term(terms.field(), text), 0)).toList();
+    return new BooleanClause(List.of(), each, 1, List.of());
+  }
+
+  private static Clause constant(Clause unscored, float score) {
+    return Clause.of(
+        score,
+        (binding, _) -> {
+          Matcher matcher = binding.bind(unscored, 0);
+          return matcher == null || score == 0 ? matcher : new ConstantScoreMatcher(matcher, score);
+        });
+  }
+
+  private Clause termSet(String name, TermSetClause.Expansion expansion, float score) {
+    sets++;
+    return new TermSetClause(field(name).number, expansion, score, space, turnIsOver);
+  }
+
+  private Clause range(Query.Range query, float score) {
+    return new LeafClause.OnField(field(query.field()).number, score) {
+      @Override
+      @Nullable Matcher bindIn(FieldIndex field, Scope scope) {
+        NumberRange range = field.column().range(query.min(), query.max());
+        return range.estimate() == 0
+            ? null
+            : new DocSetMatcher.OfRange(account, range, scope.segment().size(), score);
+      }
+
+      // Its ends take two binary searches, in which most loads wait for the one before.
+      @Override
+      boolean isDeferred() {
+        return true;
+      }
+    };
+  }
+
+  private Clause exists(String name, float score) {
+    return new LeafClause.OnField(field(name).number, score) {
+      @Override
+      Matcher bindIn(FieldIndex field, Scope scope) {
+        return new DocSetMatcher.OfSet(field.withValue(), scope.segment().size(), score);
+      }
+    };
+  }
+
+  private static Clause all(float score) {
+    return new LeafClause(score) {
+      @Override
+      Matcher bindIn(Scope scope) {
+        return new DocSetMatcher.All(scope.segment().size(), score);
+      }
+    };
+  }
+
+  private Clause ids(List<String> ids, float score) {
+    account.charge((long) CLAUSE_BYTES * ids.size());
+    List<Key> keys = ids.stream().distinct().map(archive::keyOf).toList();
+    return new LeafClause(score) {
+      @Override
+      @Nullable Matcher bindIn(Scope scope) {
+        int[] docs = new int[keys.size()];
+        int count = 0;
+        for (Key key : keys) {
+          account.poll(ID_WORK);
+          int doc = scope.segment().find(key.shard(), key.id().getBytes(UTF_8));
+          if (scope.from() <= doc && doc < scope.to()) {
+            docs[count++] = doc;
+          }
+        }
+        if (count == 0) {
+          return null;
+        }
+        space.chargeMatchers(CLAUSE_BYTES + (long) Integer.BYTES * count);
+        Arrays.sort(docs, 0, count);
+        return new DocSetMatcher.OfList(Arrays.copyOf(docs, count), score);
+      }
+    };
+  }
+
+  private Bm25.Weight weight(Field field, float weight) {
+    Mapping mapping = archive.mapping();
+    return new Bm25.Weight(weight, mapping.k1(), mapping.b(), field.averageLength);
+  }
+
+  private Field field(String name) {
+    if (fieldBefore != null && fieldBefore.name.equals(name)) {
+      return fieldBefore;
+    }
+    if (lastField == null || !lastField.name.equals(name)) {
+      fieldBefore = lastField;
+      int number = archive.mapping().numberOf(name);
+      Mapping.Type type = number < 0 ? null : archive.mapping().fields().get(number).type();
+      lastField = new Field(name, number, type, statistics.averageLength(name));
+    }
+    return lastField;
+  }
+}

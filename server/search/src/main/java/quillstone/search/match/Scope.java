@@ -1,0 +1,68 @@
+package quillstone.search.match;
+
+import com.carrotsearch.hppc.IntHashSet;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import quillstone.index.segment.Segment;
+import quillstone.index.segment.SegmentView;
+
+/** The documents of one segment that a search covers. No others will be asked about. */
+final class Scope extends Binding {
+  private static final int SPARSE_SPACING = 8;
+
+  final SegmentView view;
+
+  /** Ascending, each a start and an end. */
+  final int[] ranges;
+
+  /** How many documents the ranges hold. */
+  final int docs;
+
+  /** The documents that passes have offered, which a later pass or a window may find again. */
+  @Nullable IntHashSet offered;
+
+  Scope(SegmentView view, int[] ranges) {
+    this.view = view;
+    this.ranges = ranges;
+    int count = 0;
+    for (int i = 0; i < ranges.length; i += 2) {
+      count += ranges[i + 1] - ranges[i];
+    }
+    docs = count;
+  }
+
+  Segment segment() {
+    return view.segment();
+  }
+
+  int from() {
+    return ranges[0];
+  }
+
+  int to() {
+    return ranges[ranges.length - 1];
+  }
+
+  /** Whether the gaps between its ranges are far longer than those. */
+  boolean isSparse() {
+    return to() - from() > SPARSE_SPACING * (long) docs;
+  }
+
+  /** Whether another scope of its segment is all of this one from some document on. */
+  boolean endsWith(Scope other) {
+    int first = ranges.length - other.ranges.length;
+    return first >= 0
+        && ranges[first] <= other.from()
+        && Arrays.equals(ranges, first + 1, ranges.length, other.ranges, 1, other.ranges.length);
+  }
+
+  @Override
+  int segments() {
+    return 1;
+  }
+
+  @Override
+  @Nullable Matcher bindLeaf(LeafClause leaf, double need) {
+    return leaf.bindIn(this);
+  }
+}

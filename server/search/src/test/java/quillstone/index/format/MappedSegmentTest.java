@@ -1,0 +1,156 @@
+package quillstone.index.format;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import quillstone.index.io.CorruptSectionException;
+import quillstone.index.segment.Deletions;
+import quillstone.index.segment.Segment;
+import quillstone.index.segment.SegmentView;
+import quillstone.model.document.Change;
+import quillstone.model.document.Key;
+import quillstone.model.document.Version;
+import quillstone.model.schema.Archive;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.Query;
+import quillstone.search.TestSegments;
+import quillstone.testkit.search.RandomCorpus;
+import quillstone.testkit.search.RandomQueries;
+
+class MappedSegmentTest {
+  private static final Archive ARCHIVE = new Archive("test", 4, Mapping.DEFAULT);
+
+  private final SplittableRandom random = new SplittableRandom(3);
+  private final RandomCorpus corpus = new RandomCorpus(random, Mapping.DEFAULT, 4);
+  private final TestSegments segments = new TestSegments(Mapping.DEFAULT);
+
+  @Test
+  void damageIsFoundBeforeItChangesAnAnswer() {
+    segments.apply(corpus.add(6000));
+    MemorySegment memory = TestSegments.write(Mapping.DEFAULT, segments.views());
+    List<Query> queries =
+        Stream.generate(new RandomQueries(random, corpus)::any).limit(30).toList();
+    List<List<String>> right = queries.stream().map(query -> rank(ARCHIVE, query, memory)).toList();
+    int refused = 0;
+    int answered = 0;
+    for (long at = 0; at + 512 < memory.byteSize(); at += random.nextInt(8192)) {
+      invert(memory.asSlice(at, 512));
+      for (int i = 0; i < queries.size(); i++) {
+        try {
+          assertThat(rank(ARCHIVE, queries.get(i), memory)).isEqualTo(right.get(i));
+          answered++;
+        } catch (CorruptSectionException _) {
+          refused++;
+        }
+      }
+      invert(memory.asSlice(at, 512));
+    }
+    assertThat(refused).isPositive();
+    assertThat(answered).as("postings are checked only when they are used").isPositive();
+  }
+
+  @Test
+  void aSectionThatIsCutShortOrDamagedAtItsEndIsRefused() {
+    segments.apply(corpus.add(100));
+    MemorySegment memory = TestSegments.write(Mapping.DEFAULT, segments.views());
+    for (long size : List.of(0L, 7L, memory.byteSize() / 2, memory.byteSize() - 1)) {
+      assertThatThrownBy(() -> new MappedSegment(Mapping.DEFAULT, memory.asSlice(0, size)))
+          .isInstanceOf(CorruptSectionException.class);
+    }
+    for (long at = memory.byteSize() - 40; at < memory.byteSize(); at++) {
+      invert(memory.asSlice(at, 1));
+      assertThatThrownBy(() -> new MappedSegment(Mapping.DEFAULT, memory))
+          .isInstanceOf(CorruptSectionException.class);
+      invert(memory.asSlice(at, 1));
+    }
+  }
+
+  @Test
+  void nothingOfADeadDocumentIsWrittenAgain() {
+    String sealed = "{\"body\":\"sealed order\",\"kind\":\"juvenile\"}";
+    segments.apply(IntStream.range(0, 50).mapToObj(i -> put("minor-" + i, sealed)).toList());
+    segments.apply(List.of(put("open", "{\"body\":\"public order\"}")));
+    segments.flush(0);
+    segments.apply(IntStream.range(0, 50).mapToObj(i -> put("minor-" + i, "")).toList());
+
+    MemorySegment memory = TestSegments.write(Mapping.DEFAULT, segments.views());
+
+    assertThat(new String(memory.toArray(ValueLayout.JAVA_BYTE), ISO_8859_1))
+        .contains("public", "order", "open")
+        .doesNotContain("sealed", "juvenile", "minor");
+  }
+
+  @Test
+  void aSegmentOpensAndMergesUnderAMappingThatHasGrown() {
+    segments.apply(List.of(put("old", "{\"title\":\"order\",\"pages\":3}")));
+    MemorySegment old = TestSegments.write(Mapping.DEFAULT, segments.views());
+    var grown =
+        new Archive("test", 4, new Mapping(RandomCorpus.RICH_MAPPING.fields(), 1.2f, 0.75f));
+    var later = new TestSegments(grown.mapping());
+    later.apply(List.of(put("new", "{\"title\":\"order\",\"pages\":3}")));
+    var both = List.of(open(grown, old), later.views().getFirst());
+    MemorySegment merged = TestSegments.write(grown.mapping(), both);
+
+    var pages = new Query.Range("pages", 0, 9);
+    assertThat(TestSegments.rank(grown, pages, both)).containsExactly("new 1.0");
+    assertThat(rank(grown, pages, merged)).containsExactly("new 1.0");
+    assertThat(rank(grown, new Query.Term("title", "order"), merged)).hasSize(2);
+    assertThatThrownBy(() -> open(ARCHIVE, merged)).hasMessageContaining("[body.english]");
+  }
+
+  @Test
+  void aFlushWritesTheSameBytesAsAMergeOfTheSameDocuments() {
+    segments.apply(corpus.add(3000));
+    SegmentView buffer = segments.views().getFirst();
+    SegmentView written = open(ARCHIVE, TestSegments.write(Mapping.DEFAULT, List.of(buffer)));
+    for (int doc = 0; doc < 3000; doc += 1 + random.nextInt(20)) {
+      Segment from = buffer.segment();
+      buffer = buffer.without(doc);
+      written = written.without(written.segment().find(from.shard(doc), from.id(doc)));
+    }
+    SegmentView empty = open(ARCHIVE, TestSegments.write(Mapping.DEFAULT, List.of()));
+
+    MemorySegment flushed = TestSegments.write(Mapping.DEFAULT, List.of(buffer));
+
+    assertThat(TestSegments.write(Mapping.DEFAULT, List.of(buffer, empty)).mismatch(flushed))
+        .as("from the buffer's lists")
+        .isEqualTo(-1);
+    assertThat(TestSegments.write(Mapping.DEFAULT, List.of(written)).mismatch(flushed))
+        .as("from a written segment's lists and positions")
+        .isEqualTo(-1);
+  }
+
+  @Test
+  void aSegmentMayBeEmpty() {
+    MemorySegment memory = TestSegments.write(Mapping.DEFAULT, segments.views());
+
+    assertThat(rank(ARCHIVE, new Query.MatchAll(), memory)).isEmpty();
+  }
+
+  private static Change put(String id, String source) {
+    return new Change(Key.of(id, ARCHIVE.shardCount()), Version.NONE, source.getBytes(UTF_8));
+  }
+
+  private static SegmentView open(Archive archive, MemorySegment memory) {
+    return new SegmentView(new MappedSegment(archive.mapping(), memory), Deletions.NONE);
+  }
+
+  private static List<String> rank(Archive archive, Query query, MemorySegment memory) {
+    return TestSegments.rank(archive, query, List.of(open(archive, memory)));
+  }
+
+  private static void invert(MemorySegment bytes) {
+    for (long at = 0; at < bytes.byteSize(); at++) {
+      bytes.set(ValueLayout.JAVA_BYTE, at, (byte) ~bytes.get(ValueLayout.JAVA_BYTE, at));
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package quillstone.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Phaser;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import quillstone.model.search.Task;
+import quillstone.testkit.KnownBug;
+
+class SearchSchedulerTest {
+  private final AtomicInteger givenUp = new AtomicInteger();
+
+  @Test
+  void endlessSearchesStarveNoOthersAndTakeAQuarterOfTheThreads() throws InterruptedException {
+    var running = new AtomicInteger();
+    var mostRunning = new AtomicInteger();
+    var laterTurns = new CountDownLatch(10_000);
+    var cheap = new CountDownLatch(1000);
+    try (var scheduler = new SearchScheduler(8, 2, new SimpleMeterRegistry())) {
+      for (int i = 0; i < 50; i++) {
+        var turns = new AtomicInteger();
+        scheduler.submit(
+            work(
+                () -> {
+                  if (turns.getAndIncrement() > 0) {
+                    mostRunning.accumulateAndGet(running.incrementAndGet(), Math::max);
+                    laterTurns.countDown();
+                    running.decrementAndGet();
+                  }
+                  return false;
+                }));
+      }
+      for (long left = cheap.getCount(); left > 0; left--) {
+        scheduler.submit(
+            work(
+                () -> {
+                  cheap.countDown();
+                  return true;
+                }));
+      }
+      for (CountDownLatch latch : List.of(cheap, laterTurns)) {
+        assertThat(latch.await(2, TimeUnit.MINUTES)).isTrue();
+      }
+    }
+
+    assertThat(mostRunning).hasValueBetween(1, 2);
+    assertThat(givenUp).as("declined at the close").hasValue(50);
+  }
+
+  @Test
+  void aQuietNodeRunsThePartsOfALongSearchAtOnce() throws InterruptedException {
+    var together = new Phaser(4);
+    var done = new CountDownLatch(4);
+    BooleanSupplier part =
+        () -> {
+          together.arriveAndAwaitAdvance();
+          done.countDown();
+          return true;
+        };
+    var whole = (FakeWork) work(() -> false).getFirst();
+    try (var scheduler = new SearchScheduler(8, 2, new SimpleMeterRegistry())) {
+      scheduler.submit(List.of(whole.splittingInto(work(part).getFirst())));
+      boolean inTime = done.await(2, TimeUnit.MINUTES);
+      together.forceTermination();
+
+      assertThat(inTime).isTrue();
+    }
+    assertThat(givenUp).hasValue(0);
+  }
+
+  /** The JVM reports such a page late, so a search may have left its own handler by then. */
+  @Test
+  @KnownBug("one-failed-page-read-in-a-write-stops-the-node")
+  void aLateReportOfAnUnreadablePageDoesNotStopTheNode() {
+    var uncaught = new CompletableFuture<Optional<Throwable>>();
+    try (var scheduler = new SearchScheduler(1, 1, new SimpleMeterRegistry())) {
+      scheduler.submit(
+          work(
+              () -> {
+                // A node's own handler ends the process.
+                Thread.currentThread()
+                    .setUncaughtExceptionHandler((_, e) -> uncaught.complete(Optional.of(e)));
+                throw new InternalError("a fault in an unsafe memory access");
+              }));
+      scheduler.submit(work(() -> uncaught.complete(Optional.empty())));
+
+      assertThat(uncaught.orTimeout(2, TimeUnit.MINUTES).join()).isEmpty();
+    }
+  }
+
+  @Test
+  void surveysGoFirstAndOthersKeepTheirOrder() {
+    SearchKind measuring = SearchKind.of(new Task.Measure(List.of()), 1, 0);
+    ScheduledWork survey =
+        new FakeWork(measuring, () -> 0, () -> ScheduledWork.Progress.ANSWERED, () -> {});
+    ScheduledWork first = work(() -> true).getFirst();
+    ScheduledWork second = work(() -> false).getFirst();
+    var arrivals = new ArrivalQueue();
+    List.of(first, survey, second).forEach(arrivals::add);
+
+    assertThat(Stream.generate(arrivals::remove).limit(3)).containsExactly(survey, first, second);
+  }
+
+  @Test
+  void aHedgePassesTheQueue() {
+    ScheduledWork waiting = work(() -> true).getFirst();
+    ScheduledWork hedge =
+        new FakeWork(
+            waiting.kind(), true, () -> 0, () -> ScheduledWork.Progress.ANSWERED, () -> {}, null);
+    var arrivals = new ArrivalQueue();
+    List.of(waiting, hedge).forEach(arrivals::add);
+
+    assertThat(Stream.generate(arrivals::remove).limit(2)).containsExactly(hedge, waiting);
+  }
+
+  private List<ScheduledWork> work(BooleanSupplier turn) {
+    return List.of(
+        new FakeWork(
+            new SearchKind(0, 0, 0, 0),
+            () -> Long.MAX_VALUE,
+            () ->
+                turn.getAsBoolean()
+                    ? ScheduledWork.Progress.ANSWERED
+                    : ScheduledWork.Progress.UNFINISHED,
+            givenUp::incrementAndGet));
+  }
+}

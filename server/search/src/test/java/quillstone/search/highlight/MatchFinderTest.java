@@ -1,0 +1,181 @@
+package quillstone.search.highlight;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
+import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import quillstone.model.schema.Analyzers;
+import quillstone.model.schema.Analyzers.Token;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.Fetch;
+import quillstone.model.search.Query;
+import quillstone.search.account.SearchAccount;
+import quillstone.search.highlight.SnippetCutter.Span;
+
+class MatchFinderTest {
+  private static final List<String> WORDS =
+      List.of(
+          "seal",
+          "Sealed",
+          "unsealed",
+          "the",
+          "of",
+          "court's",
+          "POSSIBILITY",
+          "possible",
+          "happy",
+          "ties",
+          "İstanbul",
+          "ÉTÉ",
+          "法",
+          "院",
+          "u.s.",
+          "1,000",
+          "a",
+          "\uD801\uDC00x",
+          "order",
+          "filing",
+          "(seal),",
+          "under_seal",
+          "_seal",
+          "unconstitutional",
+          "unconstitutionally",
+          "\u212Aelvin",
+          "istanbul",
+          "court’s",
+          "#\uFE0F\u20E3",
+          "3.14",
+          "x".repeat(255),
+          "x".repeat(250),
+          "<&>");
+  private static final List<String> GAPS = List.of(" ", " ", " ", ". ", "-", "", "\n", "\0", " — ");
+
+  private static final Pattern MARK = Pattern.compile("\\[(.*?)]");
+
+  @ParameterizedTest
+  @EnumSource
+  void skimmingMarksWhatAnalyzingAllOfTheTextWould(Mapping.Analysis analysis) throws IOException {
+    var random = new SplittableRandom(1);
+    var field = new Mapping.Field("body", "body", Mapping.Type.TEXT, analysis, Integer.MAX_VALUE);
+    int marked = 0;
+    for (int i = 0; i < 20_000; i++) {
+      String text = text(random, 1 + random.nextInt(80));
+      String words =
+          random.nextBoolean()
+              ? text(random, 2)
+              : text.substring(text.lastIndexOf(' ', i % 200) + 1);
+      List<Token> tokens = Analyzers.tokens(analysis, words, 1 + random.nextInt(5));
+      if (!tokens.isEmpty()) {
+        Query query = query(tokens, random);
+        var sought = new SoughtTerms(field, query, SearchAccount.alone());
+        List<String> expected = marks(analyzeAll(sought, text), text);
+
+        assertThat(
+                marks(
+                    MatchFinder.find(
+                        sought,
+                        textOf(text),
+                        new Span(0, text.length()),
+                        Integer.MAX_VALUE,
+                        SearchAccount.alone()),
+                    text))
+            .as("%s in %s", query, text)
+            .isEqualTo(expected);
+        checkSnippets(sought, text, random.nextInt(120), expected);
+        marked += expected.isEmpty() ? 0 : 1;
+      }
+    }
+    assertThat(marked).isGreaterThan(500);
+  }
+
+  /** Given enough snippets, each match is in one, and they are parts of one value, in order. */
+  private static void checkSnippets(SoughtTerms sought, String text, int chars, List<String> all) {
+    var highlight = new Fetch.Highlight("body", chars, 1000, "[", "]", false);
+    var shown = new ArrayList<String>();
+    int at = 0;
+    for (String snippet :
+        new FieldHighlighter(highlight, sought, SearchAccount.alone()).snippets(textOf(text))) {
+      String plain = snippet.replace("[", "").replace("]", "");
+      at = text.indexOf(plain, at);
+      assertThat(at).as("%s in %s", snippet, text).isNotNegative();
+      at += plain.length();
+      assertThat(snippet).contains("[").doesNotContain("\0");
+      assertThat(UTF_8.newEncoder().canEncode(snippet)).isTrue();
+      MARK.matcher(snippet).results().forEach(mark -> shown.add(mark.group(1)));
+    }
+    assertThat(shown).isEqualTo(all.stream().map(mark -> mark.split(" at ", -1)[0]).toList());
+  }
+
+  private static FieldText textOf(String values) {
+    var text = new FieldText();
+    List.of(values.split("\0", -1)).forEach(text::addValue);
+    return text;
+  }
+
+  private static Query query(List<Token> tokens, SplittableRandom random) {
+    String first = tokens.getFirst().term();
+    if (tokens.size() > 1) {
+      List<String> terms = tokens.stream().map(Token::term).toList();
+      List<Integer> positions = tokens.stream().map(Token::position).toList();
+      return new Query.Phrase("body", terms, positions, random.nextInt(2) * random.nextInt(6));
+    }
+    return switch (random.nextInt(4)) {
+      case 0 -> new Query.Wildcard("body", first + "*");
+      case 1 -> new Query.Wildcard("body", "*" + first);
+      default -> new Query.Term("body", first);
+    };
+  }
+
+  private static String text(SplittableRandom random, int words) {
+    return String.join(
+        "",
+        IntStream.range(0, words)
+            .mapToObj(
+                _ ->
+                    WORDS.get(random.nextInt(WORDS.size())) + GAPS.get(random.nextInt(GAPS.size())))
+            .toList());
+  }
+
+  private static Matches analyzeAll(SoughtTerms sought, String text) throws IOException {
+    var matches = new Matches(sought, Integer.MAX_VALUE, SearchAccount.alone());
+    int start = 0;
+    int position = 0;
+    for (String value : text.split("\0", -1)) {
+      try (TokenStream stream = Analyzers.of(sought.field().analysis()).tokenStream("", value)) {
+        var term = stream.addAttribute(CharTermAttribute.class);
+        var offsets = stream.addAttribute(OffsetAttribute.class);
+        var step = stream.addAttribute(PositionIncrementAttribute.class);
+        stream.reset();
+        while (stream.incrementToken()) {
+          position += step.getPositionIncrement();
+          matches.add(
+              term.toString(),
+              start + offsets.startOffset(),
+              start + offsets.endOffset(),
+              position);
+        }
+        stream.end();
+        position += step.getPositionIncrement() + Analyzers.POSITION_GAP;
+      }
+      start += value.length() + 1;
+    }
+    return matches;
+  }
+
+  private static List<String> marks(Matches matches, String text) {
+    return matches.marked().stream()
+        .map(word -> text.substring(word.start, word.end) + " at " + word.start)
+        .toList();
+  }
+}

@@ -1,0 +1,60 @@
+package quillstone.store.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.index.analysis.DocumentAnalyzer;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Change;
+import quillstone.model.document.Key;
+import quillstone.model.document.Stamp;
+import quillstone.model.document.Version;
+import quillstone.model.schema.Archive;
+import quillstone.model.schema.Mapping;
+import quillstone.model.search.Query;
+import quillstone.search.TestSegments;
+import quillstone.store.disk.VersionKey;
+
+class PreparerTest {
+  private static final Archive ARCHIVE = new Archive("archive", 1, Mapping.DEFAULT);
+
+  private long clock;
+
+  @ParameterizedTest(name = "an empty buffer: {0}")
+  @ValueSource(booleans = {false, true})
+  void aDocumentOnWhichTheBufferThrowsHalfWayCostsNoOther(boolean empty)
+      throws IOException, InterruptedException {
+    var unindexed = new Unindexed();
+    var preparer = new Preparer(ARCHIVE.mapping(), unindexed);
+    var held = new Catalog(ShardSet.of(0), List.of());
+    var state = new IndexState(ARCHIVE, held, new BufferLimits(1 << 20, 4, () -> false));
+    if (!empty) {
+      preparer.add(List.of(put("odd"), put("earlier")), state::apply);
+    }
+    // It has only the first two fields, so the buffer throws once it has taken those.
+    var narrow = new Mapping(ARCHIVE.mapping().fields().subList(0, 2), 1.2f, 0.75f);
+    PreparedChange odd = PreparedChange.of(put("odd"), new DocumentAnalyzer(narrow));
+
+    preparer.addPrepared(
+        List.of(preparer.prepare(put("before")), odd, preparer.prepare(put("after"))),
+        state::apply);
+
+    try (IndexSnapshot snapshot = state.pin()) {
+      List<String> hits =
+          TestSegments.rank(ARCHIVE, new Query.Term("body", "sealed"), snapshot.views());
+      assertThat(hits).hasSize(empty ? 2 : 3).noneMatch(hit -> hit.contains("odd"));
+      assertThat(snapshot.catalog().versionOf(VersionKey.of(odd.key()))).isEqualTo(odd.version());
+    }
+    unindexed.review(state);
+    assertThat(unindexed.problems().getFirst().description()).contains("among them [odd]:");
+  }
+
+  private Change put(String id) {
+    var version = new Version(false, 0, new Stamp(1, ++clock, 0));
+    return new Change(new Key(0, id), version, "{\"body\":\"sealed\"}".getBytes(UTF_8));
+  }
+}

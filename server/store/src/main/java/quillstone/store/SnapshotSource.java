@@ -1,0 +1,29 @@
+package quillstone.store;
+
+import quillstone.model.cluster.ShardSet;
+
+/** The store as searches see it. Thread-safe. */
+public interface SnapshotSource {
+  /**
+   * The latest snapshot, which the caller must close. It also has flushes and merges yield to
+   * searches for a while. It never blocks and reads no file.
+   */
+  Snapshot pin();
+
+  /**
+   * The shards with a document that their index lacks. Ask before a {@link #pin} and after it: a
+   * shard is named before a snapshot has such a document, and until a later one has replaced it.
+   */
+  default ShardSet unsearchable() {
+    return ShardSet.EMPTY;
+  }
+
+  /** Notes searches of all segments, which earn merges. */
+  default void countSearches(int count) {}
+
+  /** Has these shards' files verified soon, after a failure that damage could have caused. */
+  void suspect(ShardSet shards);
+
+  /** Called by a search thread before each turn. It blocks while an injected disk stall lasts. */
+  void awaitDisk();
+}

@@ -1,0 +1,63 @@
+package quillstone.store.disk;
+
+import java.io.IOException;
+import java.util.Objects;
+import org.apache.lucene.store.ByteArrayDataInput;
+import org.apache.lucene.store.DataOutput;
+import quillstone.index.io.CorruptSectionException;
+import quillstone.index.io.Section;
+
+/**
+ * Where a body is in its section. A long source is compressed alone, and a short one with its
+ * segment's dictionary, if that has one. A receipt is stored as it is.
+ *
+ * @param packedBytes its length in the file, or 0 for a body that is not compressed
+ */
+record BodyPlace(long offset, int packedBytes, int length) {
+  static final BodyPlace NONE = new BodyPlace(0, 0, 0);
+
+  /**
+   * From here on a dictionary saves a fifth at most, which is not worth packing again in merges.
+   */
+  private static final int LONG_BYTES = 1280;
+
+  static boolean isLong(int length) {
+    return length >= LONG_BYTES;
+  }
+
+  static BodyPlace read(ByteArrayDataInput row) {
+    int length = row.readVInt();
+    return length == 0 ? NONE : new BodyPlace(row.readVLong(), row.readVInt(), length);
+  }
+
+  void write(DataOutput row) throws IOException {
+    row.writeVInt(length);
+    if (length > 0) {
+      row.writeVLong(offset);
+      row.writeVInt(packedBytes);
+    }
+  }
+
+  /** Whether there is a body, and it passes its checksum. */
+  boolean isSoundIn(Section section) {
+    int stored = packedBytes == 0 ? length : packedBytes;
+    try {
+      Objects.checkFromIndexSize(offset, stored, section.memory().byteSize());
+      return stored > 0 && CheckedBytes.read(section, offset, stored, offset).length > 0;
+    } catch (IndexOutOfBoundsException | CorruptSectionException | InternalError _) {
+      return false;
+    }
+  }
+
+  byte[] readBody(Section section, SourceDictionary dictionary) {
+    if (packedBytes == 0) {
+      return length == 0 ? new byte[0] : CheckedBytes.read(section, offset, length, offset);
+    }
+    byte[] packed = readPacked(section);
+    return isLong(length) ? Bodies.unpack(packed) : dictionary.unpack(packed, length);
+  }
+
+  byte[] readPacked(Section section) {
+    return CheckedBytes.read(section, offset, packedBytes, offset);
+  }
+}

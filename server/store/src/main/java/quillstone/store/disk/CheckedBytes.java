@@ -1,0 +1,54 @@
+package quillstone.store.disk;
+
+import java.io.IOException;
+import java.util.zip.CRC32C;
+import quillstone.index.io.CorruptSectionException;
+import quillstone.index.io.Section;
+import quillstone.index.io.SectionOutput;
+
+/**
+ * Bytes followed by a checksum of them and of their place, which is verified at every read. A page
+ * may leave memory and come back from the disk changed, long after its first use.
+ */
+public final class CheckedBytes {
+  static final int SUM_BYTES = Integer.BYTES;
+
+  private CheckedBytes() {}
+
+  static void write(SectionOutput out, byte[] bytes, int length, long place) throws IOException {
+    out.writeBytes(bytes, length);
+    out.writeInt(sum(bytes, length, place));
+  }
+
+  static byte[] read(Section section, long offset, int length, long place) {
+    byte[] bytes = new byte[length];
+    section.getBytes(offset, bytes, 0, length);
+    if (section.getInt(offset + length) != sum(bytes, length, place)) {
+      throw new CorruptSectionException("the bytes at " + offset + " fail their checksum");
+    }
+    return bytes;
+  }
+
+  /** The place at which the bytes would have this sum, or -1 if it is none of these. */
+  static int placeAmong(byte[] bytes, int sum, int least, int most) {
+    int wanted = sum ^ sum(bytes, bytes.length, 0) ^ hashOf(0);
+    for (int place = least; place <= most; place++) {
+      if (hashOf(place) == wanted) {
+        return place;
+      }
+    }
+    return -1;
+  }
+
+  /** The sum of the first bytes. The place must not be negative. */
+  public static int sum(byte[] bytes, int length, long place) {
+    var crc = new CRC32C();
+    crc.update(bytes, 0, length);
+    return (int) crc.getValue() ^ hashOf(place);
+  }
+
+  /** Whatever the place, a stretch of zeros must fail. */
+  private static int hashOf(long place) {
+    return Long.hashCode((place + 1) * 0x9E3779B97F4A7C15L);
+  }
+}

@@ -1,0 +1,95 @@
+package quillstone.store.disk;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import quillstone.index.io.Section;
+import quillstone.index.io.SectionInput;
+import quillstone.model.runtime.Disk;
+
+/**
+ * Finds a segment's only dictionary in its damaged directory.
+ *
+ * <p>That copy has no checksum of its own, and a wrong byte in it would change sources unnoticed.
+ * So it is believed only if the sources that it unpacks train the very same dictionary again. Its
+ * header has a hash of its content, which a changed one would not reproduce.
+ */
+final class DictionaryFinder {
+  /** What every Zstandard dictionary begins with. */
+  private static final int MAGIC = 0xEC30A437;
+
+  /** The length that comes before it takes two bytes or three. */
+  private static final int MAX_LENGTH_BYTES = 3;
+
+  private final Section versions;
+
+  /** By document. */
+  private final List<BodyPlace> places = new ArrayList<>();
+
+  private long rowsEnd;
+
+  private DictionaryFinder(Section versions) {
+    this.versions = versions;
+  }
+
+  /** Empty unless the dictionary is sound, and so are the sources that it was made from. */
+  static byte[] find(Section versions) throws IOException {
+    var finder = new DictionaryFinder(versions);
+    new RowScanner(versions).forEach(0, finder::note);
+    return finder.places.isEmpty() ? new byte[0] : finder.search();
+  }
+
+  private void note(RowScanner.Row row) {
+    while (places.size() < row.number()) {
+      places.add(BodyPlace.NONE);
+    }
+    places.add(row.place());
+    rowsEnd = row.end();
+  }
+
+  private byte[] search() {
+    for (long at = rowsEnd; at + Integer.BYTES <= versions.memory().byteSize(); at++) {
+      try {
+        if (versions.getInt(at) == MAGIC) {
+          for (int lengthBytes = 2; lengthBytes <= MAX_LENGTH_BYTES; lengthBytes++) {
+            byte[] candidate = bytesWithLengthAt(at - lengthBytes, at);
+            if (candidate.length > 0 && trainsItself(candidate)) {
+              return candidate;
+            }
+          }
+        }
+      } catch (InternalError _) {
+        // The disk did not deliver a page, and each try at one may take it seconds.
+        at += Disk.BLOCK_BYTES - 1 - (versions.memory().address() + at) % Disk.BLOCK_BYTES;
+      }
+    }
+    return new byte[0];
+  }
+
+  /** Empty unless a length is there, and ends where the bytes begin. */
+  private byte[] bytesWithLengthAt(long lengthAt, long start) {
+    try {
+      var in = new SectionInput(versions, lengthAt);
+      return in.readVInt() <= SourceDictionary.BYTES && in.position() == start
+          ? new SectionInput(versions, lengthAt).readBytes()
+          : new byte[0];
+    } catch (IndexOutOfBoundsException _) {
+      return new byte[0];
+    }
+  }
+
+  private boolean trainsItself(byte[] candidate) {
+    try (var dictionary = new SourceDictionary(candidate)) {
+      var sample =
+          new DictionarySample(
+              places.size(),
+              doc -> places.get(doc).length(),
+              doc -> places.get(doc).readBody(versions, dictionary));
+      return Arrays.equals(sample.train(), candidate);
+    } catch (RuntimeException _) {
+      // A source is damaged, or Zstandard refuses the dictionary.
+      return false;
+    }
+  }
+}

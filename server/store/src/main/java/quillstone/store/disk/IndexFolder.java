@@ -1,0 +1,233 @@
+package quillstone.store.disk;
+
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.lucene.store.AlreadyClosedException;
+import org.apache.lucene.util.IOSupplier;
+import org.apache.lucene.util.IOUtils;
+import quillstone.index.io.CorruptSectionException;
+import quillstone.model.runtime.Disk.Space;
+import quillstone.model.runtime.DiskGate;
+import quillstone.model.runtime.DurableFiles;
+import quillstone.model.runtime.GradualFiles;
+
+/**
+ * A folder whose every write and fsync passes the gate. Once it is closed, writes in progress fail,
+ * which is how a long merge is stopped. So do writes that would take the last of the disk, which
+ * the log needs for takedowns. Thread-safe.
+ */
+public final class IndexFolder {
+
+  private static final ScopedValue<Boolean> BORROWING = ScopedValue.newInstance();
+
+  private static final ScopedValue<Boolean> SPARING = ScopedValue.newInstance();
+
+  private static final ScopedValue<Boolean> PACKING = ScopedValue.newInstance();
+
+  /** A merge that spares the cache leaves about so much there. Smaller files stay whole. */
+  private static final int SPARING_STEP_BYTES = 16 << 20;
+
+  private static final String PROBE = "probe";
+  private static final int PROBE_BYTES = 64 << 10;
+
+  private final Path path;
+  private final DiskGate gate;
+  private final IOSupplier<Space> device;
+  private volatile boolean closed;
+
+  public IndexFolder(Path path, DiskGate gate, IOSupplier<Space> device) throws IOException {
+    DurableFiles.createFolders(path);
+    this.path = path;
+    this.gate = gate;
+    this.device = device;
+  }
+
+  /** Creates the folder if need be. */
+  public static IOSupplier<Space> deviceOf(Path path) throws IOException {
+    DurableFiles.createFolders(path);
+    FileStore device = Files.getFileStore(path);
+    return () -> Space.of(device);
+  }
+
+  public Path path() {
+    return path;
+  }
+
+  public Space space() throws IOException {
+    return device.get();
+  }
+
+  public List<String> list() throws IOException {
+    try (var files = Files.list(path)) {
+      return files.map(file -> file.getFileName().toString()).toList();
+    }
+  }
+
+  /** The mapping holds no open file. */
+  public MemorySegment map(String name, Arena arena) throws IOException {
+    try (var channel = FileChannel.open(path.resolve(name))) {
+      return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+    }
+  }
+
+  /** Lets this thread's writes take the last of the disk, for work that then frees more. */
+  public static <T> T borrowingFloor(IOSupplier<T> work) throws IOException {
+    return ScopedValue.where(BORROWING, true).call(work::get);
+  }
+
+  /**
+   * Keeps what this thread writes, and the sources that it copies, from staying in the page cache.
+   * With little memory, a large merge would otherwise evict most of what searches use.
+   */
+  public static <T> T sparingCache(IOSupplier<T> work) throws IOException {
+    return ScopedValue.where(SPARING, true).call(work::get);
+  }
+
+  /** Has this thread compress short sources even in small segments, which no merge may follow. */
+  public static <T> T packingTightly(IOSupplier<T> work) throws IOException {
+    return ScopedValue.where(PACKING, true).call(work::get);
+  }
+
+  static boolean packsTightly() {
+    return PACKING.isBound();
+  }
+
+  static boolean sparesCache() {
+    return SPARING.isBound();
+  }
+
+  /** The stream has no buffer. Closing it syncs the file. */
+  OutputStream create(String name) throws IOException {
+    pass();
+    return new FilterOutputStream(GradualFiles.create(path.resolve(name))) {
+      private long cachedBytes;
+
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        pass();
+        Space space = space();
+        if (space.freeBytes() - length < space.floorBytes() && !BORROWING.isBound()) {
+          throw new IOException("the disk is full, but for the room that is kept for takedowns");
+        }
+        out.write(bytes, offset, length);
+        cachedBytes += length;
+        if (cachedBytes >= SPARING_STEP_BYTES && sparesCache()) {
+          PageAdvice.evict(path.resolve(name));
+          cachedBytes = 0;
+        }
+      }
+    };
+  }
+
+  /**
+   * Makes later reads of a file show what the device has. After a failed fsync Linux keeps pages in
+   * memory that it will never write, and later fsyncs succeed.
+   */
+  public void forgetUnwritten(String name) {
+    try {
+      IOUtils.fsync(path.resolve(name), false);
+    } catch (IOException _) {
+      // Those pages are dropped too. Any that still wait to be written stay, for the next fsync.
+    }
+    PageAdvice.evict(path.resolve(name));
+  }
+
+  /** Reads all of a file, and so fails if any of it cannot be read. */
+  public void readThrough(String name) throws IOException {
+    try (var in = Files.newInputStream(path.resolve(name))) {
+      in.transferTo(OutputStream.nullOutputStream());
+    }
+  }
+
+  /** Whether a new file can be written, synced and read back from the device. */
+  public synchronized boolean passesProbe() {
+    pass();
+    Path probe = path.resolve(PROBE);
+    byte[] bytes = new byte[PROBE_BYTES];
+    ThreadLocalRandom.current().nextBytes(bytes);
+    try (var reader = new UncachedReader(probe, MemorySegment.NULL)) {
+      Files.write(probe, bytes);
+      IOUtils.fsync(probe, false);
+      PageAdvice.evict(probe);
+      return reader.read(0, bytes.length).mismatch(MemorySegment.ofArray(bytes)) < 0;
+    } catch (IOException | CorruptSectionException _) {
+      return false;
+    } finally {
+      IOUtils.deleteFilesIgnoringExceptions(probe);
+    }
+  }
+
+  /** Whether it is a segment that cannot even be looked up, which takes no file handle. */
+  public boolean lacksInode(String name) {
+    try {
+      var _ = Files.size(path.resolve(name));
+      return false;
+    } catch (NoSuchFileException | AccessDeniedException _) {
+      return false;
+    } catch (IOException _) {
+      return SegmentFiles.isSegment(name);
+    }
+  }
+
+  /** Whether there are segments, and the device delivers neither end of any. */
+  public boolean failsEverySegment() {
+    try {
+      List<String> segments = list().stream().filter(SegmentFiles::isSegment).toList();
+      for (String name : segments) {
+        if (lacksInode(name)) {
+          continue;
+        }
+        Path file = path.resolve(name);
+        try (var reader = new UncachedReader(file, MemorySegment.NULL)) {
+          if (reader.readDirect(0, 1) != null
+              || reader.readDirect(Math.max(0, Files.size(file) - 1), 1) != null) {
+            return false;
+          }
+        }
+      }
+      return !segments.isEmpty();
+    } catch (IOException _) {
+      return true;
+    }
+  }
+
+  /** Makes the creation and removal of files durable. */
+  public void syncNames() throws IOException {
+    pass();
+    DurableFiles.syncFolder(path);
+  }
+
+  /** Durably sets a small file's content, even on a full disk: a commit lets other files go. */
+  void replace(String name, byte[] content) throws IOException {
+    pass();
+    DurableFiles.replace(path.resolve(name), content);
+  }
+
+  /** Removes the file, if it exists. */
+  public void delete(String name) throws IOException {
+    pass();
+    GradualFiles.unlink(path.resolve(name)).free();
+  }
+
+  public void close() {
+    closed = true;
+  }
+
+  private void pass() {
+    gate.pass();
+    if (closed) {
+      throw new AlreadyClosedException("the index is closed");
+    }
+  }
+}

@@ -1,0 +1,234 @@
+package quillstone.store.disk;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.Arena;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
+import org.apache.lucene.store.AlreadyClosedException;
+import org.apache.lucene.util.IORunnable;
+import org.apache.lucene.util.IOUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.runtime.RedactedFailure;
+import quillstone.model.schema.Mapping;
+
+/**
+ * The segments of one folder: names them, writes them, opens them and removes them.
+ *
+ * <p>Invariant: a segment is wanted from before its file is made until its last reference is
+ * released, and every manifest that may be on the disk holds a reference. A name is never used
+ * again. So a segment in the folder that is not wanted, a <em>stray</em>, can always be removed.
+ */
+public final class SegmentFiles implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentFiles.class);
+
+  private static final Pattern NAME = Pattern.compile("([0-9]{1,18})\\.segment");
+  private static final Pattern NAME_IN_ANY_FORMAT =
+      Pattern.compile("(?:shard-([0-9]{1,5})-)?" + NAME);
+
+  private final IndexFolder folder;
+  private final Mapping mapping;
+  private final Executor janitor;
+  private final AtomicLong lastNumber = new AtomicLong();
+  private final Set<SegmentFile> open = ConcurrentHashMap.newKeySet();
+
+  /**
+   * How many want each: its open file, and those who {@link #keep} it. Until {@link #keepOnly} says
+   * otherwise, all that the folder had at the start is among them.
+   */
+  private final Map<String, Integer> wanted = new ConcurrentHashMap<>();
+
+  private volatile boolean mayHaveStrays;
+  private volatile boolean repairing;
+
+  /** The janitor removes files, so that whoever releases a segment never waits for the disk. */
+  public SegmentFiles(IndexFolder folder, Mapping mapping, Executor janitor) throws IOException {
+    this.folder = folder;
+    this.mapping = mapping;
+    this.janitor = janitor;
+    for (String name : list()) {
+      wanted.put(name, 1);
+      noteName(name);
+    }
+  }
+
+  public static boolean isSegment(String name) {
+    return NAME.matcher(name).matches();
+  }
+
+  /** Those of the shards that a segment of this name can have. In format 1 each had one. */
+  public static ShardSet shardsByName(String name, ShardSet all) {
+    var parts = NAME_IN_ANY_FORMAT.matcher(name);
+    String only = parts.matches() ? parts.group(1) : null;
+    return only == null ? all : all.filter(shard -> shard == Integer.parseInt(only));
+  }
+
+  public IndexFolder folder() {
+    return folder;
+  }
+
+  public Mapping mapping() {
+    return mapping;
+  }
+
+  /** Every segment that is open, whether or not the index has it. */
+  public List<SegmentFile> all() {
+    return List.copyOf(open);
+  }
+
+  /** The segments in the folder, those of format 1 included. */
+  public List<String> list() throws IOException {
+    return folder.list().stream().filter(NAME_IN_ANY_FORMAT.asMatchPredicate()).toList();
+  }
+
+  /** Keeps a segment that is wanted now in the folder, open or not, until it is let go. */
+  public void keep(String name) {
+    wanted.merge(name, 1, Integer::sum);
+  }
+
+  /** It blocks while the file is removed. */
+  public void letGo(String name) {
+    discard(name);
+  }
+
+  /**
+   * Says whether damaged segments are kept. Meanwhile even small segments are packed, or what is
+   * stored again could take several times the room that it had, and never fit.
+   */
+  public void noteRepairing(boolean underWay) {
+    repairing = underWay;
+  }
+
+  /** Maps a segment, and verifies only its directories. */
+  public SegmentFile open(String name) throws IOException {
+    Arena arena = Arena.ofShared();
+    try {
+      var file =
+          new SegmentFile(
+              folder.path().resolve(name),
+              mapping,
+              arena,
+              folder.map(name, arena),
+              unused -> janitor.execute(() -> remove(unused)));
+      open.add(file);
+      return file;
+    } catch (IOException | RuntimeException | Error e) {
+      arena.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Writes a segment, syncs it, opens it and reads it back. So a failed fsync is a failed flush or
+   * merge, whose sources are still there.
+   */
+  public SegmentFile write(SegmentFileWriter.Content content) throws IOException {
+    return repairing ? IndexFolder.packingTightly(() -> writeNow(content)) : writeNow(content);
+  }
+
+  private SegmentFile writeNow(SegmentFileWriter.Content content) throws IOException {
+    String name = lastNumber.incrementAndGet() + ".segment";
+    wanted.put(name, 1);
+    SegmentFile file = null;
+    try {
+      try (OutputStream out = folder.create(name)) {
+        content.write(out, ThreadLocalRandom.current().nextLong(Long.MAX_VALUE));
+      }
+      file = open(name);
+      file.verify();
+      // Spares the first searches a page fault for every block.
+      if (IndexFolder.sparesCache() || !file.isCrowdedOut()) {
+        file.load();
+      }
+      return file;
+    } catch (IOException | RuntimeException | Error e) {
+      if (file == null) {
+        discard(name);
+      } else {
+        file.release();
+      }
+      if (e instanceof InternalError) {
+        throw new IOException("a segment could not be read while writing " + name, e);
+      }
+      throw e;
+    }
+  }
+
+  /** Removes every other segment, which is what a crash left behind. Only a start calls it. */
+  public void keepOnly(Set<String> names) throws IOException {
+    // The last process may have died between renaming a manifest and making that durable.
+    folder.syncNames();
+    wanted.clear();
+    names.forEach(name -> wanted.put(name, 1));
+    // A damaged segment may be missing, and may come back.
+    names.forEach(this::noteName);
+    mayHaveStrays = true;
+    retryRemovals();
+  }
+
+  /** Once it returns, no segment that was unwanted before the call is in the folder. */
+  public void removeStrays() throws IOException {
+    List<String> strays = list().stream().filter(name -> !wanted.containsKey(name)).toList();
+    IOUtils.applyToAll(strays, folder::delete);
+  }
+
+  /** Tries again, if a removal has failed. */
+  public void retryRemovals() {
+    if (mayHaveStrays) {
+      mayHaveStrays = false;
+      tryRemoval(this::removeStrays);
+    }
+  }
+
+  /** Unmaps the files, and leaves them in the folder. */
+  @Override
+  public void close() {
+    open.forEach(SegmentFile::unmap);
+    open.clear();
+  }
+
+  /** Likewise for one file, which nothing else may have retained. */
+  public void close(SegmentFile file) {
+    file.unmap();
+    open.remove(file);
+  }
+
+  private void noteName(String name) {
+    var numbered = NAME.matcher(name);
+    if (numbered.matches()) {
+      lastNumber.accumulateAndGet(Long.parseLong(numbered.group(1)), Math::max);
+    }
+  }
+
+  private void remove(SegmentFile file) {
+    tryRemoval(file::unmap);
+    discard(file.name());
+    open.remove(file);
+    file.removed().complete(null);
+  }
+
+  private void discard(String name) {
+    if (wanted.computeIfPresent(name, (_, count) -> count == 1 ? null : count - 1) == null) {
+      tryRemoval(() -> folder.delete(name));
+    }
+  }
+
+  private void tryRemoval(IORunnable removal) {
+    try {
+      removal.run();
+    } catch (AlreadyClosedException _) {
+      // The node is stopping, and its next start removes what is left.
+    } catch (IOException | RuntimeException e) {
+      mayHaveStrays = true;
+      LOG.warn("Could not remove a segment, and will try again: {}", RedactedFailure.describe(e));
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package quillstone.store.disk;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.NoSuchFileException;
+import java.util.BitSet;
+import java.util.function.Supplier;
+import org.apache.lucene.util.IOConsumer;
+import quillstone.index.io.Section;
+import quillstone.index.io.SectionInput;
+import quillstone.model.document.Change;
+import quillstone.model.document.Version;
+
+/**
+ * Reads the versions that are sound out of a damaged segment. Each row and each body has a checksum
+ * of its own, so nothing else in the file need be right.
+ */
+public final class SegmentRemains {
+  /** How much of a file was found. */
+  public enum Found {
+    ALL,
+    /** Every row was reached, and some rows or bodies failed. */
+    ALL_THAT_PASSED,
+    /** More may be in the file than could be reached. */
+    SOME
+  }
+
+  private final Manifest.Entry entry;
+  private final BitSet dead;
+  private final IOConsumer<Change> action;
+
+  /** The numbers of the rows that have been found. */
+  private final BitSet taken = new BitSet();
+
+  private boolean bodiesSound = true;
+
+  private SegmentRemains(Manifest.Entry entry, IOConsumer<Change> action) {
+    this.entry = entry;
+    this.action = action;
+    dead = BitSet.valueOf(entry.dead());
+  }
+
+  /** Gives each sound version that counts, by the entry's shards and mask. */
+  public static Found read(IndexFolder folder, Manifest.Entry entry, IOConsumer<Change> action)
+      throws IOException {
+    if (folder.lacksInode(entry.file())) {
+      return Found.SOME;
+    }
+    try (var arena = Arena.ofConfined()) {
+      return new SegmentRemains(entry, action).read(folder.map(entry.file(), arena));
+    } catch (NoSuchFileException _) {
+      return Found.SOME;
+    }
+  }
+
+  private Found read(MemorySegment file) throws IOException {
+    PageAdvice.readOnlyWhatIsTouched(file);
+    Section versions;
+    VersionDirectory directory;
+    try {
+      long indexBytes = VersionDirectory.indexBytesOf(file);
+      versions = new Section(VersionDirectory.versionsOf(file, indexBytes));
+      versions.checkFrom(versions.root());
+      var in = new SectionInput(versions, versions.root());
+      directory = VersionDirectory.read(entry.file(), versions, in, indexBytes > 0);
+    } catch (UnknownVersionException _) {
+      return Found.SOME;
+    } catch (RuntimeException | InternalError _) {
+      readWithoutDirectory(file);
+      return Found.SOME;
+    }
+    try (SourceDictionary dictionary = directory.dictionary()) {
+      if (!entry.isIdentity(directory.identity())) {
+        return Found.SOME;
+      }
+      VersionTable table = directory.table(Listing.ALL);
+      table.forEachSound((number, row) -> take(number, row.key(), row.version(), row::body));
+      if (taken.cardinality() < table.size()) {
+        // What is damaged may be only their offsets.
+        scan(versions, 0, dictionary);
+      }
+      return taken.cardinality() == table.size() && bodiesSound ? Found.ALL : Found.ALL_THAT_PASSED;
+    }
+  }
+
+  private void readWithoutDirectory(MemorySegment file) throws IOException {
+    // A file of tombstones has no index, so the first section that ends in it is its versions.
+    long firstEnd = Section.firstEndIn(file);
+    long indexBytes = firstEnd >= file.byteSize() - Long.BYTES ? 0 : firstEnd;
+    Section versions = Section.unchecked(file.asSlice(indexBytes));
+    byte[] spare = SourceDictionary.readSpare(versions);
+    try (var dictionary =
+        new SourceDictionary(spare.length > 0 ? spare : DictionaryFinder.find(versions))) {
+      scan(versions, spare.length, dictionary);
+    }
+  }
+
+  private void scan(Section versions, long from, SourceDictionary dictionary) throws IOException {
+    new RowScanner(versions)
+        .forEach(
+            from,
+            row ->
+                take(
+                    row.number(),
+                    row.key(),
+                    row.version(),
+                    () -> row.place().readBody(versions, dictionary)));
+  }
+
+  /** A file of tombstones has no mask. */
+  private void take(int number, VersionKey key, Version version, Supplier<byte[]> text)
+      throws IOException {
+    if (!taken.get(number) && !dead.get(number) && entry.shards().contains(key.shard())) {
+      give(key, version, text);
+    }
+    // Last, since the error for an undelivered page comes late, and may cut the giving short.
+    taken.set(number);
+  }
+
+  private void give(VersionKey key, Version version, Supplier<byte[]> text) throws IOException {
+    byte[] body;
+    try {
+      body = text.get();
+    } catch (RuntimeException | InternalError _) {
+      bodiesSound = false;
+      return;
+    }
+    action.accept(new Change(key.toKey(), version, body));
+  }
+}

@@ -1,0 +1,50 @@
+package quillstone.store.disk;
+
+import static java.util.Objects.requireNonNull;
+
+import java.lang.foreign.MemorySegment;
+import java.util.EnumMap;
+import java.util.Map;
+import quillstone.index.io.CorruptSectionException;
+import quillstone.index.io.MappedLoads;
+import quillstone.index.io.Section;
+import quillstone.index.io.SectionInput;
+import quillstone.store.SummaryPacker;
+
+/** The start of the directory of a segment's versions, which is all that it takes to read them. */
+record VersionDirectory(
+    long identity, SourceDictionary dictionary, Map<Listing, VersionTable> tables) {
+  /** Where the versions of a whole file begin. */
+  static long indexBytesOf(MemorySegment file) {
+    long end = file.byteSize() - Long.BYTES;
+    long indexBytes = end < 0 ? -1 : MappedLoads.getLong(file, end);
+    if (indexBytes < 0 || indexBytes > end) {
+      throw new CorruptSectionException("the end of the file is damaged or missing");
+    }
+    return indexBytes;
+  }
+
+  static MemorySegment versionsOf(MemorySegment file, long indexBytes) {
+    return file.asSlice(indexBytes, file.byteSize() - Long.BYTES - indexBytes);
+  }
+
+  static VersionDirectory read(String name, Section versions, SectionInput in, boolean hasDocuments)
+      throws UnknownVersionException {
+    int version = in.readVInt();
+    if (version != SegmentFile.VERSION) {
+      throw new UnknownVersionException(name, version, SegmentFile.VERSION);
+    }
+    long identity = in.readVLong();
+    var summaries = SummaryPacker.read(in);
+    var dictionary = new SourceDictionary(in.readBytes());
+    var tables = new EnumMap<Listing, VersionTable>(Listing.class);
+    for (Listing listing : Listing.values()) {
+      tables.put(listing, new VersionTable(versions, in, summaries, dictionary, hasDocuments));
+    }
+    return new VersionDirectory(identity, dictionary, tables);
+  }
+
+  VersionTable table(Listing listing) {
+    return requireNonNull(tables.get(listing));
+  }
+}

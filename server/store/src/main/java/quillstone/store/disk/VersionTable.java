@@ -1,0 +1,289 @@
+package quillstone.store.disk;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.apache.lucene.store.ByteArrayDataInput;
+import org.apache.lucene.store.ByteArrayDataOutput;
+import org.apache.lucene.store.DataOutput;
+import org.apache.lucene.util.packed.PackedInts;
+import org.apache.lucene.util.packed.PackedLongValues;
+import org.jspecify.annotations.Nullable;
+import quillstone.index.io.CorruptSectionException;
+import quillstone.index.io.PackedArray;
+import quillstone.index.io.Prefetcher;
+import quillstone.index.io.Section;
+import quillstone.index.io.SectionInput;
+import quillstone.index.io.SectionOutput;
+import quillstone.model.document.Stamp;
+import quillstone.model.document.Version;
+import quillstone.store.SummaryPacker;
+
+/**
+ * Versions in order of key, and the offset of every so many. Each is a row with its length in
+ * front: shard, id, version, the place of the body, and the packed summary. Thread-safe.
+ *
+ * <p>Invariant: no id, version or absence comes from a damaged byte, since a takedown that found
+ * its id absent would leave the document live. Each row's checksum covers its number, so a damaged
+ * offset cannot lead to another row.
+ */
+final class VersionTable {
+  /** Room for an id of 32 KB and any summary. The length takes two bytes. */
+  private static final int MAX_ROW_BYTES = 0xFFFF;
+
+  /** A row seldom lies in more lines of the cache. */
+  private static final int ROW_LINES = 3;
+
+  /** A document is found by its number at once. A tombstone's offset would outweigh its use. */
+  private static final int TOMBSTONE_STRIDE = 16;
+
+  /** The text of a row, whose summary is the rest of it. */
+  record InFile(VersionTable table, BodyPlace place, byte[] row, int summaryStart)
+      implements StoredVersion.Content {
+    @Override
+    public byte[] summary() {
+      return table.summaries.unpack(row, summaryStart);
+    }
+
+    @Override
+    public byte[] body() {
+      return place.readBody(table.section, table.dictionary);
+    }
+
+    @Override
+    public int bodyBytes() {
+      return place.length();
+    }
+
+    /** Starts to read so much of the file, from its body on. As much before is done with. */
+    void readAhead(int bytes) {
+      MemorySegment rest = table.section.memory().asSlice(place.offset());
+      PageAdvice.readAhead(rest.asSlice(0, Math.min(bytes, rest.byteSize())));
+      if (IndexFolder.sparesCache()) {
+        long from = Math.max(0, place.offset() - bytes);
+        PageAdvice.evict(table.section.memory().asSlice(from, place.offset() - from));
+      }
+    }
+
+    byte[] readPacked() {
+      return place.readPacked(table.section);
+    }
+  }
+
+  /** Is asked for each version of a table in turn. */
+  interface Places {
+    BodyPlace of(int number, int bodyBytes);
+  }
+
+  /** Takes a version, and its number in its table. */
+  interface NumberedConsumer {
+    void accept(int number, StoredVersion version) throws IOException;
+  }
+
+  private final Section section;
+  private final SummaryPacker summaries;
+  private final SourceDictionary dictionary;
+  private final boolean hasDocuments;
+  private final long root;
+  private final int stride;
+  private final int size;
+  private final PackedArray offsets;
+
+  VersionTable(
+      Section section,
+      SectionInput directory,
+      SummaryPacker summaries,
+      SourceDictionary dictionary,
+      boolean hasDocuments) {
+    this.dictionary = dictionary;
+    this.summaries = summaries;
+    this.section = section;
+    root = section.root();
+    this.hasDocuments = hasDocuments;
+    stride = directory.readVInt();
+    size = directory.readVInt();
+    offsets = PackedArray.read(section, directory);
+  }
+
+  /** Writes a table. It needs under a byte of heap for each tombstone. */
+  static void write(
+      VersionCursor versions,
+      boolean hasDocuments,
+      Places places,
+      SummaryPacker.Packing summaries,
+      SectionOutput out,
+      DataOutput directory)
+      throws IOException {
+    int stride = hasDocuments ? 1 : TOMBSTONE_STRIDE;
+    var offsets = PackedLongValues.monotonicBuilder(PackedInts.COMPACT);
+    byte[] bytes = new byte[MAX_ROW_BYTES];
+    int size = 0;
+    for (StoredVersion version; (version = versions.next()) != null; size++) {
+      if (size % stride == 0) {
+        offsets.add(out.position());
+      }
+      var row = new ByteArrayDataOutput(bytes);
+      encodeHead(version, row);
+      places.of(size, version.content().bodyBytes()).write(row);
+      summaries.pack(version.summary(), row);
+      int length = row.getPosition();
+      out.writeShort((short) length);
+      CheckedBytes.write(out, bytes, length, size);
+    }
+    directory.writeVInt(stride);
+    directory.writeVInt(size);
+    PackedLongValues built = offsets.build();
+    PackedArray.write((int) built.size(), built::get, out, directory);
+  }
+
+  int size() {
+    return size;
+  }
+
+  /** Where its first row is. */
+  long start() {
+    return size == 0 ? 0 : offsets.get(0);
+  }
+
+  StoredVersion document(int doc) {
+    return decode(offsets.get(Objects.checkIndex(doc, size)), doc);
+  }
+
+  /** Each step is taken for all the documents, so that their cache misses overlap. */
+  List<StoredVersion> documents(int[] docs) {
+    long[] starts = new long[docs.length];
+    for (int i = 0; i < docs.length; i++) {
+      starts[i] = offsets.get(Objects.checkIndex(docs[i], size));
+    }
+    int touched = 0;
+    for (long start : starts) {
+      for (int line = 0; line < ROW_LINES; line++) {
+        touched += section.getByte(Math.min(start + 64L * line, root));
+      }
+    }
+    Prefetcher.keep(touched);
+    var versions = new ArrayList<StoredVersion>(docs.length);
+    for (int i = 0; i < docs.length; i++) {
+      versions.add(decode(starts[i], docs[i]));
+    }
+    return versions;
+  }
+
+  VersionCursor cursor(VersionKey from) {
+    int low = 0;
+    int high = Math.ceilDiv(size, stride);
+    while (high - low > 1) {
+      int middle = (low + high) >>> 1;
+      byte[] row = row(offsets.get(middle), middle * stride);
+      if (readKey(new ByteArrayDataInput(row)).compareTo(from) <= 0) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    return new Rows(low).filter(version -> version.key().compareTo(from) >= 0);
+  }
+
+  /** Gives each row of a damaged table that its offsets lead to, and that passes its checksum. */
+  void forEachSound(NumberedConsumer action) throws IOException {
+    long offset = 0;
+    for (int number = 0; number < size; number++) {
+      StoredVersion version;
+      try {
+        offset = number % stride == 0 ? offsets.get(number / stride) : after(offset);
+        version = decode(offset, number);
+      } catch (RuntimeException | InternalError _) {
+        continue;
+      }
+      action.accept(number, version);
+    }
+  }
+
+  private long after(long offset) {
+    return offset + Short.BYTES + lengthAt(offset) + CheckedBytes.SUM_BYTES;
+  }
+
+  private final class Rows implements VersionCursor {
+    private int number;
+    private long offset;
+
+    Rows(int group) {
+      number = group * stride;
+      offset = size == 0 ? 0 : offsets.get(group);
+    }
+
+    @Override
+    public @Nullable StoredVersion next() {
+      if (number == size) {
+        return null;
+      }
+      StoredVersion version = decode(offset, number++);
+      offset = after(offset);
+      return version;
+    }
+  }
+
+  private static void encodeHead(StoredVersion stored, DataOutput out) throws IOException {
+    Version version = stored.version();
+    out.writeVInt(stored.key().shard());
+    out.writeVInt(stored.key().id().length);
+    out.writeBytes(stored.key().id(), stored.key().id().length);
+    out.writeVInt(version.takenDown() ? 1 : 0);
+    out.writeZLong(version.external());
+    out.writeZLong(version.stamp().view());
+    out.writeZLong(version.stamp().clock());
+    out.writeLong(version.stamp().unique());
+  }
+
+  private StoredVersion decode(long offset, int number) {
+    return decode(row(offset, number), number);
+  }
+
+  private StoredVersion decode(byte[] row, int number) {
+    var in = new ByteArrayDataInput(row);
+    VersionKey key = readKey(in);
+    Version version = readVersion(in);
+    var content = new InFile(this, BodyPlace.read(in), row, in.getPosition());
+    return new StoredVersion(
+        key, version, hasDocuments ? number : StoredVersion.TOMBSTONE, content);
+  }
+
+  private byte[] row(long offset, int number) {
+    return CheckedBytes.read(section, offset + Short.BYTES, checkedLengthAt(offset), number);
+  }
+
+  private int checkedLengthAt(long offset) {
+    if (offset + Short.BYTES > root || offset + lengthAt(offset) > root) {
+      throw new CorruptSectionException("the row at " + offset + " is outside its table");
+    }
+    return lengthAt(offset);
+  }
+
+  private int lengthAt(long offset) {
+    return section.getInt(offset) & MAX_ROW_BYTES;
+  }
+
+  static Version readVersion(ByteArrayDataInput in) {
+    try {
+      return new Version(
+          in.readVInt() == 1,
+          in.readZLong(),
+          new Stamp(in.readZLong(), in.readZLong(), in.readLong()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static VersionKey readKey(ByteArrayDataInput in) {
+    return new VersionKey(in.readVInt(), readBytes(in));
+  }
+
+  private static byte[] readBytes(ByteArrayDataInput in) {
+    byte[] bytes = new byte[in.readVInt()];
+    in.readBytes(bytes, 0, bytes.length);
+    return bytes;
+  }
+}

@@ -1,0 +1,89 @@
+package quillstone.store.state;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/**
+ * When a write buffer is frozen, and when writes wait. A search costs several times as much for a
+ * document in a buffer as for one in a file, so buffers are kept small while searches come.
+ *
+ * @param totalBytes the heap for all buffers. Tombstones may take a quarter as much again, and
+ *     {@link LingeringBuffers} half.
+ * @param maxFrozen with so many frozen, the open buffer grows to its full share of that heap
+ * @param loadBytesPerSecond an unsearched buffer that fills faster is taking a load
+ */
+public record BufferLimits(
+    long totalBytes, int maxFrozen, BooleanSupplier searched, long loadBytesPerSecond) {
+  private static final int SEARCHED_DOCUMENTS = 1 << 11;
+
+  /** Under many writes, fewer flushes and merges are worth a dearer search of the buffer. */
+  private static final int BUSY_DOCUMENTS = 1 << 12;
+
+  private static final int UNSEARCHED_DOCUMENTS = 1 << 16;
+
+  /** While searches come, puts wait rather than leave more documents than this in buffers. */
+  private static final int MAX_SEARCHED_DOCUMENTS = 1 << 15;
+
+  /** A buffer that grew for longer would keep puts waiting for its flush when searches begin. */
+  private static final long YOUNG_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  /** The first search of a load's buffer inverts it, which takes about 50 ms at this size. */
+  private static final long MAX_LOAD_BYTES = 128 << 20;
+
+  /** So that a load of long documents is soon noticed. */
+  private static final long MAX_UNSEARCHED_BYTES = 32 << 20;
+
+  private static final long NEGLIGIBLE_BYTES = 8 << 20;
+
+  public BufferLimits(long totalBytes, int maxFrozen, BooleanSupplier searched) {
+    this(totalBytes, maxFrozen, searched, 4 << 20);
+  }
+
+  boolean isDue(VersionBuffer open) {
+    int youngDocuments = open.isForLoad() ? UNSEARCHED_DOCUMENTS : BUSY_DOCUMENTS;
+    long mostBytes =
+        open.isForLoad()
+            ? MAX_LOAD_BYTES
+            : searched.getAsBoolean() ? totalBytes : MAX_UNSEARCHED_BYTES;
+    return open.heapBytes() >= Math.min(mostBytes, shareBytes())
+        || open.documentCount()
+            >= (open.ageNanos() > YOUNG_NANOS ? SEARCHED_DOCUMENTS : youngDocuments);
+  }
+
+  /**
+   * Whether it must take no more. Searches would invert each snapshot of a load's buffer. And
+   * arrays grow by doubling, so one that had all the room would pass it by as much again.
+   */
+  boolean isOverdue(VersionBuffer open) {
+    return open.heapBytes() >= shareBytes() || (open.isForLoad() && searched.getAsBoolean());
+  }
+
+  /** Whether the buffer after this one should be made for a load. */
+  boolean isLoading(VersionBuffer last) {
+    return !searched.getAsBoolean()
+        && last.documentCount() > 0
+        && last.heapBytes() > loadBytesPerSecond * (last.ageNanos() / 1e9);
+  }
+
+  /** From 0, for empty buffers, to 1 or more, at which puts wait. */
+  double fill(long bytes, int documents) {
+    int maxDocuments =
+        searched.getAsBoolean() ? MAX_SEARCHED_DOCUMENTS : (maxFrozen + 1) * UNSEARCHED_DOCUMENTS;
+    return Math.max((double) bytes / totalBytes, (double) documents / maxDocuments);
+  }
+
+  /** Whether puts must wait for readers to let go of buffers that have been flushed. */
+  boolean isHeldUp(long bytes, long lingeringBytes) {
+    return lingeringBytes > NEGLIGIBLE_BYTES
+        && bytes + lingeringBytes >= totalBytes + totalBytes / 2;
+  }
+
+  /** Tombstones have room of their own, so that a takedown waits for no flush of puts. */
+  boolean isFullOfTombstones(long bytes, long tombstoneBytes) {
+    return bytes >= totalBytes && tombstoneBytes >= totalBytes / 4;
+  }
+
+  private long shareBytes() {
+    return totalBytes / (maxFrozen + 1);
+  }
+}

@@ -1,0 +1,100 @@
+package quillstone.store.state;
+
+import java.util.List;
+import quillstone.index.segment.FieldIndex;
+import quillstone.index.segment.Segment;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.Archive;
+import quillstone.model.search.Statistics;
+
+/**
+ * For each shard and field, how many live documents have terms in it, and how many terms.
+ * Immutable. Neighbouring shards share a page, so that a write copies little and a sum over
+ * hundreds of shards meets few cache misses.
+ */
+public final class FieldTotals {
+  private static final int SHARDS_PER_PAGE = 16;
+
+  private final int fields;
+
+  /** In each page: by field, then by shard, the documents and the terms. */
+  private final long[][] pages;
+
+  private FieldTotals(int fields, long[][] pages) {
+    this.fields = fields;
+    this.pages = pages;
+  }
+
+  /** Counts the live documents of these sources. */
+  public static FieldTotals of(Archive archive, List<MaskedSource> sources) {
+    int fields = archive.mapping().fields().size();
+    int pages = Math.ceilDiv(archive.firstShard() + archive.shardCount(), SHARDS_PER_PAGE);
+    var totals = new FieldTotals(fields, new long[pages][2 * SHARDS_PER_PAGE * fields]);
+    for (MaskedSource masked : sources) {
+      Segment index = masked.source().index();
+      for (int doc = 0; index != null && doc < index.size(); doc++) {
+        if (!masked.deletions().contains(doc)) {
+          totals.add(index.shard(doc), index, doc, 1);
+        }
+      }
+    }
+    return totals;
+  }
+
+  /** The totals of a text or keyword field, given by its place in the mapping. */
+  Statistics.Field sum(int field, ShardSet shards) {
+    long documents = 0;
+    long terms = 0;
+    for (int start = shards.next(0), end; start >= 0; start = shards.next(end)) {
+      end = shards.nextAbsent(start);
+      for (int shard = start; shard < end; shard++) {
+        documents += pages[shard / SHARDS_PER_PAGE][indexOf(shard, field)];
+        terms += pages[shard / SHARDS_PER_PAGE][indexOf(shard, field) + 1];
+      }
+    }
+    return new Statistics.Field(documents, terms);
+  }
+
+  /** These totals, with the other's for some shards. */
+  FieldTotals with(ShardSet shards, FieldTotals other) {
+    FieldTotals result = this;
+    for (int shard : shards) {
+      result = result.copyOfPageOf(shard);
+      int page = shard / SHARDS_PER_PAGE;
+      for (int field = 0; field < fields; field++) {
+        int at = indexOf(shard, field);
+        System.arraycopy(other.pages[page], at, result.pages[page], at, 2);
+      }
+    }
+    return result;
+  }
+
+  /** These totals, with a document added (1) or taken away (-1). */
+  FieldTotals plus(int shard, Segment index, int doc, int sign) {
+    FieldTotals copy = copyOfPageOf(shard);
+    copy.add(shard, index, doc, sign);
+    return copy;
+  }
+
+  private void add(int shard, Segment index, int doc, long sign) {
+    long[] page = pages[shard / SHARDS_PER_PAGE];
+    for (int field = 0; field < fields; field++) {
+      FieldIndex values = index.field(field);
+      int length = values == null ? FieldIndex.ABSENT : values.length(doc);
+      if (length > 0) {
+        page[indexOf(shard, field)] += sign;
+        page[indexOf(shard, field) + 1] += sign * length;
+      }
+    }
+  }
+
+  private FieldTotals copyOfPageOf(int shard) {
+    long[][] copy = pages.clone();
+    copy[shard / SHARDS_PER_PAGE] = copy[shard / SHARDS_PER_PAGE].clone();
+    return new FieldTotals(fields, copy);
+  }
+
+  private static int indexOf(int shard, int field) {
+    return 2 * (field * SHARDS_PER_PAGE + shard % SHARDS_PER_PAGE);
+  }
+}

@@ -1,0 +1,65 @@
+package quillstone.store.state;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import quillstone.index.segment.Deletions;
+import quillstone.store.disk.SegmentFile;
+import quillstone.store.disk.SegmentFiles;
+
+/**
+ * Turns changes of distinct ids into segment files that the index does not have yet, for an import
+ * or a migration. Owned by one thread.
+ */
+public final class SegmentBuilder {
+  private static final int MAX_DOCUMENTS = 1 << 17;
+
+  private final SegmentFiles folder;
+  private final long maxHeapBytes;
+  private final List<SegmentFile> files = new ArrayList<>();
+  private VersionBuffer buffer;
+
+  public SegmentBuilder(SegmentFiles folder, long maxHeapBytes) {
+    this.folder = folder;
+    this.maxHeapBytes = maxHeapBytes;
+    buffer = new VersionBuffer(folder.mapping(), null, true);
+  }
+
+  public void add(List<PreparedChange> changes) throws IOException {
+    VersionBuffer.Indexed indexed;
+    try {
+      indexed = buffer.index(changes);
+    } catch (IndexingFailure e) {
+      flush();
+      throw e;
+    }
+    buffer.show(indexed);
+    for (int i = 0; i < changes.size(); i++) {
+      buffer.keep(changes.get(i).stored(indexed.docs()[i]));
+    }
+    if (buffer.heapBytes() >= maxHeapBytes || buffer.documentCount() >= MAX_DOCUMENTS) {
+      flush();
+    }
+  }
+
+  /** The caller takes over the files' first references. */
+  public List<MaskedSource> finish() throws IOException {
+    flush();
+    List<MaskedSource> built = files.stream().map(MaskedSource::of).toList();
+    files.clear();
+    return built;
+  }
+
+  /** Removes all that has not been finished. */
+  public void discard() {
+    files.forEach(SegmentFile::release);
+    files.clear();
+    buffer = new VersionBuffer(folder.mapping(), null, true);
+  }
+
+  private void flush() throws IOException {
+    var content = new MaskedSource(buffer.snapshot(), Deletions.NONE, buffer.shards(), 0);
+    files.addAll(Rewrite.write(List.of(content), folder).files());
+    buffer = new VersionBuffer(folder.mapping(), null, true);
+  }
+}

@@ -1,0 +1,154 @@
+package quillstone.store.upkeep;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.lucene.util.IOSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quillstone.index.io.CorruptSectionException;
+import quillstone.index.segment.Deletions;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.document.Head;
+import quillstone.model.schema.Archive;
+import quillstone.store.disk.Manifest;
+import quillstone.store.disk.SegmentFile;
+import quillstone.store.disk.SegmentFiles;
+import quillstone.store.legacy.UnindexedFile;
+import quillstone.store.state.Catalog;
+import quillstone.store.state.FieldTotals;
+import quillstone.store.state.MaskedSource;
+
+/**
+ * Opens the segments of the last commit. A damaged one is set aside, which leaves its shards
+ * incomplete. A read that fails is made again while the rest of the disk works. Any other failure,
+ * such as too few file handles, stops the node and removes nothing.
+ */
+public record CatalogLoader(Archive archive, SegmentFiles files, Duration badSectorAge) {
+  private static final Logger LOG = LoggerFactory.getLogger(CatalogLoader.class);
+
+  /** So much is verified at a start, in about a second. The rest is verified on first use. */
+  private static final long VERIFIED_BYTES = 512 << 20;
+
+  /**
+   * What the index has, and the segments that are set aside.
+   *
+   * @param unaccounted the shards that may lack more than those segments have
+   */
+  public record Loaded(
+      Catalog catalog, List<Manifest.Entry> damaged, ShardSet unaccounted, List<Head> unindexed) {}
+
+  public Loaded load() throws IOException {
+    Manifest manifest = readManifest();
+    Manifest.Damage known = requireNonNullElse(manifest.damage(), Manifest.Damage.NONE);
+    var intact = new ArrayList<MaskedSource>();
+    var damaged = new ArrayList<>(known.files());
+    long allowance = VERIFIED_BYTES;
+    for (Manifest.Entry entry : manifest.segments().reversed()) {
+      try {
+        long verifiedBytes = allowance;
+        MaskedSource opened = patiently(entry.file(), () -> open(entry, verifiedBytes));
+        allowance -= opened.file().bytes() <= allowance ? opened.file().bytes() : 0;
+        intact.add(opened);
+      } catch (CorruptSectionException e) {
+        DamagedFiles.report(entry, e);
+        damaged.add(entry);
+      }
+    }
+    files.keepOnly(
+        Stream.concat(manifest.segments().stream(), damaged.stream())
+            .map(Manifest.Entry::file)
+            .collect(Collectors.toSet()));
+    // A file that was salvaged before is tried again: what could not be read then may be by now.
+    ShardSet incomplete =
+        known.incomplete().union(ShardSet.unionOf(damaged, Manifest.Entry::shards));
+    var unindexed = new ArrayList<>(manifest.unindexed());
+    if (files.folder().list().contains(UnindexedFile.NAME)) {
+      unindexed.addAll(readUnindexedFile());
+    }
+    return new Loaded(
+        Catalog.EMPTY.with(manifest.held(), intact).withIncomplete(incomplete),
+        damaged,
+        known.mayLackMore(),
+        unindexed);
+  }
+
+  private List<Head> readUnindexedFile() throws IOException {
+    try {
+      return patiently(UnindexedFile.NAME, () -> UnindexedFile.read(files.folder()));
+    } catch (CorruptSectionException e) {
+      LOG.error("Searches on this node may miss documents until it is rebuilt", e);
+      return List.of();
+    }
+  }
+
+  private MaskedSource open(Manifest.Entry entry, long allowanceBytes) throws IOException {
+    SegmentFile file = files.open(entry.file());
+    try {
+      if (file.identity() != entry.identity()) {
+        throw new CorruptSectionException("another file has taken its place");
+      }
+      Deletions dead = Deletions.of(BitSet.valueOf(entry.dead()));
+      var masked = new MaskedSource(file, dead, entry.shards(), entry.deadSinceMillis());
+      if (file.bytes() <= allowanceBytes) {
+        file.verify();
+      } else {
+        // The index is about to read this much, and damage there must not stop every start.
+        var _ = FieldTotals.of(archive, List.of(masked));
+      }
+      return masked;
+    } catch (IOException | RuntimeException | Error e) {
+      files.close(file);
+      throw e;
+    }
+  }
+
+  private <T extends @Nullable Object> T patiently(String name, IOSupplier<T> read)
+      throws IOException {
+    return new PatientReader(files.folder(), badSectorAge).read(name, read);
+  }
+
+  private Manifest readManifest() throws IOException {
+    Manifest.Frame frame;
+    try {
+      frame = patiently(Manifest.NAME, () -> Manifest.Frame.read(files.folder()));
+    } catch (CorruptSectionException e) {
+      return withoutManifest("damaged: " + e.getMessage());
+    }
+    if (frame == null) {
+      // A new folder looks like one that has lost everything, whose node may still have a log.
+      return files.list().isEmpty() ? incomplete(List.of()) : withoutManifest("missing");
+    }
+    Manifest manifest = Manifest.of(frame);
+    Manifest.requireSame(manifest.archive(), archive, files.folder());
+    return manifest;
+  }
+
+  /** Any segment may then have any shard's versions, and any shard may lack some. */
+  private Manifest withoutManifest(String why) throws IOException {
+    LOG.error(
+        "This node serves no shard until it has been repaired, since its manifest is {}", why);
+    var found = new ArrayList<Manifest.Entry>();
+    for (String name : files.list()) {
+      ShardSet shards = SegmentFiles.shardsByName(name, archive.shards());
+      found.add(new Manifest.Entry(name, Manifest.Entry.UNKNOWN, shards, new byte[0], 0));
+    }
+    return incomplete(found);
+  }
+
+  private Manifest incomplete(List<Manifest.Entry> found) {
+    return new Manifest(
+        archive,
+        ShardSet.EMPTY,
+        List.of(),
+        new Manifest.Damage(archive.shards(), found, archive.shards()),
+        List.of());
+  }
+}

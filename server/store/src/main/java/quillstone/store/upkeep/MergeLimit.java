@@ -1,0 +1,70 @@
+package quillstone.store.upkeep;
+
+import java.util.List;
+import quillstone.index.format.MappedSegment;
+import quillstone.model.runtime.Disk.Space;
+import quillstone.store.state.MaskedSource;
+
+/** The most that one merge may take on. The disk sets its bytes of documents: see {@link #on}. */
+record MergeLimit(long heapBytes, long documentBytes, int documents, int tombstones) {
+  /** A smaller segment has too few pairs of common terms to tell how many a merge will find. */
+  private static final int TELLING_DOCUMENTS = 256;
+
+  /** For the thread that may be busy for minutes. */
+  static MergeLimit large(long mergeBytes) {
+    return new MergeLimit(mergeBytes / 8 * 7, Long.MAX_VALUE, 1 << 21, 1 << 30);
+  }
+
+  /** For the thread that keeps up with flushes meanwhile. */
+  static MergeLimit small(long mergeBytes) {
+    return new MergeLimit(mergeBytes / 8, Long.MAX_VALUE, 1 << 17, 1 << 20);
+  }
+
+  /**
+   * Peers with smaller segments take puts until their disks are down to the reserve. A replica that
+   * follows them that far must still be able to rewrite what it has joined, with room to spare.
+   */
+  MergeLimit on(Space disk) {
+    long erasable = (disk.reserveBytes() - disk.floorBytes()) * 2 / 3;
+    return new MergeLimit(heapBytes, erasable, documents, tombstones);
+  }
+
+  boolean admits(List<MaskedSource> sources) {
+    long heap = 0;
+    long bytes = 0;
+    long documentCount = 0;
+    long tombstoneCount = 0;
+    for (MaskedSource source : sources) {
+      MappedSegment index = source.file().index();
+      if (index == null) {
+        tombstoneCount += source.keptVersions();
+      } else {
+        documentCount += source.keptVersions();
+        bytes += MergeRoom.keptBytes(source);
+        // Masked documents earn no discount, since those that are kept may have all the terms.
+        long whole =
+            index.writerBytes()
+                + (index.size() < TELLING_DOCUMENTS ? index.section().memory().byteSize() : 0);
+        heap += source.keptVersions() == 0 ? 0 : whole;
+      }
+    }
+    return heap <= heapBytes
+        && bytes <= documentBytes
+        && documentCount <= documents
+        && tombstoneCount <= tombstones;
+  }
+
+  /** As many of the first sources as it admits, and at least one if there are any. */
+  List<MaskedSource> firstOf(List<MaskedSource> sources) {
+    int count = Math.min(1, sources.size());
+    while (count < sources.size() && admits(sources.subList(0, count + 1))) {
+      count++;
+    }
+    return sources.subList(0, count);
+  }
+
+  /** Whether two segments like this one are too much. */
+  boolean isFull(MaskedSource source) {
+    return !admits(List.of(source, source));
+  }
+}

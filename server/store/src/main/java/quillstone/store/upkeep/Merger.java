@@ -1,0 +1,334 @@
+package quillstone.store.upkeep;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.DoubleSupplier;
+import quillstone.model.runtime.Disk.Space;
+import quillstone.store.StoreSettings;
+import quillstone.store.disk.IndexFolder;
+import quillstone.store.disk.SegmentFile;
+import quillstone.store.disk.SegmentFiles;
+import quillstone.store.state.IndexSnapshot;
+import quillstone.store.state.IndexState;
+import quillstone.store.state.MaskedSource;
+import quillstone.store.state.Rewrite;
+
+/**
+ * Runs merges, on one thread for any size and one for small ones only. That bounds their heap, and
+ * keeps a merge of minutes from letting flushes pile up. Thread-safe.
+ */
+public final class Merger implements AutoCloseable {
+  private static final Duration PAUSE = Duration.ofMillis(250);
+  private static final long SAMPLE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** With fewer changes a second than this, the node can afford to tidy its segments. */
+  private static final int QUIET_CHANGES_PER_SECOND = 200;
+
+  /** From so many segments that could be merged, merges no longer rest. */
+  private static final int URGENT_BACKLOG = 24;
+
+  /** From so many, each further one delays every flush by a step, and so in the end the puts. */
+  private static final int SLOWING_BACKLOG = 70;
+
+  private static final long SLOWING_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final int MAX_SLOWING_STEPS = 20;
+
+  /** Picks among the segments that no other merge has. */
+  private interface Choice {
+    List<MaskedSource> among(List<MaskedSource> free, MergeRoom room) throws IOException;
+  }
+
+  private final IndexState state;
+  private final SegmentFiles files;
+  private final Inspector inspector;
+  private final Pace pace;
+  private final long deadTextMillis;
+  private final Workers anySize = new Workers("index-merge", 1);
+  private final Workers smallOnly = new Workers("index-merge-small", 1);
+  private final Counter versionsWritten;
+  private final Set<SegmentFile> claimed = new HashSet<>();
+  private final MergeFailures failures = new MergeFailures();
+
+  /** Why merges keep failing, as of the last choice of one. */
+  private volatile Optional<String> lastingFailure = Optional.empty();
+
+  /** The node's count of searches when each segment was first seen. */
+  private final Map<SegmentFile, Long> searchesBefore = new HashMap<>();
+
+  // For the disk as it was last measured.
+  private volatile MergeLimit limit;
+  private MergeLimit smallLimit;
+
+  private long claimedBytes;
+  private final AtomicLong writingBytes = new AtomicLong();
+  private long sampledNanos = System.nanoTime();
+  private long sampledChanges;
+  private boolean quiet;
+
+  Merger(
+      IndexState state,
+      SegmentFiles files,
+      Inspector inspector,
+      Pace pace,
+      StoreSettings settings,
+      MeterRegistry meters) {
+    this.state = state;
+    this.files = files;
+    this.inspector = inspector;
+    this.pace = pace;
+    deadTextMillis = settings.deadTextAge().toMillis();
+    limit = MergeLimit.large(settings.mergeBytes());
+    smallLimit = MergeLimit.small(settings.mergeBytes());
+    versionsWritten = meters.counter("quillstone.index.merged.rows");
+    // One merge for each turn, so that an erasure gets the thread.
+    anySize.repeat(PAUSE, () -> merge(rested(byPolicy(fanIn())), this::urgency));
+    smallOnly.repeat(
+        PAUSE,
+        () -> {
+          while (merge(rested(small()), this::urgency)) {}
+        });
+  }
+
+  /** Merges now what a quiet node would merge in time. */
+  public CompletableFuture<Void> tidy() {
+    return anySize.run(
+        () -> {
+          do {
+            awaitMerges();
+          } while (merge(byPolicy(MergePolicy.QUIET_FAN_IN), () -> 1));
+        });
+  }
+
+  /**
+   * Rewrites the first of these segments if the index still has it, with as many of the rest as
+   * fit. It may instead only wait for a merge that has it. It fails if there is no room.
+   */
+  CompletableFuture<Void> rewrite(List<SegmentFile> wanted, DoubleSupplier urgency) {
+    return anySize.run(
+        () -> {
+          if (!merge((free, room) -> firstToRewrite(wanted, free, room), urgency)) {
+            awaitMerges();
+          }
+        });
+  }
+
+  /** Waits for the merges that are under way. */
+  synchronized void awaitMerges() throws InterruptedException {
+    List<SegmentFile> merging = List.copyOf(claimed);
+    while (!Collections.disjoint(claimed, merging)) {
+      wait();
+    }
+  }
+
+  /** About the size of what the merges that are under way will have written. It never blocks. */
+  long writingBytes() {
+    return writingBytes.get();
+  }
+
+  /** Why merges keep failing, if they do. It never blocks. */
+  public Optional<String> lastingFailure() {
+    return lastingFailure;
+  }
+
+  /** Rests a while if merges are far behind. */
+  void yieldToBacklog() {
+    LockSupport.parkNanos(
+        Math.clamp(backlog() - SLOWING_BACKLOG, 0, MAX_SLOWING_STEPS) * SLOWING_STEP_NANOS);
+  }
+
+  @Override
+  public void close() {
+    anySize.close();
+    smallOnly.close();
+  }
+
+  private Choice rested(Choice choice) {
+    return (free, room) ->
+        choice.among(free.stream().filter(each -> !failures.isResting(each.file())).toList(), room);
+  }
+
+  private Choice byPolicy(int fanIn) {
+    return (free, room) -> policy(fanIn, limit).choose(free, room);
+  }
+
+  /** Waste and old text are left to the thread that can take any segment. */
+  private Choice small() {
+    return (free, room) -> {
+      // In a load it steps in only if the other thread is behind, or documents would be merged
+      // twice.
+      int fanIn = fanIn();
+      int least = fanIn == MergePolicy.LOADING_FAN_IN ? fanIn + fanIn / 3 : fanIn;
+      return policy(least, smallLimit).choosePeers(free, room);
+    };
+  }
+
+  private MergePolicy policy(int fanIn, MergeLimit most) {
+    long now = System.currentTimeMillis();
+    var payoff = new MergePayoff(this::searchesOf, masked -> masked.file().isCrowdedOut());
+    return new MergePolicy(fanIn, most, payoff, now - deadTextMillis, now);
+  }
+
+  private List<MaskedSource> firstToRewrite(
+      List<SegmentFile> wanted, List<MaskedSource> free, MergeRoom room) throws IOException {
+    List<MaskedSource> ready =
+        wanted.stream()
+            .flatMap(file -> free.stream().filter(masked -> masked.file().equals(file)))
+            .toList();
+    if (ready.isEmpty() || !ready.getFirst().file().equals(wanted.getFirst())) {
+      return List.of();
+    }
+    MaskedSource first = ready.getFirst();
+    List<MaskedSource> alike =
+        ready.stream()
+            .filter(masked -> masked.hasIndex() == first.hasIndex())
+            .filter(masked -> masked.equals(first) || !failures.hasFailed(masked.file()))
+            .toList();
+    List<MaskedSource> fitting = room.lendsTo(limit.firstOf(alike));
+    // The estimate has a margin, so an erasure is given up only if it cannot fit.
+    long lacking = MergeRoom.keptBytes(first) - room.lendableBytes();
+    if (fitting.isEmpty() && lacking > 0) {
+      throw new IOException(
+          "rewriting %s takes at least %d bytes more than the disk has free"
+              .formatted(first.file().name(), lacking));
+    }
+    return fitting.isEmpty() ? List.of(first) : fitting;
+  }
+
+  /** Says whether there was anything to merge. */
+  private boolean merge(Choice choice, DoubleSupplier urgency) throws IOException {
+    List<MaskedSource> sources = claim(choice, files.folder().space());
+    if (sources.isEmpty()) {
+      return false;
+    }
+    try {
+      // Otherwise damage would be copied into a file with good checksums.
+      verify(sources);
+      Rewrite rewrite = pace.run(urgency, () -> rewrite(sources));
+      try {
+        // A page may have left memory meanwhile, and come back changed.
+        verify(sources);
+      } catch (IOException | RuntimeException | Error e) {
+        rewrite.files().forEach(SegmentFile::release);
+        throw e;
+      }
+      install(rewrite, sources);
+      versionsWritten.increment(sources.stream().mapToInt(MaskedSource::keptVersions).sum());
+      return true;
+    } catch (IOException | RuntimeException | InternalError e) {
+      noteFailure(sources, e);
+      throw e;
+    } finally {
+      release(sources);
+    }
+  }
+
+  /** If the disk fails to read some of the sources, the others can do without them. */
+  private synchronized void noteFailure(List<MaskedSource> sources, Throwable cause) {
+    List<SegmentFile> all = sources.stream().map(MaskedSource::file).toList();
+    List<String> unreadable = inspector.unreadable();
+    List<SegmentFile> blamed = all.stream().filter(f -> unreadable.contains(f.name())).toList();
+    failures.note(blamed.isEmpty() ? all : blamed, cause);
+  }
+
+  private void verify(List<MaskedSource> sources) throws IOException {
+    for (MaskedSource source : sources) {
+      inspector.verify(source.file(), 0, source.file().blockCount());
+    }
+  }
+
+  private Rewrite rewrite(List<MaskedSource> sources) throws IOException {
+    return sources.stream().anyMatch(source -> source.file().isCrowdedOut())
+        ? IndexFolder.sparingCache(() -> Rewrite.write(sources, files))
+        : Rewrite.write(sources, files);
+  }
+
+  /** Once installed, a file may be merged again at any time, so it is held until it is loaded. */
+  private void install(Rewrite rewrite, List<MaskedSource> sources) {
+    rewrite.files().forEach(SegmentFile::retain);
+    try {
+      if (state.installIfCurrent(rewrite)) {
+        List<SegmentFile> replaced = sources.stream().map(MaskedSource::file).toList();
+        rewrite.files().forEach(file -> file.displace(replaced));
+      }
+    } finally {
+      rewrite.files().forEach(SegmentFile::release);
+    }
+  }
+
+  private int backlog() {
+    return (int) state.peek().maskedFiles().stream().filter(each -> !limit.isFull(each)).count();
+  }
+
+  private double urgency() {
+    return Math.max(0, 2.0 * backlog() / URGENT_BACKLOG - 1);
+  }
+
+  private synchronized List<MaskedSource> claim(Choice choice, Space space) throws IOException {
+    limit = limit.on(space);
+    smallLimit = smallLimit.on(space);
+    try (IndexSnapshot snapshot = state.pin()) {
+      List<MaskedSource> free =
+          snapshot.catalog().maskedFiles().stream()
+              .filter(masked -> !claimed.contains(masked.file()))
+              .toList();
+      List<SegmentFile> all = snapshot.catalog().files();
+      failures.forgetAllBut(all);
+      lastingFailure = failures.lasting(claimed::contains);
+      searchesBefore.keySet().retainAll(all);
+      all.forEach(file -> searchesBefore.putIfAbsent(file, pace.searches()));
+      List<MaskedSource> chosen =
+          choice.among(free, MergeRoom.of(space, claimedBytes, state.bufferedBytes()));
+      for (MaskedSource source : chosen) {
+        source.file().retain();
+        claimed.add(source.file());
+      }
+      claimedBytes += MergeRoom.neededBytes(chosen);
+      writingBytes.addAndGet(MergeRoom.keptBytes(chosen));
+      return chosen;
+    }
+  }
+
+  private synchronized long searchesOf(MaskedSource segment) {
+    long searches = pace.searches();
+    return searches - searchesBefore.getOrDefault(segment.file(), searches);
+  }
+
+  private synchronized void release(List<MaskedSource> sources) {
+    for (MaskedSource source : sources) {
+      claimed.remove(source.file());
+      source.file().release();
+    }
+    claimedBytes -= MergeRoom.neededBytes(sources);
+    writingBytes.addAndGet(-MergeRoom.keptBytes(sources));
+    notifyAll();
+  }
+
+  private synchronized int fanIn() {
+    long now = System.nanoTime();
+    if (now - sampledNanos >= SAMPLE_NANOS) {
+      long changes = state.changeCount();
+      double perSecond = (changes - sampledChanges) * 1e9 / (now - sampledNanos);
+      // Puts that wait for a flush make no changes, but the node is far from quiet.
+      quiet = perSecond < QUIET_CHANGES_PER_SECOND && state.fill() < 1;
+      sampledNanos = now;
+      sampledChanges = changes;
+    }
+    if (quiet) {
+      return MergePolicy.QUIET_FAN_IN;
+    }
+    return pace.isSearched() ? MergePolicy.SEARCHED_FAN_IN : MergePolicy.LOADING_FAN_IN;
+  }
+}

@@ -1,0 +1,111 @@
+package quillstone.store.upkeep;
+
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.DoubleSupplier;
+import org.apache.lucene.util.IOSupplier;
+import quillstone.model.runtime.DiskGate;
+
+/**
+ * Spreads flushes and merges out while the node is being searched. At full speed each takes a core
+ * for seconds, and on a small machine the searches of those seconds are late. Thread-safe.
+ */
+public final class Pace {
+  /** A node that has had no search for this long has no reason to hold back. */
+  private static final long UNSEARCHED_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private static final long MIN_WORK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  /** A longer stretch was a wait for the disk or the processor, and earns no longer rest. */
+  private static final long MAX_WORK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private static final ScopedValue<Worker> WORKER = ScopedValue.newInstance();
+
+  /** Threads that were sent away for the sake of searches stay away this long after the last. */
+  private static final long CROWDED_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final double share;
+  private final int threadsBesideSearches;
+  private final LongAdder searches = new LongAdder();
+  private volatile long lastSearchNanos = System.nanoTime() - CROWDED_NANOS;
+
+  /**
+   * @param share how much of its time a paced thread may work, above 0 and up to 1
+   * @param threadsBesideSearches how many threads may flush while searches come, and how many index
+   */
+  public Pace(double share, int threadsBesideSearches) {
+    this.threadsBesideSearches = threadsBesideSearches;
+    this.share = share;
+  }
+
+  public void noteSearch() {
+    long now = System.nanoTime();
+    // Many threads call it, and a write for each search would have them fight over the line.
+    if (now - lastSearchNanos > MIN_WORK_NANOS) {
+      lastSearchNanos = now;
+    }
+  }
+
+  public void countSearches(int count) {
+    searches.add(count);
+  }
+
+  /** How many there have been since the node started. */
+  long searches() {
+    return searches.sum();
+  }
+
+  /** Whether a search has come in the last seconds. */
+  public boolean isSearched() {
+    return System.nanoTime() - lastSearchNanos < CROWDED_NANOS;
+  }
+
+  /** How many of so many threads may work now. Writes that need more have to wait. */
+  public int threadsOf(int threads) {
+    return isSearched() ? Math.min(threads, threadsBesideSearches) : threads;
+  }
+
+  /** A merge has no steps, but it writes all along. So a paced thread rests at the gate. */
+  public static DiskGate restingAt(DiskGate gate) {
+    return () -> {
+      if (WORKER.isBound()) {
+        WORKER.get().rest();
+      }
+      gate.pass();
+    };
+  }
+
+  /**
+   * @param urgency from 0, for the node's share, to 1 or more, for no rest at all
+   */
+  <T> T run(DoubleSupplier urgency, IOSupplier<T> work) throws IOException {
+    var worker = new Worker(urgency);
+    T result = ScopedValue.where(WORKER, worker).call(work::get);
+    worker.rest();
+    return result;
+  }
+
+  private final class Worker {
+    private final DoubleSupplier urgency;
+    private long restedNanos = System.nanoTime();
+
+    Worker(DoubleSupplier urgency) {
+      this.urgency = urgency;
+    }
+
+    void rest() {
+      long now = System.nanoTime();
+      if (now - restedNanos < MIN_WORK_NANOS) {
+        return;
+      }
+      if (now - lastSearchNanos < UNSEARCHED_NANOS) {
+        double working = share + (1 - share) * Math.min(1, urgency.getAsDouble());
+        LockSupport.parkNanos(
+            (long) (Math.min(now - restedNanos, MAX_WORK_NANOS) * (1 / working - 1)));
+      }
+      restedNanos = System.nanoTime();
+    }
+  }
+}

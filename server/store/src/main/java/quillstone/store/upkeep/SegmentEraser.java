@@ -1,0 +1,174 @@
+package quillstone.store.upkeep;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.DoubleSupplier;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quillstone.index.format.MappedSegment;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.runtime.RedactedFailure;
+import quillstone.store.disk.SegmentFile;
+import quillstone.store.disk.SegmentFiles;
+import quillstone.store.state.Catalog;
+import quillstone.store.state.IndexSnapshot;
+import quillstone.store.state.IndexState;
+import quillstone.store.state.MaskedSource;
+
+/**
+ * Takes the versions of taken-down ids, and all of dropped shards, off the disk. It starts from the
+ * dead documents, so it never lists a shard's takedowns. One pass runs at a time, on one thread.
+ */
+public final class SegmentEraser implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentEraser.class);
+
+  private final IndexState state;
+  private final SegmentFiles files;
+  private final Merger merger;
+  private final Committer committer;
+  private final Workers thread = new Workers("index-erase", 1);
+
+  SegmentEraser(IndexState state, SegmentFiles files, Merger merger, Committer committer) {
+    this.state = state;
+    this.files = files;
+    this.merger = merger;
+    this.committer = committer;
+  }
+
+  /** See {@link quillstone.model.store.ShardStore#erase}. */
+  public CompletableFuture<ShardSet> erase(ShardSet shards, long spareNanos) {
+    return thread
+        .call(() -> rewriteAll(shards, spareNanos).union(heldUpByDamage(shards)))
+        .thenCompose(
+            left ->
+                awaitRemovals(shards).thenCompose(_ -> checkFolder(shards)).thenApply(left::union));
+  }
+
+  /** The room that puts must leave for it, once the buffers and the merges have been written. */
+  public long neededBytes() {
+    long largest =
+        state.peek().maskedFiles().stream()
+            .filter(masked -> masked.hasIndex() || masked.deadSinceMillis() != 0)
+            .mapToLong(MergeRoom::keptBytes)
+            .max()
+            .orElse(0);
+    // A segment can be many times as large as its sources, but is smaller than its buffer.
+    return state.bufferedBytes() + MergeRoom.erasureBytes(Math.max(largest, merger.writingBytes()));
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+  }
+
+  /** Gives the shards that could not be rewritten. */
+  private ShardSet rewriteAll(ShardSet shards, long spareNanos) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    DoubleSupplier urgency = () -> (double) (System.nanoTime() - startNanos + 1) / spareNanos;
+    // A flush or a merge that began earlier may be copying a version that has since been taken
+    // down.
+    committer.checkpoint().join();
+    merger.awaitMerges();
+    Map<SegmentFile, ShardSet> tainted = findTainted(shards);
+    ShardSet left = ShardSet.EMPTY;
+    while (true) {
+      tainted.keySet().retainAll(state.peek().files());
+      if (tainted.isEmpty()) {
+        return left;
+      }
+      List<SegmentFile> wanted = List.copyOf(tainted.keySet());
+      try {
+        rewrite(wanted, urgency);
+      } catch (CompletionException e) {
+        if (!(e.getCause() instanceof IOException noRoom)) {
+          throw e;
+        }
+        ShardSet failed = requireNonNull(tainted.remove(wanted.getFirst()));
+        LOG.warn("Could not erase shards {}: {}", failed, RedactedFailure.describe(noRoom));
+        left = left.union(failed);
+      }
+      // Lets the old files go, or the disk would need room for a second copy of every segment.
+      committer.checkpoint().join();
+    }
+  }
+
+  /** The sources of earlier rewrites and merges take room until the last of them is freed. */
+  private void rewrite(List<SegmentFile> wanted, DoubleSupplier urgency)
+      throws InterruptedException {
+    try {
+      merger.rewrite(wanted, urgency).join();
+    } catch (CompletionException e) {
+      if (!(e.getCause() instanceof IOException)) {
+        throw e;
+      }
+      merger.awaitMerges();
+      awaitRemovals(ShardSet.range(0, ShardSet.MAX_SHARDS)).join();
+      merger.rewrite(wanted, urgency).join();
+    }
+  }
+
+  /** For each segment that has text to erase, smallest first, the shards that it may be of. */
+  private Map<SegmentFile, ShardSet> findTainted(ShardSet shards) {
+    var tainted = new LinkedHashMap<SegmentFile, ShardSet>();
+    try (IndexSnapshot snapshot = state.pin()) {
+      for (MaskedSource masked : snapshot.catalog().maskedFiles().reversed()) {
+        ShardSet present = masked.file().shards().intersect(shards);
+        ShardSet found =
+            present.filter(
+                shard ->
+                    !masked.shards().contains(shard)
+                        || hasTakenDown(snapshot.catalog(), masked, shard));
+        if (!found.isEmpty()) {
+          tainted.put(masked.file(), found);
+        }
+      }
+    }
+    return tainted;
+  }
+
+  private static boolean hasTakenDown(Catalog catalog, MaskedSource masked, int shard) {
+    MappedSegment index = masked.file().index();
+    return index != null
+        && masked.deletions().count() > 0
+        && IntStream.range(index.start(shard), index.start(shard + 1))
+            .filter(masked.deletions()::contains)
+            .anyMatch(doc -> catalog.versionOf(masked.file().document(doc).key()).takenDown());
+  }
+
+  /** Old files stay while the manifest names them, and while a search or an export reads them. */
+  private CompletableFuture<Void> awaitRemovals(ShardSet shards) {
+    CompletableFuture<?>[] removals =
+        files.all().stream()
+            .filter(file -> file.isRetired() && file.shards().intersects(shards))
+            .map(SegmentFile::removed)
+            .toArray(CompletableFuture<?>[]::new);
+    return committer.checkpoint().thenCompose(_ -> CompletableFuture.allOf(removals));
+  }
+
+  /** A removal may have failed, and a half-written file may have anything. */
+  private CompletableFuture<ShardSet> checkFolder(ShardSet shards) {
+    return thread.call(
+        () -> {
+          ShardSet left = heldUpByDamage(shards);
+          if (!left.isEmpty()) {
+            LOG.warn(
+                "Erasure waits for damaged segments, which stay until their shards are repaired");
+          }
+          files.removeStrays();
+          files.folder().syncNames();
+          return left;
+        });
+  }
+
+  /** There is no telling what a damaged file has. */
+  private ShardSet heldUpByDamage(ShardSet shards) {
+    return committer.keepsDamagedFiles() ? shards : ShardSet.EMPTY;
+  }
+}

@@ -1,0 +1,63 @@
+package quillstone.store.upkeep;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
+import java.util.List;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.Archive;
+import quillstone.store.StoreSettings;
+import quillstone.store.disk.Manifest;
+import quillstone.store.disk.SegmentFiles;
+import quillstone.store.state.IndexState;
+import quillstone.store.state.Unindexed;
+
+/** All of a store's background work. */
+public record Upkeep(
+    Flusher flusher,
+    Merger merger,
+    Committer committer,
+    Inspector inspector,
+    Scrubber scrubber,
+    CacheKeeper cacheKeeper,
+    SegmentEraser eraser,
+    Workers exporter)
+    implements AutoCloseable {
+  private static final Duration SWEEP_PAUSE = Duration.ofSeconds(5);
+
+  public static Upkeep start(
+      Archive archive,
+      IndexState state,
+      SegmentFiles files,
+      List<Manifest.Entry> damaged,
+      ShardSet unaccounted,
+      Unindexed unindexed,
+      Pace pace,
+      StoreSettings settings,
+      MeterRegistry meters) {
+    var committer =
+        new Committer(archive, state, files, damaged, unaccounted, unindexed, SWEEP_PAUSE);
+    var inspector = new Inspector(state, files.folder(), committer, settings.badSectorAge());
+    var merger = new Merger(state, files, inspector, pace, settings, meters);
+    return new Upkeep(
+        new Flusher(state, files, merger, pace, settings.flushThreads(), meters),
+        merger,
+        committer,
+        inspector,
+        new Scrubber(state, inspector),
+        new CacheKeeper(state, pace),
+        new SegmentEraser(state, files, merger, committer),
+        new Workers("index-export", 1));
+  }
+
+  @Override
+  public void close() {
+    exporter.close();
+    eraser.close();
+    flusher.close();
+    merger.close();
+    scrubber.close();
+    inspector.close();
+    cacheKeeper.close();
+    committer.close();
+  }
+}

@@ -1,0 +1,272 @@
+package quillstone.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static quillstone.system.harness.Program.quillstone;
+import static quillstone.system.harness.RunningCluster.PATIENCE;
+
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quillstone.client.Client;
+import quillstone.client.ClientOptions;
+import quillstone.client.Request;
+import quillstone.http.Authenticator;
+import quillstone.http.HttpServer;
+import quillstone.model.cluster.NodeId;
+import quillstone.security.Keyring;
+import quillstone.security.NodeCredentials;
+import quillstone.system.harness.FreePorts;
+import quillstone.system.harness.Http;
+import quillstone.system.harness.Program;
+import quillstone.system.harness.RunningCluster;
+import quillstone.transport.net.Address;
+import quillstone.transport.thread.SocketThreads;
+
+class SecurityTest {
+  private static RunningCluster cluster;
+  private static Path credentials;
+
+  @BeforeAll
+  static void start(@TempDir Path folder) {
+    cluster = new RunningCluster(folder, 3, 12, "--secure");
+    credentials = folder.resolve("credentials");
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void eachKeyCanDoItsOwnJobAndNoOther() throws IOException {
+    assertThat(statuses(null)).containsExactly(401, 401, 401, 401);
+    assertThat(statuses("0".repeat(64))).containsExactly(401, 401, 401, 401);
+    assertThat(statuses(key("read"))).containsExactly(200, 403, 403, 403);
+    assertThat(statuses(key("write"))).containsExactly(200, 201, 403, 403);
+    assertThat(statuses(key("takedown"))).containsExactly(200, 403, 200, 403);
+    assertThat(statuses(key("admin"))).containsExactly(200, 200, 200, 200);
+  }
+
+  @Test
+  void aKeyIsAddedAndRevokedWithoutARestart() throws IOException {
+    quillstone("credentials", "--out", credentials, "--key", "clerk=read").expectSuccess();
+    String clerk = key("clerk");
+    await().atMost(PATIENCE).until(() -> statuses(clerk).getFirst() == 200);
+
+    quillstone("credentials", "--out", credentials, "--revoke", "clerk").expectSuccess();
+
+    await().atMost(PATIENCE).until(() -> statuses(clerk).getFirst() == 401);
+  }
+
+  @Test
+  void aHostNameWithAnUnderscoreMustBeTheCertificatesOwn(@TempDir Path scratch) throws IOException {
+    var keyring = new Keyring(scratch.resolve("credentials"));
+    keyring.createIfAbsent();
+    keyring.addNode("n1", "search_01");
+    var secrets = NodeCredentials.read(keyring.nodeFolder("n1"), new NodeId("n1"));
+    Path names = Files.writeString(scratch.resolve("hosts"), "127.0.0.1 search_01 search_02\n");
+    var settings =
+        HttpServer.Settings.open(new Address("127.0.0.1", 0))
+            .secured(secrets.https(), Authenticator.NONE);
+    try (var threads = new SocketThreads("test", 1);
+        var server = new HttpServer(settings, threads, new SimpleMeterRegistry())) {
+      BiFunction<String, Path, String> ask =
+          (host, authority) ->
+              Program.run(
+                      "env",
+                      "QUILLSTONE_JAVA_OPTS=-Djdk.net.hosts.file=" + names,
+                      Program.HOME.resolve("bin/quillstone"),
+                      "search",
+                      "seal",
+                      "--url=https://" + host + ":" + server.port(),
+                      "--ca=" + authority)
+                  .output();
+
+      assertThat(ask.apply("search_01", keyring.authorityCertificate())).contains("is starting");
+      assertThat(ask.apply("search_02", keyring.authorityCertificate()))
+          .contains("does not name search_02");
+      assertThat(ask.apply("search_01", credentials.resolve("ca.pem"))).contains("no answer");
+    }
+  }
+
+  @Test
+  void aListThatCannotBeReadLeavesNoOldKeyInForce() throws IOException {
+    Path list = credentials.resolve("nodes/n1/api-keys.json");
+    byte[] whole = Files.readAllBytes(list);
+    try {
+      Files.write(list, Arrays.copyOf(whole, whole.length / 2));
+      await().atMost(PATIENCE).until(() -> statusOfHealth() == 503);
+    } finally {
+      Files.write(list, whole);
+    }
+    await().atMost(PATIENCE).until(() -> statusOfHealth() == 200);
+  }
+
+  @Test
+  void aNodeThatRefusesEveryKeyIsNeitherReadyNorGreen() throws IOException {
+    Path list = credentials.resolve("nodes/n2/api-keys.json");
+    byte[] whole = Files.readAllBytes(list);
+    try (var refusing = client("n2", key("read"));
+        var other = client(key("read"))) {
+      Supplier<Integer> readiness = () -> refusing.send(Request.read("/")).join().status();
+      Supplier<String> health =
+          () -> other.send(Request.read("/_cluster/health")).join().json().toString();
+      try {
+        Files.write(list, Arrays.copyOf(whole, whole.length / 2));
+        await().atMost(PATIENCE).until(() -> health.get().contains("n2: it cannot read its API"));
+        assertThat(health.get()).doesNotContain("green");
+        assertThat(readiness.get()).isEqualTo(503);
+      } finally {
+        Files.write(list, whole);
+      }
+      await().atMost(PATIENCE).until(() -> readiness.get() == 200);
+      await().atMost(PATIENCE).until(() -> health.get().contains("green"));
+    }
+  }
+
+  private static int statusOfHealth() throws IOException {
+    try (var client = client(key("read"))) {
+      return client.send(Request.read("/_cluster/health")).join().status();
+    }
+  }
+
+  private static Client client(String key) throws IOException {
+    return client("n1", key);
+  }
+
+  private static Client client(String node, String key) throws IOException {
+    var options = ClientOptions.of(List.of(URI.create(cluster.http(node).url())));
+    return new Client(options.withCredentials(credentials.resolve("ca.pem"), null).withApiKey(key));
+  }
+
+  @Test
+  void onlyAnAdministratorBringsInReceipts(@TempDir Path scratch) throws IOException {
+    Path file =
+        Files.writeString(
+            scratch.resolve("list"),
+            """
+            {"_id":"a","time":"2020-02-03T04:05:06Z","reason":"","by":"clerk","erased":null}
+            b
+            """);
+    try (var next =
+        new RunningCluster(
+            scratch.resolve("c"), 3, 1, "--secure", "--restoring", "--heap", "512m")) {
+      Path keys = next.folder().resolve("credentials");
+      var result =
+          quillstone(
+              "takedown",
+              "--file",
+              file,
+              "--url",
+              next.http("n1").url(),
+              "--ca",
+              keys.resolve("ca.pem"),
+              "--api-key-file",
+              keys.resolve("keys/takedown.key"));
+
+      assertThat(result.output()).contains("[a] was left", "admin key", "1 taken down");
+      assertThat(result.exitCode()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aKeyFileMayComeFromAWindowsEditor(@TempDir Path scratch) throws IOException {
+    Path file = Files.writeString(scratch.resolve("key"), "\uFEFF" + key("read") + "\r\n");
+
+    String output =
+        quillstone(
+                "status",
+                "--url",
+                cluster.http("n1").url(),
+                "--ca",
+                credentials.resolve("ca.pem"),
+                "--api-key-file",
+                file)
+            .expectSuccess();
+
+    assertThat(output).contains("3 nodes up");
+  }
+
+  @Test
+  void anUntrustedCertificateIsNamedAsTheCause(@TempDir Path scratch) {
+    Path other = scratch.resolve("other");
+    quillstone("credentials", "--out", other).expectSuccess();
+
+    var result =
+        quillstone("status", "--url", cluster.http("n1").url(), "--ca", other.resolve("ca.pem"));
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.output())
+        .containsPattern("certification path|trust anchor|[Ss]ignature")
+        .doesNotContain("OpenSslEngine");
+  }
+
+  @Test
+  void plainHttpGetsNoAnswer() {
+    var plain = new Http(cluster.http("n1").url().replace("https:", "http:"));
+
+    assertThatThrownBy(() -> plain.get("/")).hasCauseInstanceOf(IOException.class);
+  }
+
+  @Test
+  void secretsAreTheOwnersAloneAndNodesHoldNoKey() throws IOException {
+    for (String secret : List.of("ca.key", "keys/admin.key", "nodes/n1/node.key")) {
+      assertThat(
+              PosixFilePermissions.toString(
+                  Files.getPosixFilePermissions(credentials.resolve(secret))))
+          .isEqualTo("rw-------");
+    }
+    assertThat(credentials.resolve("nodes/n1/api-keys.json"))
+        .content()
+        .doesNotContain(key("admin"));
+    assertThat(quillstone("status", "--dir", cluster.folder()).expectSuccess()).contains("green");
+  }
+
+  @Test
+  void aNodeWillNotListenBeyondLoopbackWithoutCredentials(@TempDir Path data) {
+    int port = FreePorts.block();
+
+    var result =
+        quillstone(
+            "node",
+            "--name=a",
+            "--rack=r",
+            "--data=" + data,
+            "--controllers=b=127.0.0.1:" + (port + 2),
+            "--listen=127.0.0.1:" + port,
+            "--http=0.0.0.0:" + (port + 1),
+            "--advertise=127.0.0.1");
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.output()).contains("needs --credentials", "--insecure");
+  }
+
+  private static String key(String name) throws IOException {
+    return Files.readString(credentials.resolve("keys/" + name + ".key")).strip();
+  }
+
+  /** The statuses of a search, a put, a takedown and an administrator's request. */
+  private static List<Integer> statuses(String key) throws IOException {
+    try (var client = client(key)) {
+      return List.of(
+          client.search("{}").join().status(),
+          client.put("kept", "{}".getBytes(UTF_8)).join().status(),
+          client.takedown("sealed", "").join().status(),
+          client.send(Request.write("DELETE", "/_faults", new byte[0])).join().status());
+    }
+  }
+}
