@@ -28,7 +28,7 @@ import quillstone.index.segment.Deletions;
 import quillstone.index.segment.SegmentView;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Key;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Query;
 import quillstone.model.search.ScoreFloor;
@@ -49,7 +49,7 @@ record ArchiveSample(Corpus corpus, long documents, Path folder) {
   private static final int COUNTED_ONE_IN = 499;
   private static final int BUFFERED_DOCUMENTS = 8192;
   private static final List<String> FIELDS = List.of("title", "body");
-  private static final Archive ONE_SHARD = new Archive("sample", 1, Mapping.DEFAULT);
+  private static final CollectionSpec ONE_SHARD = new CollectionSpec("sample", 1, Mapping.DEFAULT);
 
   /** The statistics of each query. */
   List<Statistics> statistics(List<TextQuery> queries) throws IOException {

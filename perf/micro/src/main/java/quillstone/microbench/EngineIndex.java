@@ -5,7 +5,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.SegmentView;
 import quillstone.model.cluster.ShardSet;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.search.Search;
 import quillstone.model.search.Task;
 import quillstone.search.match.PassRanker;
@@ -15,7 +15,7 @@ import quillstone.search.match.SegmentSearch;
 import quillstone.search.match.TopScores;
 
 /** Our own segments, searched on the calling thread. */
-record EngineIndex(Archive archive, List<SegmentView> views) implements Contender {
+record EngineIndex(CollectionSpec archive, List<SegmentView> views) implements Contender {
   @Override
   public String name() {
     return "Quillstone";

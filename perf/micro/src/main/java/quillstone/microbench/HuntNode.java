@@ -18,7 +18,7 @@ import quillstone.model.document.Key;
 import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
 import quillstone.model.runtime.DiskGate;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.search.Task;
 import quillstone.store.StoreSettings;
 
@@ -37,7 +37,7 @@ final class HuntNode implements Closeable {
     index =
         NodeIndex.open(
             Files.createDirectories(folder),
-            new Archive("hunt", shards, HuntCorpus.MAPPING),
+            new CollectionSpec("hunt", shards, HuntCorpus.MAPPING),
             DiskGate.OPEN,
             new IndexSettings(1, 1, store),
             new SimpleMeterRegistry());

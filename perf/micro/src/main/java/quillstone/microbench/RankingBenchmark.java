@@ -109,9 +109,6 @@ public final class RankingBenchmark implements Callable<Integer> {
   @Option(names = "--deleted", description = "With --archive: the percentage of dead documents.")
   private int deleted = 5;
 
-  @Option(names = "--released", description = "With --archive: a built checkout of b975c48.")
-  private @Nullable Path released;
-
   @Option(names = "--rounds", description = "With --archive: how often the queries are timed.")
   private int rounds = 3;
 
@@ -143,10 +140,7 @@ public final class RankingBenchmark implements Callable<Integer> {
 
   private void compareInArchive(Workload workload, EngineIndex ours) throws IOException {
     List<Comparison.Job> jobs = archiveJobs(workload.corpus());
-    var contenders = new ArrayList<Contender>(List.of(ours, new Contender.WithoutFloor(ours)));
-    if (released != null) {
-      contenders.add(new ReleasedIndex(released, workload));
-    }
+    List<Contender> contenders = List.of(ours, new Contender.WithoutFloor(ours));
     var comparison = new Comparison(contenders, jobs, queries);
     var summary = new StringBuilder();
     for (int round = 0; round < rounds; round++) {

@@ -3,7 +3,7 @@ package quillstone.microbench;
 import java.nio.file.Path;
 import quillstone.bench.workload.Corpus;
 import quillstone.model.document.Key;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 
 /**
@@ -19,8 +19,8 @@ record Workload(
     this(corpus, documents, shards, 1, 0, folder);
   }
 
-  Archive archive() {
-    return new Archive("benchmark", shards, Mapping.DEFAULT);
+  CollectionSpec archive() {
+    return new CollectionSpec("benchmark", shards, Mapping.DEFAULT);
   }
 
   Key key(int number) {

@@ -11,7 +11,7 @@ import quillstone.api.search.SearchApi;
 import quillstone.api.search.SearchDefaults;
 import quillstone.http.Route;
 import quillstone.model.document.Documents;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.search.Searches;
 
 /** A coordinator's routes. */
@@ -19,19 +19,23 @@ public final class CollectionApi {
   private CollectionApi() {}
 
   /** The routes. Deadlines given to {@code searches} are on System.nanoTime. */
-  public static List<Route> routes(Archive archive, Documents documents, Searches searches) {
-    return routes(archive, documents, searches, () -> SearchDefaults.STANDARD);
+  public static List<Route> routes(
+      CollectionSpec collection, Documents documents, Searches searches) {
+    return routes(collection, documents, searches, () -> SearchDefaults.STANDARD);
   }
 
   /** The routes, with defaults that are looked up for each search. */
   public static List<Route> routes(
-      Archive archive, Documents documents, Searches searches, Supplier<SearchDefaults> defaults) {
+      CollectionSpec collection,
+      Documents documents,
+      Searches searches,
+      Supplier<SearchDefaults> defaults) {
     return Stream.of(
-            new SearchApi(archive, searches, defaults).routes(),
-            new WriteApi(archive, documents, searches.gate()).routes(),
-            new BulkApi(archive, documents).routes(),
-            new GetApi(archive, documents).routes(),
-            new IndexApi(archive).routes())
+            new SearchApi(collection, searches, defaults).routes(),
+            new WriteApi(collection, documents, searches.gate()).routes(),
+            new BulkApi(collection, documents).routes(),
+            new GetApi(collection, documents).routes(),
+            new IndexApi(collection).routes())
         .flatMap(List::stream)
         .toList();
   }

@@ -58,7 +58,7 @@ class DocumentApiTest {
   void aTakedownStoresItsReceiptAndNeverShowsItAsASource() throws IOException {
     Reply reply = client.call("POST /archive/_takedown/1", "{'reason':'sealed \\'x\\''}");
     assertThat(reply.at("/result").asText()).isEqualTo("taken_down");
-    assertThat(new String(served.archive.stored("1").body(), UTF_8))
+    assertThat(new String(served.collection.stored("1").body(), UTF_8))
         .startsWith("{\"time\":\"20")
         .endsWith("\"reason\":\"sealed \\\"x\\\"\",\"by\":\"anonymous\",\"erased\":null}");
     assertThat(client.call("PUT /archive/_doc/1", "{}").status()).isEqualTo(410);
@@ -81,9 +81,9 @@ class DocumentApiTest {
 
   @Test
   void theStatusSaysWhetherAWriteMayYetTakeEffect() throws IOException {
-    served.archive.forcedOutcome = new Outcome.Unknown("no reply");
+    served.collection.forcedOutcome = new Outcome.Unknown("no reply");
     assertThat(client.call("PUT /archive/_doc/1", "{}").status()).isEqualTo(500);
-    served.archive.forcedOutcome = new Outcome.Refused(Outcome.Reason.NO_MAJORITY, "shard 3");
+    served.collection.forcedOutcome = new Outcome.Refused(Outcome.Reason.NO_MAJORITY, "shard 3");
     assertThat(client.call("DELETE /archive/_doc/1").status()).isEqualTo(503);
     assertThat(client.call("GET /archive/_doc/1").status()).isEqualTo(503);
     Reply many = client.call("GET /archive/_mget", "{'ids':['1']}");
@@ -191,7 +191,7 @@ class DocumentApiTest {
     Reply many =
         client.call("POST /_mget", "{'docs':[{'_index':'archive','_id':1,'_source':'title'}]}");
     assertThat(many.at("/docs/0/_source/title").asText()).isEqualTo("one");
-    assertThat(served.archive.stored("4").version()).isEqualTo(Version.NONE);
+    assertThat(served.collection.stored("4").version()).isEqualTo(Version.NONE);
   }
 
   @ParameterizedTest
@@ -226,7 +226,7 @@ class DocumentApiTest {
     Reply reply = client.call(line, body.replace('~', '\n'));
     assertThat(reply.status()).isEqualTo(400);
     assertThat(reply.reason()).contains(cause);
-    assertThat(served.archive.stored("1").version()).isEqualTo(Version.NONE);
+    assertThat(served.collection.stored("1").version()).isEqualTo(Version.NONE);
   }
 
   @Test

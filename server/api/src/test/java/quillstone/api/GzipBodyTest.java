@@ -48,7 +48,7 @@ class GzipBodyTest {
     Reply reply = afterASoundMember(rest);
     assertThat(reply.status()).isEqualTo(400);
     assertThat(reply.reason()).contains("not valid gzip").doesNotContain("null");
-    assertThat(served.archive.size()).isZero();
+    assertThat(served.collection.size()).isZero();
   }
 
   private Reply afterASoundMember(byte[] rest) throws IOException {

@@ -39,8 +39,8 @@ class HangUpTest {
         served.client.close();
       }
 
-      await().until(() -> served.archive.calls.stream().anyMatch(CompletableFuture::isDone));
-      assertThat(served.archive.size()).isZero();
+      await().until(() -> served.collection.calls.stream().anyMatch(CompletableFuture::isDone));
+      assertThat(served.collection.size()).isZero();
     }
   }
 
@@ -65,7 +65,7 @@ class HangUpTest {
       served.client.close();
 
       await().until(() -> served.running() == 0);
-      assertThat(served.archive.size()).isZero();
+      assertThat(served.collection.size()).isZero();
     }
   }
 
@@ -75,19 +75,19 @@ class HangUpTest {
     try (var served = Served.ready();
         var takedown = served.connect();
         var patient = served.connect()) {
-      served.archive.survey = new CompletableFuture<>();
+      served.collection.survey = new CompletableFuture<>();
       served.client.send("PUT /archive/_doc/1?timeout=8s", "{}".getBytes(UTF_8));
       takedown.send("POST /archive/_takedown/2?timeout=8s", new byte[0]);
       patient.send("PUT /archive/_doc/3?timeout=1m", "{}".getBytes(UTF_8));
-      await().until(() -> served.archive.calls.size() == 3);
+      await().until(() -> served.collection.calls.size() == 3);
       Thread.sleep(Duration.ofSeconds(9));
 
-      served.archive.survey.complete(null);
+      served.collection.survey.complete(null);
 
       assertThat(served.client.read().status()).isEqualTo(429);
       assertThat(takedown.read().status()).isEqualTo(200);
       assertThat(patient.read().status()).isEqualTo(201);
-      assertThat(served.archive.size()).isEqualTo(2);
+      assertThat(served.collection.size()).isEqualTo(2);
     }
   }
 
@@ -163,11 +163,11 @@ class HangUpTest {
   void aBulkThatStoodStillUntilAStockClientWouldResendItGoesOnOnlyIfItIsOfTakedowns()
       throws IOException {
     try (var served = Served.ready()) {
-      served.archive.stalledNanos = Duration.ofSeconds(26).toNanos();
+      served.collection.stalledNanos = Duration.ofSeconds(26).toNanos();
       String line = "POST /archive/_bulk?timeout=1m";
 
       assertThat(served.client.call(line, BULK).at("/items/0/index/status").asInt()).isEqualTo(429);
-      assertThat(served.archive.size()).isZero();
+      assertThat(served.collection.size()).isZero();
       assertThat(served.client.call(line, "{'takedown':{'_id':'1'}}\n").at("/errors").asText())
           .isEqualTo("false");
     }
@@ -176,7 +176,7 @@ class HangUpTest {
   @Test
   void aSlowBulkOverHttp10IsAnsweredEarlyAndAsksNotToBeBuffered() throws IOException {
     try (var served = Served.ready()) {
-      served.archive.slowness = new CompletableFuture<>();
+      served.collection.slowness = new CompletableFuture<>();
       served.client.write(
           "POST /archive/_bulk HTTP/1.0\r\nConnection: keep-alive\r\nContent-Length: %d\r\n\r\n"
               .formatted(BULK.length));
@@ -186,7 +186,7 @@ class HangUpTest {
           .containsEntry("x-accel-buffering", "no")
           .containsEntry("connection", "close")
           .doesNotContainKeys("transfer-encoding", "content-length");
-      served.archive.slowness.complete(null);
+      served.collection.slowness.complete(null);
 
       var body = new StringBuilder();
       for (int next; (next = served.client.readByte()) >= 0; ) {
@@ -201,7 +201,7 @@ class HangUpTest {
   @Test
   void anEarlyAnswerOverHttp10IsResetIfTheNodeStopsBeforeItIsWhole() throws IOException {
     try (var served = Served.ready()) {
-      served.archive.slowness = new CompletableFuture<>();
+      served.collection.slowness = new CompletableFuture<>();
       served.client.write(
           "POST /archive/_bulk HTTP/1.0\r\nContent-Length: %d\r\n\r\n".formatted(BULK.length));
       served.client.write(BULK);

@@ -101,7 +101,8 @@ class LanesTest {
   void aSearchWaitsForAWorkerOnlyWithinTheTimeoutThatCounts(
       String path, String inBody, boolean gzip) throws IOException {
     var patient = new SearchDefaults(Duration.ofMinutes(5), true);
-    served.server.serve(new SearchApi(Served.ARCHIVE, served.archive, () -> patient).routes());
+    served.server.serve(
+        new SearchApi(Served.COLLECTION, served.collection, () -> patient).routes());
     block(Lane.SEARCHES);
     String search = withTimeoutLast(inBody);
 
@@ -113,7 +114,8 @@ class LanesTest {
   @Test
   void aGzippedSearchWhoseBodyAsksForMoreTimeWaitsForAWorker() throws Exception {
     var defaults = new SearchDefaults(Duration.ofSeconds(2), true);
-    served.server.serve(new SearchApi(Served.ARCHIVE, served.archive, () -> defaults).routes());
+    served.server.serve(
+        new SearchApi(Served.COLLECTION, served.collection, () -> defaults).routes());
     block(Lane.SEARCHES);
     send("POST /_search", withTimeoutLast("1m"), true);
     Thread.sleep(2_200);
@@ -126,7 +128,8 @@ class LanesTest {
   @Test
   void aGzippedSearchThatHasWaitedPastTheDefaultStillGetsTheTimeItAsksFor() throws Exception {
     var defaults = new SearchDefaults(Duration.ofSeconds(2), true);
-    served.server.serve(new SearchApi(Served.ARCHIVE, served.archive, () -> defaults).routes());
+    served.server.serve(
+        new SearchApi(Served.COLLECTION, served.collection, () -> defaults).routes());
     served.stallLoop(Duration.ofSeconds(3));
 
     send("POST /_search", " ".repeat(1 << 20) + withTimeoutLast("1m"), true);
@@ -143,7 +146,7 @@ class LanesTest {
     assertThat(reply.reason()).contains("the timeout passed");
     unblock.complete(Response.acknowledged());
     await().until(() -> served.running() == 0);
-    assertThat(served.archive.size()).isOne();
+    assertThat(served.collection.size()).isOne();
   }
 
   @Test
@@ -205,12 +208,12 @@ class LanesTest {
 
   @Test
   void aBulkLeavesTheRoomOfRemovalsAtItsFirstPut() throws IOException {
-    served.archive.slowness = load;
+    served.collection.slowness = load;
     client.send(
         "POST /archive/_bulk",
         json("{'delete':{'_id':'1'}}\n".repeat(4_000) + "{'index':{}}\n{}\n"));
 
-    await().until(() -> served.archive.slowWrites.size() == 1);
+    await().until(() -> served.collection.slowWrites.size() == 1);
     assertThat(served.held("removals")).isZero();
     assertThat(served.held("bulks")).isPositive();
   }
@@ -265,7 +268,7 @@ class LanesTest {
   }
 
   private void fillWithBulksOf(int bytes) throws IOException {
-    served.archive.slowness = load;
+    served.collection.slowness = load;
     String lane = bytes < 500_000 ? "small bulks" : "bulks";
     byte[] bulk = json("{'index':{}}\n" + document(bytes) + "\n");
     for (int sent = 1; served.waitingForRoom(lane) == 0; sent++) {
@@ -280,9 +283,10 @@ class LanesTest {
           });
       int expected = sent;
       await()
-          .until(() -> served.archive.slowWrites.size() + served.waitingForRoom(lane) == expected);
+          .until(
+              () -> served.collection.slowWrites.size() + served.waitingForRoom(lane) == expected);
     }
-    served.archive.slowness = null;
+    served.collection.slowness = null;
   }
 
   private void block(Lane lane) throws IOException {

@@ -21,7 +21,7 @@ import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
 import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Coverage;
 import quillstone.model.search.Search;
@@ -38,7 +38,7 @@ final class MemoryArchive implements Documents, Searches {
 
   private static final Codec<Search> WIRE = Codec.of(Search.class);
 
-  private final Archive archive;
+  private final CollectionSpec collection;
   private final BruteForce bruteForce;
   private final Map<String, Change> changes = new HashMap<>();
   private long clock;
@@ -68,13 +68,13 @@ final class MemoryArchive implements Documents, Searches {
   volatile boolean lastFresh;
   volatile Search lastSearch;
 
-  MemoryArchive(Archive archive) {
-    this.archive = archive;
-    this.bruteForce = new BruteForce(archive.mapping());
+  MemoryArchive(CollectionSpec collection) {
+    this.collection = collection;
+    this.bruteForce = new BruteForce(collection.mapping());
   }
 
   synchronized Change stored(String id) {
-    return changes.getOrDefault(id, Change.absent(Key.of(id, archive.shardCount())));
+    return changes.getOrDefault(id, Change.absent(Key.of(id, collection.shardCount())));
   }
 
   @Override
@@ -128,7 +128,7 @@ final class MemoryArchive implements Documents, Searches {
       return forcedAnswer;
     }
     lastSearch = WIRE.decode(WIRE.encode(search));
-    ShardSet covered = ShardSet.range(0, archive.shardCount()).minus(missing);
+    ShardSet covered = ShardSet.range(0, collection.shardCount()).minus(missing);
     var visible = changes.values().stream().filter(c -> covered.contains(c.key().shard())).toList();
     Statistics statistics =
         Objects.requireNonNullElseGet(
@@ -136,7 +136,7 @@ final class MemoryArchive implements Documents, Searches {
     return completedFuture(
         new Answer.Found(
             bruteForce.rank(new Task.Rank(lastSearch, statistics, 0), visible),
-            new Coverage(archive.shardCount(), covered),
+            new Coverage(collection.shardCount(), covered),
             statistics));
   }
 

@@ -48,18 +48,18 @@ class PipelinedWriteTest {
   void aWriteWhoseClientHasHungUpIsNotStored(boolean epoll, int reads, String write)
       throws IOException {
     try (var served = Served.ready(epoll)) {
-      served.archive.survey = new CompletableFuture<>();
+      served.collection.survey = new CompletableFuture<>();
       var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), served.server.port());
       try (var client = SocketChannel.open(address)) {
         client.configureBlocking(false);
         client.write(ByteBuffer.wrap((write + READ.repeat(reads)).getBytes(UTF_8)));
-        await().until(() -> served.archive.calls.size() == 1);
+        await().until(() -> served.collection.calls.size() == 1);
       }
 
-      served.archive.survey.complete(null);
+      served.collection.survey.complete(null);
 
-      await().until(() -> served.archive.calls.element().isDone());
-      assertThat(served.archive.size()).isZero();
+      await().until(() -> served.collection.calls.element().isDone());
+      assertThat(served.collection.size()).isZero();
     }
   }
 
@@ -106,12 +106,12 @@ class PipelinedWriteTest {
   void theTimeoutOfAWriteBeginsWhenItsTurnComes(String line) throws Exception {
     try (var served = Served.ready()) {
       served.client.call("PUT /archive/_doc/2", "{}");
-      served.archive.survey = new CompletableFuture<>();
+      served.collection.survey = new CompletableFuture<>();
       served.client.write(PUT + request(line + "?timeout=2s", ""));
-      await().until(() -> served.archive.calls.size() == 2);
+      await().until(() -> served.collection.calls.size() == 2);
       Thread.sleep(Duration.ofSeconds(2));
 
-      served.archive.survey.complete(null);
+      served.collection.survey.complete(null);
 
       assertThat(served.client.read().status()).isEqualTo(201);
       assertThat(served.client.read().status()).isEqualTo(200);
@@ -121,12 +121,12 @@ class PipelinedWriteTest {
   @Test
   void aBulkIsNotStoredAfterTheTimeoutThatItNames() throws Exception {
     try (var served = Served.ready()) {
-      served.archive.survey = new CompletableFuture<>();
+      served.collection.survey = new CompletableFuture<>();
       served.client.write(PUT + BULK.replace("_bulk", "_bulk?timeout=1s"));
-      await().until(() -> served.archive.calls.size() == 1);
+      await().until(() -> served.collection.calls.size() == 1);
       Thread.sleep(Duration.ofSeconds(2));
 
-      served.archive.survey.complete(null);
+      served.collection.survey.complete(null);
 
       assertThat(served.client.read().status()).isEqualTo(201);
       assertThat(served.client.readWhole().status()).isEqualTo(429);
@@ -136,14 +136,14 @@ class PipelinedWriteTest {
   @Test
   void laterRequestsDoNotShortenTheSilenceOfAPutThatLiesInTheSocket() throws Exception {
     try (var served = Served.ready()) {
-      served.archive.survey = new CompletableFuture<>();
+      served.collection.survey = new CompletableFuture<>();
       served.client.write(PUT + request("GET /archive", "").repeat(40));
-      await().until(() -> served.archive.calls.size() == 1);
+      await().until(() -> served.collection.calls.size() == 1);
       served.client.write(request("PUT /archive/_doc/2", "{}"));
       Thread.sleep(Duration.ofSeconds(10));
       served.client.write(request("GET /archive", ""));
 
-      served.archive.survey.complete(null);
+      served.collection.survey.complete(null);
 
       for (int i = 0; i <= 40; i++) {
         served.client.read();

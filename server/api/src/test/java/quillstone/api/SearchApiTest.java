@@ -117,7 +117,7 @@ class SearchApiTest {
     String large = "{'query':{'ids':{'values':[" + "1,".repeat(60_000) + "1]}}}";
     String many = ("{}\n" + large + "\n").repeat(16);
     var held = new CompletableFuture<Answer>();
-    served.archive.forcedAnswer = held;
+    served.collection.forcedAnswer = held;
 
     await()
         .atMost(Duration.ofMinutes(1))
@@ -125,7 +125,7 @@ class SearchApiTest {
             () ->
                 client.call("POST /_msearch?timeout=500ms", many).body().contains("large queries"));
 
-    served.archive.forcedAnswer = null;
+    served.collection.forcedAnswer = null;
     assertThat(client.call("POST /_search?timeout=1m", large).status()).isEqualTo(429);
     assertThat(ids(search("{}"))).hasSize(3);
     held.complete(new Answer.Overloaded("given up"));
@@ -142,7 +142,7 @@ class SearchApiTest {
   void aPartialAnswerSaysSoOrIsRefused() throws IOException {
     assertThat(search("{}").at("/coverage").toString())
         .isEqualTo("{\"partial\":false,\"covered\":\"0-7\",\"missing\":\"\"}");
-    served.archive.missing = ShardSet.of(4);
+    served.collection.missing = ShardSet.of(4);
 
     Reply partial = search("{'track_total_hits':true}");
     assertThat(partial.at("/coverage").toString())
@@ -161,14 +161,14 @@ class SearchApiTest {
 
   @Test
   void theShardsGetLessThanTheTimeoutAndASilentCoordinatorStillAnswers() throws IOException {
-    served.archive.forcedAnswer = new CompletableFuture<>();
+    served.collection.forcedAnswer = new CompletableFuture<>();
     long before = System.nanoTime();
     Reply reply = client.call("GET /_search?search_type=dfs_query_then_fetch");
     long after = System.nanoTime();
 
-    long arrival = served.archive.lastDeadlineNanos - Duration.ofMillis(200).toNanos();
+    long arrival = served.collection.lastDeadlineNanos - Duration.ofMillis(200).toNanos();
     assertThat(arrival).isBetween(before, after);
-    assertThat(served.archive.lastFresh).isTrue();
+    assertThat(served.collection.lastFresh).isTrue();
     assertThat(reply.at("/coverage/missing").asText()).isEqualTo("0-7");
   }
 
@@ -179,7 +179,7 @@ class SearchApiTest {
     long before = System.nanoTime();
     var _ = client.call("GET /_search" + url, "", "Quillstone-Elapsed-Millis: " + elapsed);
 
-    assertThat(served.archive.lastDeadlineNanos - Duration.ofMillis(shardMillis).toNanos())
+    assertThat(served.collection.lastDeadlineNanos - Duration.ofMillis(shardMillis).toNanos())
         .isBetween(before, System.nanoTime());
   }
 
@@ -191,19 +191,19 @@ class SearchApiTest {
     long before = System.nanoTime();
     var _ = client.call("POST /_search", "{\"timeout\":\"" + timeoutMillis + "ms\"}");
 
-    assertThat(served.archive.lastDeadlineNanos - Duration.ofMillis(shardMillis).toNanos())
+    assertThat(served.collection.lastDeadlineNanos - Duration.ofMillis(shardMillis).toNanos())
         .isBetween(before, System.nanoTime());
   }
 
   @Test
   void overloadIsA429() throws IOException {
-    served.archive.forcedAnswer = completedFuture(new Answer.Overloaded("busy"));
+    served.collection.forcedAnswer = completedFuture(new Answer.Overloaded("busy"));
     assertThat(client.call("GET /_search").status()).isEqualTo(429);
   }
 
   @Test
   void aFloodOfCostlySearchesIsA429() throws IOException {
-    served.archive.forcedAnswer =
+    served.collection.forcedAnswer =
         completedFuture(new Answer.Rejected(Finding.Rejected.BUSY.reason()));
     assertThat(client.call("GET /_search").status()).isEqualTo(429);
   }
@@ -287,7 +287,7 @@ class SearchApiTest {
         search(
             "{'highlight':{'encoder':'html','pre_tags':['<b>'],'post_tags':['</b>'],"
                 + "'fields':{'body*':{},'body':{'number_of_fragments':0}}}}");
-    assertThat(served.archive.lastSearch.fetch().highlights())
+    assertThat(served.collection.lastSearch.fetch().highlights())
         .containsExactly(
             new Fetch.Highlight("body", 100, 0, "<b>", "</b>", true),
             new Fetch.Highlight("body.exact", 100, 5, "<b>", "</b>", true));

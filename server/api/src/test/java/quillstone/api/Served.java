@@ -18,7 +18,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import quillstone.api.mapping.MappingJson;
 import quillstone.http.HttpServer;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.transport.net.Address;
 import quillstone.transport.thread.SocketThreads;
 
@@ -33,10 +33,10 @@ final class Served implements AutoCloseable {
         "notes": {"enabled": false},
         "court": {"properties": {"fee": {"type": "double"}}}}}
       """;
-  static final Archive ARCHIVE =
-      new Archive("archive", 8, MappingJson.parse(MAPPING.getBytes(UTF_8)));
+  static final CollectionSpec COLLECTION =
+      new CollectionSpec("archive", 8, MappingJson.parse(MAPPING.getBytes(UTF_8)));
 
-  final MemoryArchive archive = new MemoryArchive(ARCHIVE);
+  final MemoryArchive collection = new MemoryArchive(COLLECTION);
   final SimpleMeterRegistry meters = new SimpleMeterRegistry();
   final HttpServer server;
   final RawClient client;
@@ -50,7 +50,7 @@ final class Served implements AutoCloseable {
     threads = new SocketThreads("test", 1, epoll);
     var settings = adjust.apply(HttpServer.Settings.open(new Address("127.0.0.1", 0)));
     server = new HttpServer(settings, threads, meters);
-    server.serve(CollectionApi.routes(ARCHIVE, archive, archive));
+    server.serve(CollectionApi.routes(COLLECTION, collection, collection));
     client = connect();
   }
 

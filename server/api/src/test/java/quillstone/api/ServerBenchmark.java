@@ -46,12 +46,12 @@ class ServerBenchmark {
             .mapToObj(
                 i -> new Hit(i, "doc-" + 7919 * i, 3, 17.3f / (i + 1), List.of(), source, Map.of()))
             .toList();
-    served.archive.forcedAnswer =
+    served.collection.forcedAnswer =
         completedFuture(
             new Answer.Found(
                 new Finding.Ranked(hits, 20, false, List.of()),
                 new Coverage(1000, ShardSet.range(0, 1000))));
-    served.archive.forcedOutcome = new Outcome.Unknown("not stored");
+    served.collection.forcedOutcome = new Outcome.Unknown("not stored");
   }
 
   @Test

@@ -248,7 +248,7 @@ class ServerTest {
       assertThat(client.call("POST /archive/_takedown/1", "", key).status()).isEqualTo(403);
       Reply bulk = client.call("POST /archive/_bulk", "{'takedown':{'_id':'1'}}\n", key);
       assertThat(bulk.at("/items/0/takedown/status").asInt()).isEqualTo(403);
-      assertThat(served.archive.stored("1").action()).isEqualTo(Action.PUT);
+      assertThat(served.collection.stored("1").action()).isEqualTo(Action.PUT);
     }
   }
 

@@ -34,7 +34,7 @@ class SlowClientTest {
       Thread sending = untilClosed(() -> loader.send("POST /archive/_bulk", bulk));
 
       await().atMost(PATIENCE).until(() -> !sending.isAlive());
-      assertThat(served.archive.size()).isPositive();
+      assertThat(served.collection.size()).isPositive();
       await().until(() -> served.held("bulks") == 0);
     }
   }

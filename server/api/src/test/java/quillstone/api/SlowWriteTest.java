@@ -21,7 +21,8 @@ class SlowWriteTest {
   @Test
   void aSlowBulkOutlastsItsClientsReadTimeout() throws IOException {
     try (var served = Served.ready()) {
-      served.archive.slowness = new CompletableFuture<Void>().completeOnTimeout(null, 8, SECONDS);
+      served.collection.slowness =
+          new CompletableFuture<Void>().completeOnTimeout(null, 8, SECONDS);
       var url = URI.create("http://127.0.0.1:" + served.server.port() + "/archive/_bulk").toURL();
       var client = (HttpURLConnection) url.openConnection();
       client.setReadTimeout(6_000);
@@ -32,7 +33,7 @@ class SlowWriteTest {
       assertThat(client.getResponseCode()).isEqualTo(200);
       var answer = new ObjectMapper().readTree(client.getInputStream().readAllBytes());
       assertThat(answer.at("/items/0/index/status").asInt()).isEqualTo(201);
-      assertThat(served.archive.slowWrites).hasSize(1);
+      assertThat(served.collection.slowWrites).hasSize(1);
     }
   }
 
@@ -44,34 +45,34 @@ class SlowWriteTest {
                     new Settings(
                         s.address(), null, s.authenticator(), 9, BUDGET_BYTES, s.stall()));
         var second = served.connect()) {
-      served.archive.slowness = new CompletableFuture<>();
+      served.collection.slowness = new CompletableFuture<>();
       served.client.send("POST /archive/_bulk", bulk(900_000));
-      await().until(() -> served.archive.slowWrites.size() == 1);
+      await().until(() -> served.collection.slowWrites.size() == 1);
       second.send("POST /archive/_bulk", bulk(900_000));
-      await().until(() -> served.archive.slowWrites.size() == 2);
+      await().until(() -> served.collection.slowWrites.size() == 2);
       try (var impatient = served.connect()) {
         impatient.send("POST /archive/_bulk", bulk(700_000));
         await().until(() -> gauge(served, "quillstone.http.uploads.waiting") == 1);
         Thread.sleep(Duration.ofSeconds(4));
       }
 
-      served.archive.slowness.complete(null);
+      served.collection.slowness.complete(null);
       await().until(() -> gauge(served, "quillstone.http.bytes.in.flight") == 0);
 
-      assertThat(served.archive.slowWrites).hasSize(2);
+      assertThat(served.collection.slowWrites).hasSize(2);
     }
   }
 
   @Test
   void aBulkIsAbandonedWhenItsSenderHangsUp() throws IOException {
     try (var served = Served.ready()) {
-      served.archive.slowness = new CompletableFuture<>();
+      served.collection.slowness = new CompletableFuture<>();
       served.client.send("POST /archive/_bulk", bulk(600_000));
-      await().until(() -> served.archive.slowWrites.size() == 1);
+      await().until(() -> served.collection.slowWrites.size() == 1);
 
       served.client.close();
 
-      await().until(served.archive.slowWrites.getFirst()::isCompletedExceptionally);
+      await().until(served.collection.slowWrites.getFirst()::isCompletedExceptionally);
       await().until(() -> gauge(served, "quillstone.http.bytes.in.flight") == 0);
     }
   }
@@ -80,10 +81,10 @@ class SlowWriteTest {
   void aPutWithoutAnIdIsAnsweredBeforeAStockClientWouldResendIt() throws IOException {
     try (var served = Served.ready()) {
       assertThat(served.client.call("POST /archive/_doc?timeout=1m", "{}").status()).isEqualTo(201);
-      assertThat(served.archive.lastWriteTimeoutNanos).isLessThan(SECONDS.toNanos(26));
+      assertThat(served.collection.lastWriteTimeoutNanos).isLessThan(SECONDS.toNanos(26));
 
       served.client.call("PUT /archive/_doc/1?timeout=1m", "{}");
-      assertThat(served.archive.lastWriteTimeoutNanos).isGreaterThan(SECONDS.toNanos(30));
+      assertThat(served.collection.lastWriteTimeoutNanos).isGreaterThan(SECONDS.toNanos(30));
     }
   }
 

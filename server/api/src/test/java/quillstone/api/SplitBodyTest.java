@@ -67,7 +67,7 @@ class SplitBodyTest {
           .containsExactlyElementsOf(wanted.keySet());
       wanted.forEach(
           (id, source) -> {
-            var stored = served.archive.stored(id);
+            var stored = served.collection.stored(id);
             assertThat(stored.version().takenDown() ? TAKEN_DOWN : new String(stored.body(), UTF_8))
                 .isEqualTo(source);
           });

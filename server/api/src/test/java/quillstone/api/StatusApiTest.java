@@ -23,7 +23,7 @@ import quillstone.transport.fault.Fault;
 import quillstone.transport.fault.Faults;
 
 class StatusApiTest {
-  private static final ShardSet ALL = ShardSet.range(0, Served.ARCHIVE.shardCount());
+  private static final ShardSet ALL = ShardSet.range(0, Served.COLLECTION.shardCount());
 
   @AutoClose private final Served served;
   private final RawClient client;
@@ -37,7 +37,7 @@ class StatusApiTest {
     ClusterStatus status =
         () ->
             completedFuture(
-                new ClusterStatus.Snapshot(Served.ARCHIVE, nodes, List.of("w"), problems));
+                new ClusterStatus.Snapshot(Served.COLLECTION, nodes, List.of("w"), problems));
     served.server.serve(StatusApi.routes(new NodeId("n1"), status));
     served.server.serve(StatusApi.metrics(() -> "up 1\n"));
   }

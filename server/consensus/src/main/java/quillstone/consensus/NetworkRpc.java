@@ -32,17 +32,17 @@ import org.jspecify.annotations.Nullable;
 import quillstone.consensus.Calls.Method;
 import quillstone.model.cluster.NodeId;
 
-/** The calls that one Ratis server makes, on its own threads. {@link Doorkeeper} takes them. */
+/** The calls that one Ratis server makes, on its own threads. {@link CallGate} takes them. */
 final class NetworkRpc implements RaftServerRpc, ServerFactory {
   private final Calls calls;
-  private final Vetting vetting;
+  private final FloorRefusals vetting;
   private final Progress progress;
   private final ElectionPace pace;
 
   /** The latest for each follower. Those of an earlier term are no longer running. */
   private final Map<RaftPeerId, LogAppender> appenders = new ConcurrentHashMap<>();
 
-  NetworkRpc(Calls calls, Vetting vetting, Progress progress, ElectionPace pace) {
+  NetworkRpc(Calls calls, FloorRefusals vetting, Progress progress, ElectionPace pace) {
     this.pace = pace;
     this.progress = progress;
     this.calls = calls;

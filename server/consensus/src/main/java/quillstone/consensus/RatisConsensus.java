@@ -53,7 +53,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   private volatile @Nullable Session session;
 
   /** The session that {@link #readmission} speaks of. Owned by the loop. */
-  private @Nullable Session surveyed;
+  private @Nullable Session opened;
 
   private volatile long cluster;
 
@@ -114,21 +114,19 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   public Standing standing() {
     readmission.reconsider();
     Floor floor = readmission.floor();
-    return surveyed == null || floor == null || !readmission.admitted()
+    return opened == null || floor == null || !readmission.admitted()
         ? Standing.UNSURE
-        : surveyed.standing(floor.term());
+        : opened.standing(floor.term());
   }
 
   @Override
   public byte @Nullable [] entryAt(long index) {
-    return surveyed == null ? null : surveyed.entryAt(index);
+    return opened == null ? null : opened.entryAt(index);
   }
 
   @Override
   public @Nullable NodeId leader() {
-    return surveyed == null || !readmission.admitted() || surveyed.lags()
-        ? null
-        : surveyed.leader();
+    return opened == null || !readmission.admitted() || opened.lags() ? null : opened.leader();
   }
 
   @Override
@@ -148,16 +146,16 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
       return List.of(
           "controller %s cannot open its log, and keeps trying: %s".formatted(self, why));
     }
-    return surveyed != null && readmission.admitted() && surveyed.lags()
+    return opened != null && readmission.admitted() && opened.lags()
         ? List.of("controller " + self + " is behind its leader, and makes no progress")
         : readmission.waits();
   }
 
   @Override
   public void acceptLoss() {
-    Readmission.Log log = surveyed == null ? null : surveyed.sample();
-    if (surveyed != null && log != null) {
-      surveyed.doorkeeper().consentToNextEra(log);
+    Readmission.Log log = opened == null ? null : opened.sample();
+    if (opened != null && log != null) {
+      opened.callGate().consentToNextEra(log);
       readmission.acceptLoss();
     }
   }
@@ -192,7 +190,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
           watchesUntilOpening = WATCHES_BETWEEN_OPENINGS;
           openSession(machine, empty);
         }
-      } else if (open.doorkeeper().isSuperseded()) {
+      } else if (open.callGate().isSuperseded()) {
         closeSession();
         folder.setAside("an operator had the other controllers go on without it");
       } else {
@@ -227,7 +225,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
 
   private void openSession(Machine machine, byte[] empty) throws IOException {
     machine.restore(empty);
-    var vetting = new Vetting(readmission::floor);
+    var vetting = new FloorRefusals(readmission::floor);
     Session opening;
     try {
       opening = Session.open(folder, controllers, calls, vetting, machine, this::stopNode);
@@ -248,7 +246,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     session = opening;
     loop.execute(
         () -> {
-          surveyed = opening;
+          opened = opening;
           readmission.opened(opening::sample);
         });
   }
@@ -257,9 +255,9 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     Session open = session;
     session = null;
     if (open != null) {
-      loop.execute(() -> surveyed = null);
+      loop.execute(() -> opened = null);
       Floor promised = open.close();
-      loop.execute(() -> readmission.restart(open.doorkeeper().isSuperseded() ? null : promised));
+      loop.execute(() -> readmission.restart(open.callGate().isSuperseded() ? null : promised));
     }
   }
 

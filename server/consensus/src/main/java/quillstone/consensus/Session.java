@@ -49,7 +49,7 @@ final class Session {
   private final RaftServer.Division division;
   private final RatisMachine machine;
   private final NetworkRpc rpc;
-  private final Doorkeeper doorkeeper;
+  private final CallGate callGate;
   private final Progress progress;
   private final ElectionPace pace;
   private final int majority;
@@ -72,7 +72,7 @@ final class Session {
       RaftServer.Division division,
       RatisMachine machine,
       NetworkRpc rpc,
-      Vetting vetting,
+      FloorRefusals vetting,
       Progress progress,
       ElectionPace pace) {
     this.folder = folder;
@@ -84,7 +84,7 @@ final class Session {
     pace.attach(division);
     this.majority = division.getGroup().getPeers().size() / 2 + 1;
     long era = requireNonNullElse(end(), Position.START).era();
-    this.doorkeeper = new Doorkeeper(division, machine, folder, vetting, progress, pace, era);
+    this.callGate = new CallGate(division, machine, folder, vetting, progress, pace, era);
   }
 
   /** Opens the log. A failure gives up nothing, so the caller may try again. */
@@ -92,7 +92,7 @@ final class Session {
       LogFolder folder,
       List<NodeId> controllers,
       Calls calls,
-      Vetting vetting,
+      FloorRefusals vetting,
       Consensus.Machine fed,
       Consumer<Throwable> onBrokenEntry)
       throws IOException {
@@ -118,7 +118,7 @@ final class Session {
       folder.syncAll();
       var session =
           new Session(folder, server.getDivision(GROUP), machine, rpc, vetting, progress, pace);
-      calls.serveWith(session.doorkeeper);
+      calls.serveWith(session.callGate);
       return session;
     } catch (IOException failure) {
       server.close();
@@ -264,8 +264,8 @@ final class Session {
     }
   }
 
-  Doorkeeper doorkeeper() {
-    return doorkeeper;
+  CallGate callGate() {
+    return callGate;
   }
 
   void append(byte[] entry) {
@@ -306,7 +306,7 @@ final class Session {
 
   /** Gives the most that this server can have promised. */
   Floor close() {
-    doorkeeper.close();
+    callGate.close();
     awaitApplied();
     Position flushed = flushed();
     try {

@@ -40,7 +40,7 @@ import quillstone.model.freshness.LogPosition;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 import quillstone.model.runtime.Protocol;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.transport.disk.FileDisk;
 import quillstone.transport.fault.Faults;
@@ -59,7 +59,7 @@ final class LiveCluster implements AutoCloseable {
   static final long PATIENCE_NANOS = SECONDS.toNanos(60);
 
   private static final Founding FOUNDING =
-      new Founding(new Archive("archive", 12, Mapping.DEFAULT), 3);
+      new Founding(new CollectionSpec("archive", 12, Mapping.DEFAULT), 3);
 
   private final Path root;
   private final Map<NodeId, Node> running = new ConcurrentHashMap<>();

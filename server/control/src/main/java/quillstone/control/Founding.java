@@ -1,7 +1,7 @@
 package quillstone.control;
 
 import quillstone.control.shards.Group;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 
 /**
  * How to create the cluster. It has no effect on one that exists.
@@ -11,7 +11,8 @@ import quillstone.model.schema.Archive;
  *     {@link #AUTOMATIC}
  * @param restoring whether it is to be filled from a backup
  */
-public record Founding(Archive archive, int dataNodes, int copysetsPerNode, boolean restoring) {
+public record Founding(
+    CollectionSpec collection, int dataNodes, int copysetsPerNode, boolean restoring) {
   /** One copyset a node in a small cluster, and two from nine nodes up. */
   public static final int AUTOMATIC = 0;
 
@@ -34,7 +35,7 @@ public record Founding(Archive archive, int dataNodes, int copysetsPerNode, bool
     }
   }
 
-  public Founding(Archive archive, int dataNodes) {
-    this(archive, dataNodes, AUTOMATIC, false);
+  public Founding(CollectionSpec collection, int dataNodes) {
+    this(collection, dataNodes, AUTOMATIC, false);
   }
 }

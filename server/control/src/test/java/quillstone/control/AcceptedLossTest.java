@@ -17,7 +17,7 @@ import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.runtime.Network;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.testkit.world.Boot;
 import quillstone.testkit.world.World;
@@ -81,7 +81,7 @@ class AcceptedLossTest {
             CLUSTER,
             Position.START,
             position,
-            new Archive("archive", 1, Mapping.DEFAULT),
+            new CollectionSpec("archive", 1, Mapping.DEFAULT),
             false,
             null,
             null,

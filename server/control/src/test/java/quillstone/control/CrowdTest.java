@@ -22,7 +22,7 @@ import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.LogPosition;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.testkit.world.Boot;
 import quillstone.testkit.world.World;
@@ -48,7 +48,7 @@ class CrowdTest {
         boot.network(),
         log,
         List.of(CONTROLLER),
-        new Founding(new Archive("archive", NODES, Mapping.DEFAULT), NODES),
+        new Founding(new CollectionSpec("archive", NODES, Mapping.DEFAULT), NODES),
         ControlSettings.DEFAULT,
         new SimpleMeterRegistry());
     coordinator = start(member(0, 1, Role.COORDINATOR));
@@ -152,7 +152,7 @@ class CrowdTest {
   }
 
   private static boolean isWholeState(Object message) {
-    return message instanceof Reply.Update update && update.delta().archive() != null;
+    return message instanceof Reply.Update update && update.delta().collection() != null;
   }
 
   private ControlClient start(Member member) {

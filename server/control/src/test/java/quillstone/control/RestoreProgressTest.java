@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.Command;
 import quillstone.model.cluster.FeatureVersion;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 
 /** A restore's takedowns count as written only when those of its latest list are. */
 class RestoreProgressTest extends SoloCluster {
@@ -17,8 +17,8 @@ class RestoreProgressTest extends SoloCluster {
   private static final long NO_LIST = 0;
 
   @Override
-  Founding founding(Archive archive, int dataNodes) {
-    return new Founding(archive, dataNodes, Founding.AUTOMATIC, true);
+  Founding founding(CollectionSpec collection, int dataNodes) {
+    return new Founding(collection, dataNodes, Founding.AUTOMATIC, true);
   }
 
   @Test

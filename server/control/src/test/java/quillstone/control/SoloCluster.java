@@ -20,7 +20,7 @@ import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.LogPosition;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.testkit.world.Boot;
 import quillstone.testkit.world.World;
@@ -63,7 +63,7 @@ abstract class SoloCluster {
     world.fabric().setThroughCodecs(true);
     Boot boot = world.machine(CONTROLLER).start();
     log = new SoloLog(boot.loop());
-    var founding = founding(new Archive("archive", shards, Mapping.DEFAULT), dataNodes);
+    var founding = founding(new CollectionSpec("archive", shards, Mapping.DEFAULT), dataNodes);
     Controller.start(
         boot.loop(),
         boot.network(),
@@ -74,8 +74,8 @@ abstract class SoloCluster {
         new SimpleMeterRegistry());
   }
 
-  Founding founding(Archive archive, int dataNodes) {
-    return new Founding(archive, dataNodes);
+  Founding founding(CollectionSpec collection, int dataNodes) {
+    return new Founding(collection, dataNodes);
   }
 
   ControlClient restartAt(Member member, int featureVersion) {

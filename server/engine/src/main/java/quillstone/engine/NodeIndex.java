@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.lucene.util.IOSupplier;
 import quillstone.model.runtime.Disk.Space;
 import quillstone.model.runtime.DiskGate;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.store.ShardSearcher;
 import quillstone.search.SnapshotSearcher;
 import quillstone.store.SegmentStore;
@@ -21,23 +21,27 @@ public final class NodeIndex implements Closeable {
 
   /** Opens the folder as its last commit left it, or creates it. */
   public static NodeIndex open(
-      Path folder, Archive archive, DiskGate gate, IndexSettings settings, MeterRegistry meters)
+      Path folder,
+      CollectionSpec collection,
+      DiskGate gate,
+      IndexSettings settings,
+      MeterRegistry meters)
       throws IOException {
-    return new NodeIndex(folder, IndexFolder.deviceOf(folder), archive, gate, settings, meters);
+    return new NodeIndex(folder, IndexFolder.deviceOf(folder), collection, gate, settings, meters);
   }
 
   NodeIndex(
       Path folder,
       IOSupplier<Space> device,
-      Archive archive,
+      CollectionSpec collection,
       DiskGate gate,
       IndexSettings settings,
       MeterRegistry meters)
       throws IOException {
-    store = new SegmentStore(folder, device, archive, gate, settings.store(), meters);
+    store = new SegmentStore(folder, device, collection, gate, settings.store(), meters);
     searcher =
         new SnapshotSearcher(
-            archive, store, settings.searchThreads(), settings.costlySearchCores(), meters);
+            collection, store, settings.searchThreads(), settings.costlySearchCores(), meters);
   }
 
   public SegmentStore store() {

@@ -20,7 +20,7 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Key;
 import quillstone.model.runtime.Disk.FileInfo;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Finding;
 import quillstone.model.search.HitOrder;
@@ -53,11 +53,11 @@ class AgainstBruteForceTest {
   @MethodSource("seeds")
   void everyAnswerIsRightThroughUpdatesFlushesMergesAndCrashes(int seed) throws IOException {
     var random = new SplittableRandom(seed);
-    var archive = new Archive("a", 1 + random.nextInt(6), RandomCorpus.RICH_MAPPING);
-    var corpus = new RandomCorpus(random, archive.mapping(), archive.shardCount());
+    var collection = new CollectionSpec("a", 1 + random.nextInt(6), RandomCorpus.RICH_MAPPING);
+    var corpus = new RandomCorpus(random, collection.mapping(), collection.shardCount());
     var queries = new RandomQueries(random, corpus);
     var log = new ArrayList<Change>();
-    try (var index = new TestIndex(folder, archive, (64 << 10) << random.nextInt(6))) {
+    try (var index = new TestIndex(folder, collection, (64 << 10) << random.nextInt(6))) {
       for (int round = 0; round < 20; round++) {
         var changes = new ArrayList<>(corpus.churn(1 + random.nextInt(2 << random.nextInt(10))));
         log.addAll(changes);
@@ -75,7 +75,7 @@ class AgainstBruteForceTest {
           }
           case 5 -> await(index.store().erase(index.all, 0));
           case 4 -> index.apply(changes);
-          case 6 -> moveAwayAndBack(index, random.nextInt(archive.shardCount()));
+          case 6 -> moveAwayAndBack(index, random.nextInt(collection.shardCount()));
           default -> {}
         }
         checkStore(index, corpus.documents(), 1 + random.nextInt(200));
@@ -94,10 +94,10 @@ class AgainstBruteForceTest {
   @MethodSource("oddSeeds")
   void oddDocumentsAreRightInAnEmptyBufferAndWhereverTheyGoNext(int seed) throws IOException {
     var random = new SplittableRandom(seed);
-    var archive = new Archive("a", 1 + random.nextInt(2), OddDocuments.mapping(random));
-    bruteForce = new BruteForce(archive.mapping());
-    var corpus = RandomCorpus.odd(random, archive.mapping(), archive.shardCount());
-    try (var index = new TestIndex(folder.resolve("new"), archive, TestIndex.ROOMY)) {
+    var collection = new CollectionSpec("a", 1 + random.nextInt(2), OddDocuments.mapping(random));
+    bruteForce = new BruteForce(collection.mapping());
+    var corpus = RandomCorpus.odd(random, collection.mapping(), collection.shardCount());
+    try (var index = new TestIndex(folder.resolve("new"), collection, TestIndex.ROOMY)) {
       for (int round = 0; round < 20; round++) {
         List<Change> one = round % 4 == 3 ? corpus.churn(1) : corpus.add(1);
         index.apply(one);
@@ -119,9 +119,9 @@ class AgainstBruteForceTest {
       await(index.node.tidy());
       checkAll(index, corpus, random);
     }
-    FirstReleaseFolder.write(folder.resolve("old"), archive, corpus.documents());
+    FirstReleaseFolder.write(folder.resolve("old"), collection, corpus.documents());
     try (var migrated =
-        new TestIndex(folder.resolve("old"), archive, 1 << random.nextInt(10, 24))) {
+        new TestIndex(folder.resolve("old"), collection, 1 << random.nextInt(10, 24))) {
       checkAll(migrated, corpus, random);
     }
   }

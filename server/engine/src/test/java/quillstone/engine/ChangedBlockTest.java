@@ -35,7 +35,7 @@ class ChangedBlockTest {
     index =
         new TestIndex(
             folder,
-            changes.archive,
+            changes.collection,
             TestIndex.settings(2, TestIndex.ROOMY),
             () -> atNextWrite.getAndSet(() -> {}).run());
     index.apply(changes.puts(20, "sealed"));

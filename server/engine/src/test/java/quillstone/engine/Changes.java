@@ -8,16 +8,16 @@ import quillstone.model.document.Change;
 import quillstone.model.document.Key;
 import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 
 /** Makes changes, each stamped above the one before. */
 final class Changes {
-  final Archive archive;
+  final CollectionSpec collection;
   private long clock;
 
   Changes(int shardCount) {
-    archive = new Archive("archive", shardCount, Mapping.DEFAULT);
+    collection = new CollectionSpec("archive", shardCount, Mapping.DEFAULT);
   }
 
   Change put(String id, String body) {
@@ -43,6 +43,6 @@ final class Changes {
 
   private synchronized Change change(String id, boolean takenDown, String body) {
     var version = new Version(takenDown, 0, new Stamp(1, ++clock, 0));
-    return new Change(Key.of(id, archive.shardCount()), version, body.getBytes(UTF_8));
+    return new Change(Key.of(id, collection.shardCount()), version, body.getBytes(UTF_8));
   }
 }

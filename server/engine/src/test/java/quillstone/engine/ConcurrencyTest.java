@@ -34,7 +34,7 @@ class ConcurrencyTest {
   @Test
   void everySearchSeesExactlyOneVersionOfEachIdAndNoneOlderThanAnAppliedOne() throws IOException {
     int ids = 300;
-    try (var index = new TestIndex(folder, changes.archive, TIGHT)) {
+    try (var index = new TestIndex(folder, changes.collection, TIGHT)) {
       index.apply(changes.puts(ids, "sealed"));
       var applied = new AtomicLongArray(ids);
       var writing =
@@ -108,7 +108,7 @@ class ConcurrencyTest {
   void whatIsSupersededDuringAMergeStaysMaskedAfterIt() throws IOException {
     var oneShard = new Changes(1);
     var settings = TestIndex.settings(1, ROOMY);
-    try (var index = new TestIndex(folder, oneShard.archive, settings, gate)) {
+    try (var index = new TestIndex(folder, oneShard.collection, settings, gate)) {
       index.apply(oneShard.puts(2, "sealed"));
       index.checkpoint();
       index.apply(List.of(oneShard.put("d2", "sealed")));
@@ -151,7 +151,8 @@ class ConcurrencyTest {
             mergesOnly.pass();
           }
         };
-    try (var index = new TestIndex(folder, changes.archive, TestIndex.settings(1, ROOMY), gate)) {
+    try (var index =
+        new TestIndex(folder, changes.collection, TestIndex.settings(1, ROOMY), gate)) {
       CompletableFuture<Void> blocked = mergesOnly.stall();
       for (int round = 0; round < 2; round++) {
         for (int i = 0; i < 20; i++) {
@@ -177,7 +178,7 @@ class ConcurrencyTest {
 
   @Test
   void aPutThatIsOvertakenDoesNotHideItsSuccessorFromASearchById() throws IOException {
-    try (var index = new TestIndex(folder, changes.archive, ROOMY)) {
+    try (var index = new TestIndex(folder, changes.collection, ROOMY)) {
       Change older = changes.put("d0", "sealed");
       index.apply(List.of(changes.put("d0", "public"), older));
 
@@ -187,7 +188,7 @@ class ConcurrencyTest {
   }
 
   private TestIndex openWithGate(long recentBytes) throws IOException {
-    return new TestIndex(folder, changes.archive, TestIndex.settings(2, recentBytes), gate);
+    return new TestIndex(folder, changes.collection, TestIndex.settings(2, recentBytes), gate);
   }
 
   private void overwrite(TestIndex index, AtomicLongArray applied, int seed) {

@@ -59,7 +59,7 @@ class ConcurrentShardsTest {
     DiskGate uneven =
         () -> LockSupport.parkNanos(ThreadLocalRandom.current().nextInt(8) == 0 ? 2_000_000 : 0);
     var settings = TestIndex.settings(2, 150 << 10);
-    try (var index = new TestIndex(folder, changes.archive, settings, uneven);
+    try (var index = new TestIndex(folder, changes.collection, settings, uneven);
         var threads = Executors.newCachedThreadPool()) {
       List<ShardUser> users = index.all.stream().mapToObj(s -> new ShardUser(index, s)).toList();
       for (int round = 0; round < 3; round++) {

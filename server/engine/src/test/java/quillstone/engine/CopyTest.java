@@ -40,8 +40,8 @@ class CopyTest {
 
   @BeforeEach
   void open() throws IOException {
-    from = new TestIndex(folder.resolve("from"), changes.archive, ROOMY);
-    to = new TestIndex(folder.resolve("to"), changes.archive, ROOMY);
+    from = new TestIndex(folder.resolve("from"), changes.collection, ROOMY);
+    to = new TestIndex(folder.resolve("to"), changes.collection, ROOMY);
     from.apply(changes.puts(5, "sealed"));
     from.checkpoint();
     from.apply(List.of(changes.takedown("d1"), changes.put("d2", "public")));

@@ -22,14 +22,14 @@ import quillstone.engine.fault.Fault.Call;
 import quillstone.engine.fault.FaultyDisk;
 import quillstone.model.document.Change;
 import quillstone.model.document.Key;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.store.disk.DecodedFiles;
 
 /**
  * Whichever call to the disk fails, and whenever the power does, a node with no peer loses nothing.
  */
 class DiskFaultSweepTest {
-  private static final Archive ARCHIVE = new Changes(2).archive;
+  private static final CollectionSpec COLLECTION = new Changes(2).collection;
   private static final int SPELL_CALLS = 12;
 
   /** Fails the nth call of a kind, and so many calls of any kind after it. */
@@ -77,7 +77,7 @@ class DiskFaultSweepTest {
     var random = new Random(1);
     var cuts = new ArrayList<Cut>();
     Path folder = Files.createDirectory(root.resolve("index"));
-    try (var node = new LoneNode(disk.mount(folder), ARCHIVE)) {
+    try (var node = new LoneNode(disk.mount(folder), COLLECTION)) {
       disk.inject(
           (call, _, _, _) -> {
             for (int i = 0; call != Call.READ && call != Call.OPEN && i < 2; i++) {
@@ -101,7 +101,7 @@ class DiskFaultSweepTest {
       var spell = new Spell(call, nth, following);
       disk.inject(spell);
       Path folder = Files.createDirectory(root.resolve("index" + nth));
-      try (var node = new LoneNode(disk.mount(folder), ARCHIVE)) {
+      try (var node = new LoneNode(disk.mount(folder), COLLECTION)) {
         assertThatCode(() -> live(node, folder, disk))
             .as("from %s number %d", call, nth)
             .doesNotThrowAnyException();
@@ -140,7 +140,7 @@ class DiskFaultSweepTest {
   }
 
   private static void assertHasAtLeast(Path folder, List<Change> changes) throws IOException {
-    try (var store = LoneNode.open(folder, ARCHIVE)) {
+    try (var store = LoneNode.open(folder, COLLECTION)) {
       Map<Key, Change> held = new HashMap<>();
       LoneNode.contentsOf(store).forEach(change -> held.put(change.key(), change));
       for (Change change : changes) {

@@ -40,7 +40,7 @@ class DurabilityTest {
 
   @BeforeEach
   void open() throws IOException {
-    index = new TestIndex(folder, changes.archive, ROOMY);
+    index = new TestIndex(folder, changes.collection, ROOMY);
   }
 
   @AfterEach
@@ -51,7 +51,7 @@ class DurabilityTest {
   @Test
   void aFlushIsCommittedUnaskedAndAReplayOfItsChangesAddsNothing(@TempDir Path own)
       throws IOException {
-    try (var small = new TestIndex(own, changes.archive, 1 << 20)) {
+    try (var small = new TestIndex(own, changes.collection, 1 << 20)) {
       byte[] manifest = Files.readAllBytes(own.resolve("manifest"));
       List<Change> folded = changes.puts(10, "sealed");
       small.apply(folded);
@@ -212,7 +212,7 @@ class DurabilityTest {
   void theFolderOfAnotherArchiveIsRefused() throws IOException {
     index.close();
 
-    assertThatThrownBy(() -> new TestIndex(folder, new Changes(3).archive, ROOMY))
+    assertThatThrownBy(() -> new TestIndex(folder, new Changes(3).collection, ROOMY))
         .hasMessageContaining("cannot serve");
   }
 

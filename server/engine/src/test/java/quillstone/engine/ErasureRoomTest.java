@@ -52,11 +52,11 @@ class ErasureRoomTest {
             () ->
                 new Space(
                     new Space(0, totalBytes).floorBytes() + roomBytes - usedBytes(), totalBytes),
-            changes.archive,
+            changes.collection,
             SLOW_REMOVALS,
             TestIndex.settings(1, TestIndex.ROOMY).store(),
             new SimpleMeterRegistry());
-    await(store.create(changes.archive.shards()));
+    await(store.create(changes.collection.shards()));
   }
 
   @AfterEach
@@ -69,7 +69,7 @@ class ErasureRoomTest {
     flushAndTakeDownOneOfEach(4);
     roomBytes = usedBytes() + largestBytes() * 3 / 2;
 
-    assertThat(await(store.erase(changes.archive.shards(), 0))).isEqualTo(ShardSet.EMPTY);
+    assertThat(await(store.erase(changes.collection.shards(), 0))).isEqualTo(ShardSet.EMPTY);
   }
 
   @Test
@@ -78,7 +78,7 @@ class ErasureRoomTest {
     long leftBytes = largestBytes() * 3;
     roomBytes = usedBytes() + leftBytes;
 
-    assertThat(await(store.erase(changes.archive.shards(), 0))).isEqualTo(ShardSet.EMPTY);
+    assertThat(await(store.erase(changes.collection.shards(), 0))).isEqualTo(ShardSet.EMPTY);
 
     assertThat(2 * largestBytes()).isLessThanOrEqualTo(leftBytes);
   }
@@ -100,13 +100,13 @@ class ErasureRoomTest {
     long peersLeaveBytes = store.erasureBytes();
     totalBytes = 10 * usedBytes();
     roomBytes = totalBytes / 2;
-    await(store.erase(changes.archive.shards(), 0));
+    await(store.erase(changes.collection.shards(), 0));
 
     // The peers have not joined theirs, and this replica must store whatever they accept.
     roomBytes = usedBytes() + peersLeaveBytes;
     await(store.apply(List.of(changes.takedown("s0-1"))));
 
-    assertThat(await(store.erase(changes.archive.shards(), 0))).isEqualTo(ShardSet.EMPTY);
+    assertThat(await(store.erase(changes.collection.shards(), 0))).isEqualTo(ShardSet.EMPTY);
   }
 
   private void flushAndTakeDownOneOfEach(int segments) {

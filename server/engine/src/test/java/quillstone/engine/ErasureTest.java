@@ -37,7 +37,7 @@ class ErasureTest {
 
   @Test
   void noVersionOfATakenDownDocumentIsLeftInAnyFile() throws IOException {
-    try (var index = new TestIndex(folder, changes.archive, ROOMY)) {
+    try (var index = new TestIndex(folder, changes.collection, ROOMY)) {
       index.apply(changes.puts(600, "public"));
       for (String version : List.of("first", "second", "third")) {
         index.checkpoint();
@@ -63,7 +63,7 @@ class ErasureTest {
         IntStream.range(0, 20_000)
             .mapToObj(i -> changes.put("d" + i, noise.apply(200) + (i % 4 == 0 ? secret : "")))
             .toList();
-    try (var index = new TestIndex(folder, changes.archive, ROOMY)) {
+    try (var index = new TestIndex(folder, changes.collection, ROOMY)) {
       // Each fits one buffer, so the segments are alike and are all merged into one.
       for (int from = 0; from < puts.size(); from += 2000) {
         index.apply(puts.subList(from, from + 2000));
@@ -88,7 +88,7 @@ class ErasureTest {
 
   @Test
   void erasureIsNotOverWhileAnExportHoldsTheOldFiles() throws IOException {
-    try (var index = new TestIndex(folder, changes.archive, ROOMY)) {
+    try (var index = new TestIndex(folder, changes.collection, ROOMY)) {
       Change secret = secret("sealed", "only");
       index.apply(List.of(secret));
       index.checkpoint();
@@ -109,7 +109,7 @@ class ErasureTest {
 
   @Test
   void aShardThatHasNoRoomToBeErasedHoldsUpNoOther() throws IOException {
-    try (var index = new TestIndex(folder, changes.archive, ROOMY)) {
+    try (var index = new TestIndex(folder, changes.collection, ROOMY)) {
       List<Change> filler = changes.puts(6000, "public");
       List<Change> inFirst = filler.stream().filter(put -> put.key().shard() == 0).toList();
       Change large = secret(inFirst.getFirst().key().id(), "large");
@@ -145,7 +145,7 @@ class ErasureTest {
   @Test
   void aTakedownIsOpenUntilAHigherExternalVersionReplacesIt() throws IOException {
     var one = new Changes(1);
-    try (var index = new TestIndex(folder, one.archive, ROOMY)) {
+    try (var index = new TestIndex(folder, one.collection, ROOMY)) {
       Change closed = one.takedown("b");
       index.apply(List.of(one.takedown("a"), closed, one.delete("c"), one.put("d", "public")));
       index.checkpoint();
@@ -160,7 +160,7 @@ class ErasureTest {
 
   @Test
   void aDroppedShardLeavesNoTextInTheSegmentsThatItShared() throws IOException {
-    try (var index = new TestIndex(folder, changes.archive, ROOMY)) {
+    try (var index = new TestIndex(folder, changes.collection, ROOMY)) {
       Change secret = secret("sealed", "only");
       int shard = secret.key().shard();
       List<Change> others =
@@ -182,7 +182,7 @@ class ErasureTest {
 
   @Test
   void theOldTextOfEditsAndDeletesGoesUnaskedEvenAcrossARestart() throws IOException {
-    try (var index = new TestIndex(folder, changes.archive, ROOMY)) {
+    try (var index = new TestIndex(folder, changes.collection, ROOMY)) {
       index.apply(changes.puts(3000, "public"));
       index.apply(List.of(secret("edited", "a"), secret("deleted", "b")));
       index.checkpoint();
@@ -193,7 +193,7 @@ class ErasureTest {
       assertThat(DecodedFiles.text(folder)).contains("secretabody", "secretbbody");
     }
     var settings = TestIndex.settings(1, ROOMY, Duration.ofMillis(1));
-    try (var index = new TestIndex(folder, changes.archive, settings, DiskGate.OPEN)) {
+    try (var index = new TestIndex(folder, changes.collection, settings, DiskGate.OPEN)) {
       Awaitility.await()
           .atMost(Duration.ofMinutes(1))
           .until(() -> !DecodedFiles.text(folder).contains("secret"));
@@ -203,7 +203,7 @@ class ErasureTest {
 
   @Test
   void aPassWithNothingNewToEraseRewritesNothing() throws IOException {
-    try (var index = new TestIndex(folder, changes.archive, ROOMY)) {
+    try (var index = new TestIndex(folder, changes.collection, ROOMY)) {
       index.apply(changes.puts(600, "public"));
       index.checkpoint();
       index.apply(List.of(changes.takedown("d1")));
@@ -221,7 +221,7 @@ class ErasureTest {
 
   @Test
   void anErasureLeavesOldTombstonesWhereTheyAre() throws IOException {
-    try (var index = new TestIndex(folder, changes.archive, ROOMY)) {
+    try (var index = new TestIndex(folder, changes.collection, ROOMY)) {
       index.apply(IntStream.range(0, 5000).mapToObj(i -> changes.takedown("old" + i)).toList());
       index.apply(changes.puts(10, "public"));
       index.checkpoint();

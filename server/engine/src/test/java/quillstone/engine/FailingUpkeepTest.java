@@ -54,11 +54,11 @@ class FailingUpkeepTest {
         new SegmentStore(
             disk.mount(real),
             () -> space,
-            changes.archive,
+            changes.collection,
             DiskGate.OPEN,
             TestIndex.settings(1, TestIndex.ROOMY).store(),
             new SimpleMeterRegistry());
-    await(store.create(changes.archive.shards()));
+    await(store.create(changes.collection.shards()));
   }
 
   @AfterEach
@@ -85,7 +85,7 @@ class FailingUpkeepTest {
             List.of(changes.takedown(first.key().id()), changes.takedown(second.key().id()))));
     disk.inject(FIRST_CANNOT_BE_OPENED);
 
-    assertThat(await(store.erase(changes.archive.shards(), 0))).isEqualTo(ShardSet.of(0));
+    assertThat(await(store.erase(changes.collection.shards(), 0))).isEqualTo(ShardSet.of(0));
   }
 
   @Test

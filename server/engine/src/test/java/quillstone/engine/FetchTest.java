@@ -28,7 +28,7 @@ class FetchTest {
 
   @BeforeEach
   void open() throws IOException {
-    index = new TestIndex(folder, changes.archive, ROOMY);
+    index = new TestIndex(folder, changes.collection, ROOMY);
   }
 
   @AfterEach

@@ -16,22 +16,23 @@ import java.util.TreeMap;
 import java.util.zip.CRC32;
 import org.apache.lucene.store.ByteBuffersDataOutput;
 import quillstone.model.document.Change;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.wire.Codec;
 import quillstone.model.wire.WireWriter;
 
 /** Writes an index of format 1, with just the parts that a migration reads. */
 final class FirstReleaseFolder {
-  record Manifest(Archive archive, Map<Integer, List<Entry>> shards) {}
+  record Manifest(CollectionSpec collection, Map<Integer, List<Entry>> shards) {}
 
   record Entry(String file, long checksum, List<Integer> superseded) {}
 
   private FirstReleaseFolder() {}
 
-  static void write(Path folder, Archive archive, Collection<Change> changes) throws IOException {
+  static void write(Path folder, CollectionSpec collection, Collection<Change> changes)
+      throws IOException {
     Files.createDirectories(folder);
     var shards = new TreeMap<Integer, List<Entry>>();
-    for (int shard : archive.shards()) {
+    for (int shard : collection.shards()) {
       String name = "shard-" + shard + "-1.segment";
       byte[] file = segment(changes.stream().filter(c -> c.key().shard() == shard).toList());
       shards.put(shard, List.of(new Entry(name, seal(file), List.of())));
@@ -41,7 +42,7 @@ final class FirstReleaseFolder {
     out.writeBytes(HexFormat.of().parseHex("3fd76c1712"));
     out.writeBytes("QuillstoneManifest".getBytes(UTF_8));
     out.writeBytes(new byte[] {0, 0, 0, 1});
-    byte[] content = Codec.of(Manifest.class).encode(new Manifest(archive, shards));
+    byte[] content = Codec.of(Manifest.class).encode(new Manifest(collection, shards));
     out.writeVInt(content.length);
     out.writeBytes(content);
     out.writeBytes(new byte[2 * Long.BYTES]);

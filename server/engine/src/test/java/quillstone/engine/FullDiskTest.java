@@ -26,7 +26,7 @@ class FullDiskTest {
 
   @BeforeEach
   void loadUpToTheReserve(@TempDir Path folder) throws IOException {
-    index = new TestIndex(folder, changes.archive, TestIndex.ROOMY);
+    index = new TestIndex(folder, changes.collection, TestIndex.ROOMY);
     leave(EMPTY.reserveBytes());
     index.apply(changes.puts(60, "sealed"));
     index.checkpoint();

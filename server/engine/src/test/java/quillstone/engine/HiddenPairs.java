@@ -27,7 +27,7 @@ final class HiddenPairs {
   static void write(Path folder) throws IOException {
     var changes = new Changes(1);
     var random = new Random(1);
-    try (var index = new TestIndex(folder, changes.archive, TestIndex.ROOMY)) {
+    try (var index = new TestIndex(folder, changes.collection, TestIndex.ROOMY)) {
       // No merge runs on a disk that is at its reserve.
       index.space = new Space(index.space.reserveBytes(), index.space.totalBytes());
       for (int segment = 0; segment < SEGMENTS; segment++) {
@@ -46,7 +46,7 @@ final class HiddenPairs {
   public static void main(String[] args) throws IOException {
     var settings = IndexSettings.forMachine(1, Runtime.getRuntime().maxMemory());
     try (var index =
-        new TestIndex(Path.of(args[0]), new Changes(1).archive, settings, DiskGate.OPEN)) {
+        new TestIndex(Path.of(args[0]), new Changes(1).collection, settings, DiskGate.OPEN)) {
       await(index.node.tidy());
       try (Snapshot last = index.node.store().pin()) {
         assertThat(last.views()).anyMatch(view -> view.liveCount() == SEGMENTS * DOCUMENTS);

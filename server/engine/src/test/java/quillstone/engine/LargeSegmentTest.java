@@ -45,7 +45,7 @@ class LargeSegmentTest {
   @TempDir Path folder;
   private final SplittableRandom random = new SplittableRandom(1);
   private final Changes changes = new Changes(3);
-  private final BruteForce bruteForce = new BruteForce(changes.archive.mapping());
+  private final BruteForce bruteForce = new BruteForce(changes.collection.mapping());
 
   @Test
   void pagesAreRightWhetherMostOrFewMatch() throws IOException {
@@ -53,7 +53,7 @@ class LargeSegmentTest {
     while (documents.size() < DOCUMENTS) {
       documents.add(document("d" + documents.size()));
     }
-    try (var index = new TestIndex(folder, changes.archive, ROOMY)) {
+    try (var index = new TestIndex(folder, changes.collection, ROOMY)) {
       index.apply(documents);
       index.checkpoint();
       TestIndex.await(index.node.tidy());

@@ -12,7 +12,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import quillstone.model.document.Change;
 import quillstone.model.runtime.DiskGate;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Analysis;
@@ -73,9 +73,9 @@ final class LargestDocumentsLoad {
     long heapBytes = Runtime.getRuntime().maxMemory();
     var changes = new Changes(8);
     String source = largest(shape, changes, (int) (heapBytes / 40));
-    var archive = new Archive("archive", 8, shape.mapping);
+    var collection = new CollectionSpec("archive", 8, shape.mapping);
     var settings = IndexSettings.forMachine(6, heapBytes);
-    try (var index = new TestIndex(Path.of(args[0]), archive, settings, DiskGate.OPEN)) {
+    try (var index = new TestIndex(Path.of(args[0]), collection, settings, DiskGate.OPEN)) {
       List<Change> puts =
           IntStream.range(0, DOCUMENTS).mapToObj(i -> changes.putJson("d" + i, source)).toList();
       index.apply(puts);

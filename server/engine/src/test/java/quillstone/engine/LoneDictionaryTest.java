@@ -77,7 +77,7 @@ class LoneDictionaryTest {
 
   @Test
   void theSegmentIsSoonRewrittenAndThenOutlastsTheLossOfThatDictionary() throws IOException {
-    try (var _ = LoneNode.open(folder, CHANGES.archive)) {
+    try (var _ = LoneNode.open(folder, CHANGES.collection)) {
       Awaitility.await()
           .atMost(Duration.ofMinutes(1))
           .until(() -> Files.notExists(folder.resolve(SEGMENT)));
@@ -92,7 +92,7 @@ class LoneDictionaryTest {
   }
 
   private void assertSalvagesAll() throws IOException {
-    try (var store = LoneNode.open(folder, CHANGES.archive)) {
+    try (var store = LoneNode.open(folder, CHANGES.collection)) {
       assertThat(store.incomplete()).isEqualTo(ShardSet.of(0));
       await(store.create(ShardSet.of(0)));
       assertThat(LoneNode.contentsOf(store).size()).isEqualTo(STORED.size());

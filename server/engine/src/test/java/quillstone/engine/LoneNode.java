@@ -22,7 +22,7 @@ import quillstone.model.document.Head;
 import quillstone.model.document.Key;
 import quillstone.model.runtime.Disk.Space;
 import quillstone.model.runtime.DiskGate;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.store.SegmentStore;
 import quillstone.store.StoreSettings;
 
@@ -40,18 +40,18 @@ final class LoneNode implements AutoCloseable {
   final AtomicInteger trimmed = new AtomicInteger();
 
   private final Path folder;
-  private final Archive archive;
+  private final CollectionSpec collection;
   SegmentStore store;
 
-  LoneNode(Path folder, Archive archive) {
+  LoneNode(Path folder, CollectionSpec collection) {
     this.folder = folder;
-    this.archive = archive;
+    this.collection = collection;
   }
 
-  static SegmentStore open(Path folder, Archive archive) throws IOException {
+  static SegmentStore open(Path folder, CollectionSpec collection) throws IOException {
     var roomy = new Space(1L << 40, 1L << 40);
     return new SegmentStore(
-        folder, () -> roomy, archive, DiskGate.OPEN, SETTINGS, new SimpleMeterRegistry());
+        folder, () -> roomy, collection, DiskGate.OPEN, SETTINGS, new SimpleMeterRegistry());
   }
 
   /** Each id's last change. */
@@ -95,8 +95,8 @@ final class LoneNode implements AutoCloseable {
   }
 
   void create() {
-    store = untilDone(() -> open(folder, archive));
-    untilDone(() -> await(store.create(archive.shards())));
+    store = untilDone(() -> open(folder, collection));
+    untilDone(() -> await(store.create(collection.shards())));
   }
 
   void write(List<Change> changes) {
@@ -113,7 +113,7 @@ final class LoneNode implements AutoCloseable {
   void erase() {
     untilDone(
         () -> {
-          ShardSet left = await(store.erase(archive.shards(), 0));
+          ShardSet left = await(store.erase(collection.shards(), 0));
           if (!left.isEmpty()) {
             throw new IOException("shards " + left + " are not erased");
           }
@@ -123,8 +123,8 @@ final class LoneNode implements AutoCloseable {
 
   void restart() {
     store.close();
-    store = untilDone(() -> open(folder, archive));
-    assertThat(store.shards()).isEqualTo(archive.shards());
+    store = untilDone(() -> open(folder, collection));
+    assertThat(store.shards()).isEqualTo(collection.shards());
     untilDone(() -> await(store.apply(acknowledged.subList(trimmed.get(), acknowledged.size()))));
   }
 

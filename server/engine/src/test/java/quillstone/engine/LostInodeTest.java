@@ -17,10 +17,10 @@ class LostInodeTest {
   @Test
   void theNodeStartsWithoutTheSegmentAndClaimsNoErasure(@TempDir Path real) throws IOException {
     var changes = new Changes(2);
-    ShardSet all = changes.archive.shards();
+    ShardSet all = changes.collection.shards();
     var disk = new FaultyDisk();
     List<Change> removals = List.of(changes.takedown("other"));
-    try (var node = new LoneNode(disk.mount(real), changes.archive)) {
+    try (var node = new LoneNode(disk.mount(real), changes.collection)) {
       node.create();
       node.write(changes.puts(20, "sealed"));
       node.write(removals);
@@ -28,7 +28,7 @@ class LostInodeTest {
     }
     disk.loseInodeOf("1.segment");
 
-    try (var store = LoneNode.open(disk.mount(real), changes.archive)) {
+    try (var store = LoneNode.open(disk.mount(real), changes.collection)) {
       assertThat(store.incomplete()).isEqualTo(all);
       await(store.create(all));
 

@@ -51,7 +51,7 @@ class LostSegmentEndTest {
   @ParameterizedTest(name = "from {0} bytes before the end")
   @ValueSource(ints = {4096, 12_000})
   void norDoesADamagedDictionary(int before) throws IOException {
-    FirstReleaseFolder.write(root, changes.archive, add(puts(3000)));
+    FirstReleaseFolder.write(root, changes.collection, add(puts(3000)));
     open().close();
 
     assertSalvaged(file -> zero(file, file.length - before, file.length - before + 4096));
@@ -87,7 +87,7 @@ class LostSegmentEndTest {
   }
 
   private TestIndex open() throws IOException {
-    return new TestIndex(root, changes.archive, TestIndex.ROOMY);
+    return new TestIndex(root, changes.collection, TestIndex.ROOMY);
   }
 
   private List<Change> puts(int count) {
@@ -121,9 +121,9 @@ class LostSegmentEndTest {
         }
       }
     }
-    try (var store = LoneNode.open(root, changes.archive)) {
+    try (var store = LoneNode.open(root, changes.collection)) {
       assertThat(store.incomplete().isEmpty()).as("no damage was found").isFalse();
-      await(store.create(changes.archive.shards()));
+      await(store.create(changes.collection.shards()));
       return LoneNode.contentsOf(store);
     }
   }

@@ -83,13 +83,13 @@ class ManyTiesTest {
 
   private final SplittableRandom random = new SplittableRandom(Long.getLong("seed", 1));
   private final Changes changes = new Changes(SHARDS);
-  private final BruteForce bruteForce = new BruteForce(changes.archive.mapping());
+  private final BruteForce bruteForce = new BruteForce(changes.collection.mapping());
   private final List<Change> documents = new ArrayList<>();
 
   @Test
   void tiesGoToTheLowerIdOnEveryPageAndAboveAnyFloor() throws IOException {
     IntStream.range(0, DOCUMENTS).forEach(number -> documents.add(document("d" + number)));
-    try (var index = new TestIndex(folder, changes.archive, ROOMY)) {
+    try (var index = new TestIndex(folder, changes.collection, ROOMY)) {
       index.apply(documents);
       index.checkpoint();
       rewriteSome(index, 8);

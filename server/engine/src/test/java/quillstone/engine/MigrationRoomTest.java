@@ -16,14 +16,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.model.runtime.Disk.Space;
 import quillstone.model.runtime.DiskGate;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.store.SegmentStore;
 import quillstone.store.StoreSettings;
 
 /** The room that a migration takes. Its content is tested on a real folder, by MigrationTest. */
 class MigrationRoomTest {
-  private static final Archive ARCHIVE = new Archive("archive", 1, Mapping.DEFAULT);
+  private static final CollectionSpec COLLECTION =
+      new CollectionSpec("archive", 1, Mapping.DEFAULT);
   private static final int DOCUMENTS = 3000;
   private static final String SEGMENT = "shard-0-1.segment";
 
@@ -36,7 +37,7 @@ class MigrationRoomTest {
     // It lacks the searchable index that a real one has, so it is the smaller.
     FirstReleaseFolder.write(
         folder,
-        ARCHIVE,
+        COLLECTION,
         IntStream.range(0, DOCUMENTS)
             .mapToObj(i -> changes.putJson("d" + i, docketSheet()))
             .toList());
@@ -46,7 +47,7 @@ class MigrationRoomTest {
 
     try (var store =
         new SegmentStore(
-            folder, () -> space, ARCHIVE, DiskGate.OPEN, settings, new SimpleMeterRegistry())) {
+            folder, () -> space, COLLECTION, DiskGate.OPEN, settings, new SimpleMeterRegistry())) {
       assertThat(store.scan(0, "", 2 * DOCUMENTS).join()).hasSize(DOCUMENTS);
     }
 

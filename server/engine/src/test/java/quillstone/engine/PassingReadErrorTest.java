@@ -22,7 +22,7 @@ import quillstone.model.cluster.ShardSet;
 /** A start has taken a segment's read errors for bad sectors, and they may yet pass. */
 class PassingReadErrorTest {
   private final Changes changes = new Changes(2);
-  private final ShardSet all = changes.archive.shards();
+  private final ShardSet all = changes.collection.shards();
   private final FaultyDisk disk = new FaultyDisk();
   private Path real;
   private Path segment;
@@ -32,7 +32,7 @@ class PassingReadErrorTest {
   @BeforeEach
   void failReads(@TempDir Path folder) throws IOException {
     real = folder;
-    node = new LoneNode(disk.mount(real), changes.archive);
+    node = new LoneNode(disk.mount(real), changes.collection);
     node.create();
     recover();
     node.write(changes.puts(20, "sealed"));

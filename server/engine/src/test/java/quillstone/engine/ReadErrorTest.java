@@ -47,7 +47,7 @@ class ReadErrorTest {
   @BeforeEach
   void load(@TempDir Path real) {
     folder = disk.mount(real);
-    node = new LoneNode(folder, changes.archive);
+    node = new LoneNode(folder, changes.collection);
     node.create();
     node.write(changes.puts(20, "sealed"));
     node.write(List.of(changes.takedown("d0")));
@@ -77,11 +77,11 @@ class ReadErrorTest {
     node.close();
     disk.inject(outage);
 
-    assertThatThrownBy(() -> LoneNode.open(folder, changes.archive))
+    assertThatThrownBy(() -> LoneNode.open(folder, changes.collection))
         .hasMessageContaining("has removed nothing: Input/output error");
 
     disk.inject(Fault.NONE);
-    node.store = LoneNode.open(folder, changes.archive);
+    node.store = LoneNode.open(folder, changes.collection);
     LoneNode.assertHolds(node.store, node.acknowledged);
   }
 
@@ -93,7 +93,7 @@ class ReadErrorTest {
 
     disk.inject(BAD_SECTOR);
 
-    assertThat(await(lost)).isEqualTo(changes.archive.shards());
+    assertThat(await(lost)).isEqualTo(changes.collection.shards());
     assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
         .isGreaterThan(LoneNode.BAD_SECTOR_AGE);
   }
@@ -103,7 +103,7 @@ class ReadErrorTest {
     node.close();
     disk.inject(BAD_SECTOR);
 
-    node.store = LoneNode.open(folder, changes.archive);
+    node.store = LoneNode.open(folder, changes.collection);
 
     assertThat(node.store.shards()).isEqualTo(ShardSet.EMPTY);
   }
@@ -129,7 +129,7 @@ class ReadErrorTest {
   @Test
   void aMappedPageThatIsNotDeliveredFailsAWriteAsAnyReadErrorDoes(@TempDir Path real)
       throws IOException {
-    try (var plain = new LoneNode(real, changes.archive)) {
+    try (var plain = new LoneNode(real, changes.collection)) {
       plain.create();
       plain.write(changes.puts(20, "sealed"));
       plain.checkpoint();

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import quillstone.model.document.Change;
 import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.Analyzers.Token;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Finding;
@@ -40,12 +40,12 @@ class RealTextTest {
   @Test
   void theTopTwentyEqualThoseOfOnePlainLuceneIndexBitForBit() throws IOException {
     assumeTrue(RealText.isPresent(), RealText.FOLDER + " is absent");
-    var archive = new Archive("archive", 12, Mapping.DEFAULT);
-    List<Change> documents = RealText.documents(archive.shardCount());
-    var plain = new PlainIndex(archive.mapping(), documents);
+    var collection = new CollectionSpec("archive", 12, Mapping.DEFAULT);
+    List<Change> documents = RealText.documents(collection.shardCount());
+    var plain = new PlainIndex(collection.mapping(), documents);
     List<String> queries = RealText.queries();
     int answered = 0;
-    try (var index = new TestIndex(folder, archive, 24 << 20)) {
+    try (var index = new TestIndex(folder, collection, 24 << 20)) {
       index.apply(documents);
       for (int i = 0; i < queries.size(); i += STRIDE) {
         Query query = LuceneRewrite.of(parse(queries.get(i)));

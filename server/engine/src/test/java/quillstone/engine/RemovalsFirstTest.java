@@ -21,7 +21,7 @@ class RemovalsFirstTest {
     var changes = new Changes(4);
     var gate = new StallingGate();
     try (var index =
-        new TestIndex(folder, changes.archive, TestIndex.settings(2, RECENT_BYTES), gate)) {
+        new TestIndex(folder, changes.collection, TestIndex.settings(2, RECENT_BYTES), gate)) {
       index.apply(List.of(changes.put("sealed", "text"), changes.put("withdrawn", "text")));
       var blocked = gate.stall();
       try {

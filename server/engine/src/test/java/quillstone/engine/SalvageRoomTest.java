@@ -41,7 +41,7 @@ class SalvageRoomTest {
     Files.delete(folder.resolve("manifest"));
 
     try (var store = open()) {
-      store.create(changes.archive.shards()).join();
+      store.create(changes.collection.shards()).join();
       LoneNode.assertHolds(store, puts);
     }
 
@@ -56,7 +56,7 @@ class SalvageRoomTest {
     folder = empty;
 
     try (var store = open()) {
-      store.create(changes.archive.shards()).join();
+      store.create(changes.collection.shards()).join();
       store.apply(puts).join();
       store.checkpoint().join();
     }
@@ -67,19 +67,19 @@ class SalvageRoomTest {
   @Test
   void aSalvageWithNoRoomFailsInsteadOfWaitingAndSucceedsOnceThereIsSome() throws IOException {
     List<Change> puts = changes.puts(4 * DOCUMENTS, FORM);
-    FirstReleaseFolder.write(folder, changes.archive, puts);
+    FirstReleaseFolder.write(folder, changes.collection, puts);
     open().close();
     Files.delete(folder.resolve("manifest"));
     space = new Space(0, TIGHT.totalBytes());
 
     try (var store = open(/* bufferBytes= */ 8 << 20)) {
-      assertThat(store.create(changes.archive.shards()))
+      assertThat(store.create(changes.collection.shards()))
           .failsWithin(Duration.ofMinutes(2))
           .withThrowableThat()
           .withMessageContaining("the disk is full");
 
       space = TIGHT;
-      store.create(changes.archive.shards()).join();
+      store.create(changes.collection.shards()).join();
       LoneNode.assertHolds(store, puts);
     }
   }
@@ -90,7 +90,7 @@ class SalvageRoomTest {
             .mapToObj(i -> changes.putJson("d" + i, "{\"scan\":\"" + FORM + i + "\"}"))
             .toList();
     // A migration packs them as a large merge would.
-    FirstReleaseFolder.write(folder, changes.archive, puts);
+    FirstReleaseFolder.write(folder, changes.collection, puts);
     open().close();
     return puts;
   }
@@ -102,7 +102,12 @@ class SalvageRoomTest {
   private SegmentStore open(long bufferBytes) throws IOException {
     var settings = new StoreSettings(1, 1, 1, 1, bufferBytes, 64 << 20, Duration.ofDays(1));
     return new SegmentStore(
-        folder, () -> space, changes.archive, DiskGate.OPEN, settings, new SimpleMeterRegistry());
+        folder,
+        () -> space,
+        changes.collection,
+        DiskGate.OPEN,
+        settings,
+        new SimpleMeterRegistry());
   }
 
   private long folderBytes() {

@@ -45,7 +45,7 @@ class SalvageTest {
   @BeforeEach
   void load() throws IOException {
     folder = root.resolve("index");
-    index = new TestIndex(folder, changes.archive, TestIndex.ROOMY);
+    index = new TestIndex(folder, changes.collection, TestIndex.ROOMY);
     write(IntStream.range(0, 100).mapToObj(i -> put("d" + i, "xq" + i + "z")).toList());
     index.checkpoint();
     write(List.of(changes.takedown("d0"), changes.delete("d1")));
@@ -81,7 +81,7 @@ class SalvageTest {
     var plain = new Version(false, 0, Stamp.of(2, 1, 0, /* provisional= */ true));
     index.close();
     folder = root.resolve("other");
-    index = new TestIndex(folder, changes.archive, TestIndex.ROOMY);
+    index = new TestIndex(folder, changes.collection, TestIndex.ROOMY);
     index.apply(List.of(at(fifth, put("a", "old")), at(plain, put("b", "new")), put("c", "xq7z")));
     index.checkpoint();
     restartWithSourceSpoiled(7);
@@ -209,10 +209,10 @@ class SalvageTest {
   @Test
   void aFolderOfTheFirstReleaseThatHasLostItsManifestLosesNoVersion() throws IOException {
     Path old = root.resolve("old");
-    FirstReleaseFolder.write(old, changes.archive, LoneNode.latestOf(written));
+    FirstReleaseFolder.write(old, changes.collection, LoneNode.latestOf(written));
     Files.delete(old.resolve("manifest"));
 
-    try (var node = new LoneNode(old, changes.archive)) {
+    try (var node = new LoneNode(old, changes.collection)) {
       node.create();
       LoneNode.assertHolds(node.store, written);
     }
@@ -236,7 +236,7 @@ class SalvageTest {
             (byte) (1 << random.nextInt(8));
         Files.write(copy.resolve(file.getFileName()), bytes);
       }
-      try (var node = new LoneNode(copy, changes.archive)) {
+      try (var node = new LoneNode(copy, changes.collection)) {
         node.create();
         List<Change> found = LoneNode.contentsOf(node.store);
         assertThat(LoneNode.describe(found)).isSubsetOf(LoneNode.describe(latest));

@@ -51,7 +51,7 @@ class SearchLimitsTest {
 
   @BeforeEach
   void open() throws IOException {
-    index = new TestIndex(folder, changes.archive, TestIndex.settings(1, ROOMY), DiskGate.OPEN);
+    index = new TestIndex(folder, changes.collection, TestIndex.settings(1, ROOMY), DiskGate.OPEN);
   }
 
   @AfterEach
@@ -110,7 +110,7 @@ class SearchLimitsTest {
 
     Findings.assertAgree(
         task,
-        new BruteForce(changes.archive.mapping()).run(task, matches),
+        new BruteForce(changes.collection.mapping()).run(task, matches),
         index.run(task, index.all));
   }
 
@@ -169,7 +169,7 @@ class SearchLimitsTest {
   @Test
   void aSearchThatIsSplitAnswersEachShardOnce(@TempDir Path other) throws IOException {
     var many = new Changes(7);
-    try (var quiet = new TestIndex(other, many.archive, ROOMY)) {
+    try (var quiet = new TestIndex(other, many.collection, ROOMY)) {
       quiet.apply(many.puts(12_000, "sealed"));
       quiet.checkpoint();
       var count =
@@ -259,7 +259,7 @@ class SearchLimitsTest {
   private void besideLongSteps(Path other, Consumer<TestIndex> check) throws IOException {
     var abandoned = new AtomicBoolean();
     try (var busy =
-        new TestIndex(other, changes.archive, TestIndex.settings(2, ROOMY), DiskGate.OPEN)) {
+        new TestIndex(other, changes.collection, TestIndex.settings(2, ROOMY), DiskGate.OPEN)) {
       busy.apply(changes.puts(20, "0 ".repeat(200_000)));
       var phrase =
           new Query.Phrase(

@@ -54,7 +54,7 @@ final class SmallHeapLoad {
     var changes = new Changes(8);
     var settings = IndexSettings.forMachine(6, Runtime.getRuntime().maxMemory());
     Queue<Snapshot> pinned = new ConcurrentLinkedQueue<>();
-    try (var index = new TestIndex(Path.of(args[0]), changes.archive, settings, DiskGate.OPEN);
+    try (var index = new TestIndex(Path.of(args[0]), changes.collection, settings, DiskGate.OPEN);
         var readers = Executors.newSingleThreadScheduledExecutor()) {
       if (Boolean.parseBoolean(args[2])) {
         var _ =

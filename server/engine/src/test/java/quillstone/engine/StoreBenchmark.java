@@ -30,7 +30,7 @@ import quillstone.model.document.Key;
 import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
 import quillstone.model.runtime.DiskGate;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Finding;
@@ -71,11 +71,11 @@ final class StoreBenchmark {
   }
 
   public static void main(String[] arguments) throws IOException {
-    var archive = new Archive("archive", Integer.parseInt(arguments[1]), Mapping.DEFAULT);
+    var collection = new CollectionSpec("archive", Integer.parseInt(arguments[1]), Mapping.DEFAULT);
     Runtime runtime = Runtime.getRuntime();
     var settings = IndexSettings.forMachine(runtime.availableProcessors(), runtime.maxMemory());
     long start = System.nanoTime();
-    try (var index = new TestIndex(Path.of(arguments[0]), archive, settings, DiskGate.OPEN)) {
+    try (var index = new TestIndex(Path.of(arguments[0]), collection, settings, DiskGate.OPEN)) {
       System.out.printf("created in %.2f s%n", (System.nanoTime() - start) / 1e9);
       new StoreBenchmark(index, Integer.parseInt(arguments[2])).run(Integer.parseInt(arguments[3]));
     }
@@ -95,7 +95,7 @@ final class StoreBenchmark {
           () -> searchWhile(CompletableFuture.runAsync(() -> write(writes))));
     }
     searches(2);
-    if (index.archive.shardCount() >= FEWEST_SMALL_SHARDS) {
+    if (index.collection.shardCount() >= FEWEST_SMALL_SHARDS) {
       smallJobs();
     }
     measure("erase", documents, () -> await(index.store().erase(index.all, 0)));
@@ -198,7 +198,7 @@ final class StoreBenchmark {
 
   private void inSmallBatches(List<Task> asked) {
     var random = new SplittableRandom(1);
-    int shards = index.archive.shardCount();
+    int shards = index.collection.shardCount();
     for (int done = 0; done < SMALL_JOBS; ) {
       var batch = new ArrayList<TestJob>();
       while (batch.size() < JOBS_IN_BATCH) {
@@ -218,7 +218,7 @@ final class StoreBenchmark {
 
   private Change change(long number, byte[] body) {
     var version = new Version(false, 0, new Stamp(1, clock.incrementAndGet(), number));
-    return new Change(Key.of(Corpus.id(number), index.archive.shardCount()), version, body);
+    return new Change(Key.of(Corpus.id(number), index.collection.shardCount()), version, body);
   }
 
   private void measure(String name, int count, Phase phase) throws IOException {

@@ -19,7 +19,7 @@ import quillstone.model.document.Change;
 import quillstone.model.document.Head;
 import quillstone.model.runtime.Disk.Space;
 import quillstone.model.runtime.DiskGate;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Hit;
@@ -35,7 +35,7 @@ import quillstone.testkit.search.BruteForce;
 final class TestIndex implements Closeable {
   static final long ROOMY = 64 << 20;
 
-  final Archive archive;
+  final CollectionSpec collection;
   final ShardSet all;
   final Path folder;
   private final DiskGate gate;
@@ -46,16 +46,16 @@ final class TestIndex implements Closeable {
   /** What the index is told of its disk. */
   volatile Space space = new Space(1L << 40, 1L << 40);
 
-  TestIndex(Path folder, Archive archive, long recentBytes) throws IOException {
-    this(folder, archive, settings(8, recentBytes), DiskGate.OPEN);
+  TestIndex(Path folder, CollectionSpec collection, long recentBytes) throws IOException {
+    this(folder, collection, settings(8, recentBytes), DiskGate.OPEN);
   }
 
   /** Opens the folder, and creates every shard of the archive. */
-  TestIndex(Path folder, Archive archive, IndexSettings settings, DiskGate gate)
+  TestIndex(Path folder, CollectionSpec collection, IndexSettings settings, DiskGate gate)
       throws IOException {
     this.folder = folder;
-    this.archive = archive;
-    this.all = ShardSet.range(0, archive.shardCount());
+    this.collection = collection;
+    this.all = ShardSet.range(0, collection.shardCount());
     this.settings = settings;
     this.gate = gate;
     open();
@@ -89,7 +89,7 @@ final class TestIndex implements Closeable {
 
   void open() throws IOException {
     meters = new SimpleMeterRegistry();
-    node = new NodeIndex(folder, () -> space, archive, gate, settings, meters);
+    node = new NodeIndex(folder, () -> space, collection, gate, settings, meters);
   }
 
   void restart() throws IOException {
@@ -112,7 +112,7 @@ final class TestIndex implements Closeable {
 
   /** The task that finds the statistics which the query needs. */
   Task.Measure measureOf(Query query) {
-    Statistics ofNothing = new BruteForce(archive.mapping()).statistics(query, List.of());
+    Statistics ofNothing = new BruteForce(collection.mapping()).statistics(query, List.of());
     return new Task.Measure(List.copyOf(ofNothing.documentFrequencies().keySet()));
   }
 

@@ -38,7 +38,7 @@ final class TombstoneBenchmark {
     Runtime runtime = Runtime.getRuntime();
     var settings = IndexSettings.forMachine(runtime.availableProcessors(), runtime.maxMemory());
     try (var index =
-        new TestIndex(Path.of(arguments[0]), changes.archive, settings, DiskGate.OPEN)) {
+        new TestIndex(Path.of(arguments[0]), changes.collection, settings, DiskGate.OPEN)) {
       time(
           "storing a thousand tombstones",
           count / BATCH,

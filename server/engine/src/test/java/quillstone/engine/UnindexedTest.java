@@ -38,7 +38,7 @@ class UnindexedTest {
 
   @Test
   void itIsKeptAndNamedThroughAReplayAndACommitUntilItIsReplaced() throws IOException {
-    try (var index = new TestIndex(folder, changes.archive, ROOMY)) {
+    try (var index = new TestIndex(folder, changes.collection, ROOMY)) {
       index.apply(List.of(older));
       index.checkpoint();
       index.apply(List.of(odd, other));
@@ -61,7 +61,7 @@ class UnindexedTest {
   @ParameterizedTest(name = "with the manifest: {0}")
   @ValueSource(booleans = {false, true})
   void itIsNotForgottenWhenFilesVanish(boolean manifestToo) throws IOException {
-    try (var index = new TestIndex(folder, changes.archive, ROOMY)) {
+    try (var index = new TestIndex(folder, changes.collection, ROOMY)) {
       index.apply(List.of(odd, other));
       index.checkpoint();
     }
@@ -71,14 +71,14 @@ class UnindexedTest {
       }
     }
 
-    try (var index = new TestIndex(folder, changes.archive, ROOMY)) {
+    try (var index = new TestIndex(folder, changes.collection, ROOMY)) {
       assertKeptAndNamed(index);
     }
   }
 
   @Test
   void theFileThatListedThemBeforeIsTakenOver() throws IOException {
-    try (var index = new TestIndex(folder, changes.archive, ROOMY)) {
+    try (var index = new TestIndex(folder, changes.collection, ROOMY)) {
       index.apply(List.of(older));
       index.checkpoint();
       byte[] head = Codec.of(Head.class).encode(older.head());
@@ -95,7 +95,7 @@ class UnindexedTest {
 
   @Test
   void aTakedownOrADeleteLetsItsShardBeSearchedAgain() throws IOException {
-    try (var index = new TestIndex(folder, changes.archive, ROOMY)) {
+    try (var index = new TestIndex(folder, changes.collection, ROOMY)) {
       index.apply(List.of(odd, changes.putJson("second", ODD), other));
       assertKeptAndNamed(index);
 
@@ -114,9 +114,9 @@ class UnindexedTest {
 
   @Test
   void itIsMigratedAndMoved() throws IOException {
-    FirstReleaseFolder.write(folder.resolve("from"), changes.archive, List.of(odd, other));
-    try (var from = new TestIndex(folder.resolve("from"), changes.archive, ROOMY);
-        var to = new TestIndex(folder.resolve("to"), changes.archive, ROOMY);
+    FirstReleaseFolder.write(folder.resolve("from"), changes.collection, List.of(odd, other));
+    try (var from = new TestIndex(folder.resolve("from"), changes.collection, ROOMY);
+        var to = new TestIndex(folder.resolve("to"), changes.collection, ROOMY);
         ShardExport export = await(from.store().export(0))) {
       ShardImport incoming = to.store().receive(0);
       for (FileInfo file : export.files()) {

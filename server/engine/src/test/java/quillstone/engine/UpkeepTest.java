@@ -28,7 +28,7 @@ class UpkeepTest {
 
   @Test
   void endlessUpdatesLeaveTheDiskBounded() throws IOException {
-    try (var index = new TestIndex(folder, changes.archive, 100 << 10)) {
+    try (var index = new TestIndex(folder, changes.collection, 100 << 10)) {
       long first = 0;
       for (int round = 0; round < 30; round++) {
         index.apply(changes.puts(600, "sealed in round " + round));
@@ -53,7 +53,7 @@ class UpkeepTest {
           }
         };
     try (var index =
-        new TestIndex(folder, changes.archive, TestIndex.settings(1, ROOMY), filling)) {
+        new TestIndex(folder, changes.collection, TestIndex.settings(1, ROOMY), filling)) {
       index.apply(changes.puts(60, "sealed"));
       writesLeft.set(2);
       assertThatThrownBy(index::checkpoint).hasMessageContaining("No space left");
@@ -78,7 +78,8 @@ class UpkeepTest {
         };
     // A large merge takes some 20 of the segments below, and a small one 3.
     var store = new StoreSettings(2, 2, 1, 0.8, ROOMY, 100 << 10, Duration.ofDays(1));
-    try (var index = new TestIndex(folder, changes.archive, new IndexSettings(1, 1, store), gate)) {
+    try (var index =
+        new TestIndex(folder, changes.collection, new IndexSettings(1, 1, store), gate)) {
       Space roomy = index.space;
       index.space = new Space(roomy.reserveBytes(), roomy.totalBytes());
       List<Change> puts = changes.puts(40 * 20, "sealed");

@@ -19,7 +19,7 @@ import quillstone.http.Route;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Loop;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.records.api.BackupApi;
 import quillstone.records.api.ReceiptApi;
 import quillstone.records.api.RestoreApi;
@@ -55,7 +55,7 @@ final class CoordinatorRole {
       Machine machine,
       ControlClient controllers,
       Authenticator keys,
-      Archive archive,
+      CollectionSpec collection,
       Duration eraseWithin,
       ScatterSettings scatter) {
     var network = machine.network();
@@ -92,21 +92,22 @@ final class CoordinatorRole {
     Thread.ofPlatform()
         .name("rehearsal")
         .daemon()
-        .start(() -> readiness.rehearse(archive.mapping(), longest));
+        .start(() -> readiness.rehearse(collection.mapping(), longest));
     return Stream.of(
             List.of(
                 StatusApi.root(
                     network.self(),
                     () -> readiness.obstacle().thenApply(why -> why.or(keys::obstacle)))),
             CollectionApi.routes(
-                archive,
+                collection,
                 new RestoreGate(documents, controllers),
                 new PacingSearches(contact, documents),
                 () -> SearchDefaults.of(new Parameters(controllers.state().settings()))),
             new SettingsApi(new Operator(controllers)).routes(),
-            new ReceiptApi(archive, documents, listings, controllers).routes(),
-            new BackupApi(archive, listings, controllers).routes(),
-            new RestoreApi(archive, documents, listings, new RestoreProgress(controllers)).routes())
+            new ReceiptApi(collection, documents, listings, controllers).routes(),
+            new BackupApi(collection, listings, controllers).routes(),
+            new RestoreApi(collection, documents, listings, new RestoreProgress(controllers))
+                .routes())
         .flatMap(List::stream)
         .toList();
   }

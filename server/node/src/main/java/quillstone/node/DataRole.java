@@ -11,7 +11,7 @@ import quillstone.engine.IndexSettings;
 import quillstone.engine.NodeIndex;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.runtime.Loop;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.records.erasure.Copies;
 import quillstone.records.erasure.Eraser;
 import quillstone.records.erasure.Purger;
@@ -29,7 +29,7 @@ final class DataRole {
   static void start(
       Machine machine,
       ControlClient controllers,
-      Archive archive,
+      CollectionSpec collection,
       Duration eraseWithin,
       CompletableFuture<?> warmUp)
       throws IOException {
@@ -37,7 +37,7 @@ final class DataRole {
     var metrics = machine.metrics();
     var settings = IndexSettings.forMachine(machine.cores(), Runtime.getRuntime().maxMemory());
     var index =
-        NodeIndex.open(machine.folder().index(), archive, machine.diskGate(), settings, metrics);
+        NodeIndex.open(machine.folder().index(), collection, machine.diskGate(), settings, metrics);
 
     controllers.reportProblemsFrom(index.store()::problems);
 

@@ -49,7 +49,7 @@ final class Membership {
               machine.diskGate());
       var founding =
           new Founding(
-              config.archive(),
+              config.collection(),
               config.foundingNodes(),
               config.copysetsPerNode(),
               config.restoring());

@@ -21,7 +21,7 @@ import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.node.warmup.WarmUp;
 import quillstone.records.backup.Origin;
 import quillstone.records.erasure.Purger;
@@ -58,17 +58,17 @@ public final class Node {
     control.reportProblemsFrom(() -> starting.get() ? List.of(refusal) : List.of());
     Authenticator keys = protection.http().authenticator();
     control.reportProblemsFrom(() -> keys.obstacle().map(HealthProblem::yellow).stream().toList());
-    http.serve(StatusApi.routes(config.self().id(), new StatusView(control, config.archive())));
+    http.serve(StatusApi.routes(config.self().id(), new StatusView(control, config.collection())));
     http.serve(MembershipApi.beforeJoining(control));
     log.info("{} is waiting to join through {}", config.self().id(), config.controllers());
     Priorities.keep();
     var warmUp = warmUp(config.self(), machine.cores());
     ClusterState joined = Membership.awaitJoined(control, machine);
     http.belongTo(Origin.uuidOf(joined.cluster()));
-    Archive archive = joined.archive();
+    CollectionSpec collection = joined.collection();
 
     if (config.self().has(Role.DATA)) {
-      DataRole.start(machine, control, archive, config.eraseWithin(), warmUp);
+      DataRole.start(machine, control, collection, config.eraseWithin(), warmUp);
     } else {
       NodeId self = config.self().id();
       var retired = new RetiredData(self, machine.folder(), control);
@@ -90,7 +90,7 @@ public final class Node {
       http.serve(MembershipApi.afterJoining(new Operator(control)));
       http.serve(
           CoordinatorRole.start(
-              machine, control, keys, archive, config.eraseWithin(), config.scatter()));
+              machine, control, keys, collection, config.eraseWithin(), config.scatter()));
     }
     if (config.faults()) {
       serveRackPauses(machine, control, http);

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.scatter.ScatterSettings;
 import quillstone.transport.net.Address;
 
@@ -17,7 +17,7 @@ import quillstone.transport.net.Address;
  * @param self what the other nodes are told of this one
  * @param listen where to accept other nodes
  * @param http where to accept clients
- * @param archive the collection to create, if this is a controller of a cluster that is new
+ * @param collection the collection to create, if this is a controller of a cluster that is new
  * @param foundingNodes how many data nodes a new cluster waits for before it places its shards
  * @param copysetsPerNode how widely a new cluster spreads each node's shards
  * @param restoring whether a new cluster is to be filled from a backup
@@ -32,7 +32,7 @@ public record NodeConfig(
     Address http,
     Path data,
     Map<NodeId, Address> controllers,
-    Archive archive,
+    CollectionSpec collection,
     int foundingNodes,
     int copysetsPerNode,
     boolean restoring,

@@ -12,20 +12,20 @@ import quillstone.control.status.ClusterStatus.NodeStatus;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 
 /**
  * Puts what the controllers know into the terms of the status endpoints.
  *
  * @param configured stands in for the cluster's collection until this node has joined
  */
-record StatusView(ControlClient control, Archive configured) implements ClusterStatus {
+record StatusView(ControlClient control, CollectionSpec configured) implements ClusterStatus {
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   @Override
   public CompletableFuture<Snapshot> snapshot() {
     boolean joined = control.joined().state() == Future.State.SUCCESS;
-    Archive archive = joined ? control.state().archive() : configured;
+    CollectionSpec collection = joined ? control.state().collection() : configured;
     // From the groups, and not from the nodes' reports: a silent node's replicas count as missing.
     Map<NodeId, ShardSet> placed = joined ? control.state().groups().shardsByNode() : Map.of();
     return control
@@ -33,7 +33,7 @@ record StatusView(ControlClient control, Archive configured) implements ClusterS
         .thenApply(
             status ->
                 new Snapshot(
-                    archive,
+                    collection,
                     status.nodes().stream()
                         .map(node -> view(node, placed, status.leader()))
                         .toList(),
@@ -42,7 +42,7 @@ record StatusView(ControlClient control, Archive configured) implements ClusterS
         .exceptionally(
             _ ->
                 new Snapshot(
-                    archive,
+                    collection,
                     List.of(),
                     List.of(),
                     List.of(

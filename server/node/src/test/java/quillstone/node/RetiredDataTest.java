@@ -24,7 +24,7 @@ import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 
 class RetiredDataTest {
@@ -134,8 +134,8 @@ class RetiredDataTest {
             .map(node -> new Seat(node, 1, Seat.Status.SERVING, null))
             .toList();
     var groups = new Groups(1, List.of(new Group(SHARDS, 1, seats, null, null, false, leftOut)));
-    var archive = new Archive("archive", SHARDS.size(), Mapping.DEFAULT);
-    return new ClusterState(Position.START, archive, false, List.of(oldest), groups);
+    var collection = new CollectionSpec("archive", SHARDS.size(), Mapping.DEFAULT);
+    return new ClusterState(Position.START, collection, false, List.of(oldest), groups);
   }
 
   private static RetiredData retired(DataFolder folder, ClusterState atHand, ClusterState latest) {

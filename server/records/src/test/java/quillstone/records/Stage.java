@@ -18,7 +18,7 @@ import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.LogPosition;
 import quillstone.model.runtime.Loop;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.testkit.world.Boot;
 import quillstone.testkit.world.World;
@@ -59,7 +59,7 @@ public final class Stage implements Controllers {
             .toList();
     return new ClusterState(
         Position.START,
-        new Archive("archive", SHARDS.size(), Mapping.DEFAULT),
+        new CollectionSpec("archive", SHARDS.size(), Mapping.DEFAULT),
         false,
         members,
         new Groups(group.view(), List.of(group)));

@@ -9,7 +9,7 @@ import quillstone.control.shards.Group;
 import quillstone.control.shards.Groups;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Loop;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 
 /** The groups as this node last heard of them. Owned by the loop. */
 public final class Placement {
@@ -25,8 +25,8 @@ public final class Placement {
   public Placement(Loop loop, Controllers controllers) {
     this.loop = loop;
     this.controllers = controllers;
-    Archive archive = controllers.state().archive();
-    this.indexByShard = new int[archive.firstShard() + archive.shardCount()];
+    CollectionSpec collection = controllers.state().collection();
+    this.indexByShard = new int[collection.firstShard() + collection.shardCount()];
     refresh();
   }
 

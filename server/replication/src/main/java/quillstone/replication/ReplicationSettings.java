@@ -10,8 +10,8 @@ import quillstone.model.runtime.HeapShare;
  *
  * @param batchBytes the bodies in one message, unless a single one is larger
  * @param pageSize the ids in one message
- * @param lingerNanos the {@link Beat} of a busy coordinator. While searches come it is twice as
- *     long, and a log has this one.
+ * @param lingerNanos the {@link BatchTimer} of a busy coordinator. While searches come it is twice
+ *     as long, and a log has this one.
  * @param graceNanos how long the third replica gets, beyond the time that the first two took
  * @param coordinatorBytes the calls with puts that a coordinator holds before it refuses more.
  *     Calls with only deletes and takedowns have as much again.

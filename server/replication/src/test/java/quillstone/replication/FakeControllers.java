@@ -21,14 +21,14 @@ import quillstone.model.cluster.ShardMap.Copyset;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.LogPosition;
 import quillstone.model.runtime.Loop;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.testkit.world.World;
 
 /** The real rules in one place, a millisecond away from every node. */
 final class FakeControllers implements Controllers {
   private final World world;
-  private final Archive archive;
+  private final CollectionSpec collection;
   private final List<Runnable> watchers = new ArrayList<>();
   private final List<ShardCommand> commands = new ArrayList<>();
   private ShardLedger ledger;
@@ -39,7 +39,7 @@ final class FakeControllers implements Controllers {
 
   FakeControllers(World world, List<NodeId> members, ShardSet shards) {
     this.world = world;
-    this.archive = new Archive("archive", shards.size(), Mapping.DEFAULT);
+    this.collection = new CollectionSpec("archive", shards.size(), Mapping.DEFAULT);
     this.ledger = ShardLedger.initial(List.of(new Copyset(members, shards)));
   }
 
@@ -75,7 +75,7 @@ final class FakeControllers implements Controllers {
   @Override
   public ClusterState state() {
     var oldest = new Member(new NodeId("oldest"), "", List.of(), "", "", featureVersion);
-    return new ClusterState(Position.START, archive, false, List.of(oldest), ledger.groups());
+    return new ClusterState(Position.START, collection, false, List.of(oldest), ledger.groups());
   }
 
   @Override

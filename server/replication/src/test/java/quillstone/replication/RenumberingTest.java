@@ -94,7 +94,7 @@ class RenumberingTest {
 
     var outcomes = trio.documents.write(IDS.stream().map(Trio::delete).toList(), 10 * SECONDS);
     trio.world.runFor(
-        LOOK_UP_NANOS * 3 / 2); // The survey has ended, and the next look-up has begun.
+        LOOK_UP_NANOS * 3 / 2); // The version round has ended, and the next look-up has begun.
     fetched.lift();
 
     assertThat(trio.world.await(outcomes)).hasOnlyElementsOfType(Outcome.Written.class);

@@ -70,14 +70,14 @@ final class HitSearch implements SteppedTask {
     this.shards = shards;
     this.account = account;
     this.budget = budget;
-    mapping = context.archive().mapping();
+    mapping = context.collection().mapping();
     search = task.search();
-    share = (double) shards.size() / context.archive().shardCount();
+    share = (double) shards.size() / context.collection().shardCount();
     hasFloor = task.floor().score() > 0 || task.floor().lastId() != null;
     account.charge(search.limit() * Finding.ITEM_BYTES);
     plan =
         new QueryPlan(
-            context.archive(),
+            context.collection(),
             search.query(),
             task.statistics(),
             account,

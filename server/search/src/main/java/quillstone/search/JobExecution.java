@@ -198,7 +198,7 @@ final class JobExecution implements ScheduledWork {
 
   private SteppedTask task() {
     if (task == null) {
-      Mapping mapping = context.archive().mapping();
+      Mapping mapping = context.collection().mapping();
       task =
           switch (job.task()) {
             case Task.Rank rank -> new HitSearch(context, rank, snapshot, shards, account, budget);

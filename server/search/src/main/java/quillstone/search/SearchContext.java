@@ -1,10 +1,10 @@
 package quillstone.search;
 
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.search.account.SearchHeap;
 import quillstone.search.facet.BucketTables;
 import quillstone.store.SnapshotSource;
 
 /** What all searches of a node share. */
 record SearchContext(
-    Archive archive, SnapshotSource source, SearchHeap heap, BucketTables bucketTables) {}
+    CollectionSpec collection, SnapshotSource source, SearchHeap heap, BucketTables bucketTables) {}

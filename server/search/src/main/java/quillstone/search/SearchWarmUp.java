@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Key;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Finding;
 import quillstone.model.search.ScoredTerms;
@@ -23,7 +23,8 @@ import quillstone.search.facet.BucketTables;
  * own. Until it has been compiled, vector code allocates an object for every operation.
  */
 public final class SearchWarmUp {
-  private static final Archive ARCHIVE = new Archive("warm-up", 32, Mapping.DEFAULT);
+  private static final CollectionSpec COLLECTION =
+      new CollectionSpec("warm-up", 32, Mapping.DEFAULT);
 
   /** Enough to meet every kind, however slow the machine is. */
   private static final int MIN_SEARCHES = 200;
@@ -37,8 +38,8 @@ public final class SearchWarmUp {
   private final SearchContext context;
 
   private SearchWarmUp() throws IOException {
-    snapshot = new WarmUpSnapshot(ARCHIVE, workload::source);
-    context = new SearchContext(ARCHIVE, snapshot, SearchHeap.ofProcess(), new BucketTables());
+    snapshot = new WarmUpSnapshot(COLLECTION, workload::source);
+    context = new SearchContext(COLLECTION, snapshot, SearchHeap.ofProcess(), new BucketTables());
   }
 
   /** Blocks for about this long at most, and returns how many hits it found. */
@@ -63,7 +64,7 @@ public final class SearchWarmUp {
 
   /** The first queries set off a census of the common words, which reads every dictionary. */
   private void takeCensus(int slice) {
-    Mapping mapping = ARCHIVE.mapping();
+    Mapping mapping = COLLECTION.mapping();
     ShardSet shards = snapshot.held().minus(ShardSet.of(slice));
     var listed = (Finding.Listed) finish(new WordLister(mapping, slice, snapshot, shards));
     var _ = finish(new WordCounter(mapping, listed.vocabulary().words(), snapshot, shards));
@@ -71,7 +72,7 @@ public final class SearchWarmUp {
 
   /** Hedges come with a floor, and for a few shards that another search has left out. */
   private Finding.Ranked searchOnce() {
-    ShardSet few = ShardSet.of(random.ints(3, 0, ARCHIVE.shardCount()).toArray());
+    ShardSet few = ShardSet.of(random.ints(3, 0, COLLECTION.shardCount()).toArray());
     ShardSet shards =
         switch (random.nextInt(8)) {
           case 0 -> few;
@@ -80,7 +81,7 @@ public final class SearchWarmUp {
         };
     Search search = workload.search();
     var survey =
-        new TermSurvey(ARCHIVE.mapping(), List.copyOf(ScoredTerms.of(search)), snapshot, shards);
+        new TermSurvey(COLLECTION.mapping(), List.copyOf(ScoredTerms.of(search)), snapshot, shards);
     float floor = random.nextInt(3) == 0 ? random.nextFloat(8) : 0;
     var task = new Task.Rank(search, ((Finding.Measured) finish(survey)).statistics(), floor);
     var budget = new CpuBudget();
@@ -99,7 +100,7 @@ public final class SearchWarmUp {
   private void readText(Search search, Finding.Ranked ranked, SearchAccount account) {
     List<Key> keys = ranked.hits().stream().map(hit -> new Key(hit.shard(), hit.id())).toList();
     var read = new Task.Read(keys, ResultPages.SNIPPETS, search.query());
-    var _ = finish(new TextReader(ARCHIVE.mapping(), read, snapshot, snapshot.held(), account));
+    var _ = finish(new TextReader(COLLECTION.mapping(), read, snapshot, snapshot.held(), account));
   }
 
   private static Finding finish(SteppedTask task) {

@@ -4,7 +4,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import quillstone.model.cluster.ShardSet;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.store.ShardSearcher;
 import quillstone.search.account.SearchHeap;
 import quillstone.search.facet.BucketTables;
@@ -22,12 +22,12 @@ public final class SnapshotSearcher implements ShardSearcher, AutoCloseable {
    * @param costlyCores how many of the threads costly searches may keep busy while others wait
    */
   public SnapshotSearcher(
-      Archive archive,
+      CollectionSpec collection,
       SnapshotSource source,
       int threads,
       double costlyCores,
       MeterRegistry meters) {
-    context = new SearchContext(archive, source, SearchHeap.ofProcess(), new BucketTables());
+    context = new SearchContext(collection, source, SearchHeap.ofProcess(), new BucketTables());
     scheduler = new SearchScheduler(threads, costlyCores, meters);
   }
 

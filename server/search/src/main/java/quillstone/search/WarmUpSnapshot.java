@@ -23,7 +23,7 @@ import quillstone.index.segment.SegmentView;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Key;
 import quillstone.model.document.Version;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.search.Statistics;
 import quillstone.store.Snapshot;
 import quillstone.store.SnapshotSource;
@@ -46,21 +46,21 @@ final class WarmUpSnapshot implements Snapshot, SnapshotSource {
     }
   }
 
-  private final Archive archive;
+  private final CollectionSpec collection;
   private final Map<String, Stored> documents = new HashMap<>();
   private final List<SegmentView> views;
 
-  WarmUpSnapshot(Archive archive, Supplier<byte[]> sources) throws IOException {
-    this.archive = archive;
+  WarmUpSnapshot(CollectionSpec collection, Supplier<byte[]> sources) throws IOException {
+    this.collection = collection;
     views = List.of(written(LARGE, sources), written(SMALL, sources), buffer(BUFFERED, sources));
   }
 
   private SegmentView written(int count, Supplier<byte[]> sources) throws IOException {
     var bytes = new ByteArrayOutputStream();
     var order = new DocOrder(List.of(buffer(count, sources)), _ -> true);
-    SegmentWriter.write(archive.mapping(), order, bytes);
+    SegmentWriter.write(collection.mapping(), order, bytes);
     var memory = Arena.ofAuto().allocateFrom(ValueLayout.JAVA_BYTE, bytes.toByteArray());
-    var written = new SegmentView(new MappedSegment(archive.mapping(), memory), Deletions.NONE);
+    var written = new SegmentView(new MappedSegment(collection.mapping(), memory), Deletions.NONE);
     for (int doc = 0; doc < count; doc += DELETED_ONE_IN) {
       written = written.without(doc);
     }
@@ -69,7 +69,7 @@ final class WarmUpSnapshot implements Snapshot, SnapshotSource {
 
   @Override
   public ShardSet held() {
-    return ShardSet.range(0, archive.shardCount());
+    return ShardSet.range(0, collection.shardCount());
   }
 
   @Override
@@ -109,11 +109,11 @@ final class WarmUpSnapshot implements Snapshot, SnapshotSource {
   public void close() {}
 
   private SegmentView buffer(int count, Supplier<byte[]> sources) throws IOException {
-    var analyzer = new DocumentAnalyzer(archive.mapping());
-    var buffer = new WriteBuffer(archive.mapping(), null);
+    var analyzer = new DocumentAnalyzer(collection.mapping());
+    var buffer = new WriteBuffer(collection.mapping(), null);
     for (int i = 0; i < count; i++) {
       byte[] source = sources.get();
-      Key key = Key.of("d" + documents.size(), archive.shardCount());
+      Key key = Key.of("d" + documents.size(), collection.shardCount());
       documents.put(
           key.id(),
           new Stored(

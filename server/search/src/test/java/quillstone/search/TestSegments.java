@@ -22,7 +22,7 @@ import quillstone.index.segment.SegmentView;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Query;
 import quillstone.model.search.ScoreFloor;
@@ -61,11 +61,11 @@ public final class TestSegments {
   }
 
   /** The best hits of all shards, each as its id and score. */
-  public static List<String> rank(Archive archive, Query query, List<SegmentView> views) {
-    var plan = new QueryPlan(archive, query, Statistics.NONE);
+  public static List<String> rank(CollectionSpec collection, Query query, List<SegmentView> views) {
+    var plan = new QueryPlan(collection, query, Statistics.NONE);
     var top = new TopScores(1000, ScoreFloor.NONE);
     for (SegmentView view : views) {
-      var search = new SegmentSearch(plan, view, ShardSet.range(0, archive.shardCount()));
+      var search = new SegmentSearch(plan, view, ShardSet.range(0, collection.shardCount()));
       while (search.nextWindow()) {
         search.rankWindow(top);
       }

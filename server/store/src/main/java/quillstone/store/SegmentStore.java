@@ -23,7 +23,7 @@ import quillstone.model.document.Key;
 import quillstone.model.runtime.Disk.Space;
 import quillstone.model.runtime.DiskGate;
 import quillstone.model.runtime.RedactedFailure;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.store.ShardExport;
 import quillstone.model.store.ShardImport;
 import quillstone.model.store.ShardStore;
@@ -87,7 +87,7 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
   public SegmentStore(
       Path path,
       IOSupplier<Space> device,
-      Archive archive,
+      CollectionSpec collection,
       DiskGate gate,
       StoreSettings settings,
       MeterRegistry meters)
@@ -96,17 +96,17 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
     this.gate = gate;
     this.settings = settings;
     var folder = new IndexFolder(path, Pace.restingAt(gate), device);
-    files = new SegmentFiles(folder, archive.mapping(), janitor);
+    files = new SegmentFiles(folder, collection.mapping(), janitor);
     pace = new Pace(settings.upkeepShare(), settings.threadsBesideSearches());
     CatalogLoader.Loaded loaded;
     try {
-      preparer = new Preparer(archive.mapping(), unindexed);
-      LegacyMigration.run(archive, files, preparer, settings);
+      preparer = new Preparer(collection.mapping(), unindexed);
+      LegacyMigration.run(collection, files, preparer, settings);
       var limits =
           new BufferLimits(settings.bufferBytes(), settings.flushThreads(), pace::isSearched);
-      loaded = new CatalogLoader(archive, files, settings.badSectorAge()).load();
+      loaded = new CatalogLoader(collection, files, settings.badSectorAge()).load();
       unindexed.restore(loaded.unindexed(), loaded.catalog());
-      state = new IndexState(archive, loaded.catalog(), limits);
+      state = new IndexState(collection, loaded.catalog(), limits);
     } catch (IOException | RuntimeException e) {
       janitor.close();
       files.close();
@@ -115,7 +115,7 @@ public final class SegmentStore implements ShardStore, SnapshotSource, AutoClose
     janitor.repeat(REMOVAL_PAUSE, files::retryRemovals);
     upkeep =
         Upkeep.start(
-            archive,
+            collection,
             state,
             files,
             loaded.damaged(),

@@ -58,7 +58,7 @@ public final class Simulation {
             : null;
     cluster.setStoreLatency(Delay.anyScale(10 * MICROS, dice.oneOf(100, 3_000) * MICROS));
     cluster.setAudited(!dice.oneIn(3));
-    var convalescence = new Convalescence(cluster);
+    var convalescence = new HealingCheck(cluster);
     var nemesis = new Nemesis(cluster, dice, weather);
     var oldCommands = new OldCommands(cluster);
     var workload = new Workload(cluster, dice, scale, nemesis::spares);

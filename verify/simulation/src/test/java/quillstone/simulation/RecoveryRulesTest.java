@@ -160,7 +160,7 @@ class RecoveryRulesTest {
     script.restartEmpty(C);
     assertThat(script.comesToServe(C)).as("from B, who lacks the takedown").isTrue();
     fabric.starve(C, Traffic.CHANGES);
-    fabric.drop(any(Request.Survey.class).and(to(C)));
+    fabric.drop(any(Request.ReadVersions.class).and(to(C)));
     assertThat(script.get().body()).isEqualTo(takedown.body());
     report.lift();
     script.world.runFor(SECONDS);

@@ -200,7 +200,7 @@ final class Script {
 
   void healAndRecover() {
     fabric.heal();
-    var convalescence = new Convalescence(cluster);
+    var convalescence = new HealingCheck(cluster);
     world.runUntil(() -> !cluster.groups().isEmpty(), SECONDS);
     cluster.shape().withRole(Role.DATA).forEach(cluster::start);
     world.runFor(100 * MILLIS);

@@ -64,7 +64,7 @@ class WriteRulesTest {
   void aGetReadsAMajority() {
     Write put = script.put();
     script.acknowledgeWithout(C, put);
-    Fabric.Rule slow = fabric.hold(any(Reply.Surveyed.class).and(sentBy(A, B)));
+    Fabric.Rule slow = fabric.hold(any(Reply.VersionsRead.class).and(sentBy(A, B)));
     script.world.after(SECONDS, slow::lift);
 
     assertThat(script.get().body()).isEqualTo(put.body());
@@ -155,7 +155,7 @@ class WriteRulesTest {
     Fabric.Rule readersSeeA = strandOnAWhereReadersSeeIt(script.put(5));
     script.strandOn(A, script.put());
     readersSeeA.lift();
-    fabric.drop(any(Request.Survey.class).and(to(A)));
+    fabric.drop(any(Request.ReadVersions.class).and(to(A)));
     Write last = script.put();
     script.acknowledge(last);
 
@@ -188,7 +188,7 @@ class WriteRulesTest {
   /** Returns the rule that keeps C out of every majority that is read. */
   private Fabric.Rule strandOnAWhereReadersSeeIt(Write write) {
     script.strandOn(A, write);
-    return fabric.drop(any(Request.Survey.class).and(to(C)));
+    return fabric.drop(any(Request.ReadVersions.class).and(to(C)));
   }
 
   private void loseA() {

@@ -23,7 +23,7 @@ import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
 import quillstone.model.runtime.Disk.Space;
 import quillstone.model.runtime.DiskGate;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.store.SegmentStore;
 import quillstone.store.StoreSettings;
 import quillstone.system.harness.Program;
@@ -43,14 +43,14 @@ class MigrationTest {
 
   @TempDir Path sample;
   private Path folder;
-  private Archive archive;
+  private CollectionSpec archive;
 
   @BeforeEach
   void unpack() throws IOException {
     Program.run("tar", "-xf", SAMPLE, "-C", sample).expectSuccess();
     folder = sample.resolve("cluster-with-snapshot/n2/index");
     byte[] mapping = Files.readAllBytes(sample.resolve("cluster/mapping.json"));
-    archive = new Archive("archive", 4, MappingJson.parse(mapping));
+    archive = new CollectionSpec("archive", 4, MappingJson.parse(mapping));
   }
 
   @Test

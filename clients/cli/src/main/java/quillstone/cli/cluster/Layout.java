@@ -85,7 +85,7 @@ final class Layout {
   }
 
   /** The node's settings, but for its data folder. */
-  Map<String, String> settings(Place place, ArchiveOptions archive) {
+  Map<String, String> settings(Place place, CollectionOptions collection) {
     List<String> roles =
         Stream.of(Role.values())
             .filter(role -> with(role).contains(place))
@@ -99,10 +99,10 @@ final class Layout {
             .map(c -> c.name + "=" + c.host + ":" + c.nodePort)
             .collect(joining(",")));
     settings.put("founding-nodes", Integer.toString(with(Role.DATA).size()));
-    settings.put("copysets", Integer.toString(archive.copysets));
-    settings.put("restoring", Boolean.toString(archive.restoring));
-    settings.put("collection", archive.collection);
-    settings.put("shards", Integer.toString(archive.shards));
+    settings.put("copysets", Integer.toString(collection.copysets));
+    settings.put("restoring", Boolean.toString(collection.restoring));
+    settings.put("collection", collection.name);
+    settings.put("shards", Integer.toString(collection.shards));
     return settings;
   }
 

@@ -141,7 +141,7 @@ final class NodeOptions {
   @Option(names = "--faults", arity = "0..1", description = "Serve /_faults, which injects faults.")
   boolean faults;
 
-  @Mixin final ArchiveOptions archive = new ArchiveOptions();
+  @Mixin final CollectionOptions collection = new CollectionOptions();
 
   /** Takes the settings that a file has, or is about to have. */
   void take(Path file, Map<String, String> settings) throws IOException {
@@ -190,10 +190,10 @@ final class NodeOptions {
   NodeConfig config() throws IOException {
     Path folder = required(data, "--data").toAbsolutePath();
     // Only a new cluster takes its fields from the file.
-    if (archive.mapping != null
-        && Files.notExists(archive.mapping)
+    if (collection.mapping != null
+        && Files.notExists(collection.mapping)
         && DataFolder.clusterOf(folder).isPresent()) {
-      archive.mapping = null;
+      collection.mapping = null;
     }
     var addresses = new LinkedHashMap<NodeId, Address>();
     required(controllers, "--controllers")
@@ -215,10 +215,10 @@ final class NodeOptions {
         forClients,
         folder,
         addresses,
-        archive.archive(),
+        collection.spec(),
         foundingNodes,
-        archive.copysets,
-        archive.restoring,
+        collection.copysets,
+        collection.restoring,
         Duration.ofSeconds(repairAfterSeconds),
         Duration.ofSeconds(eraseWithinSeconds),
         new ScatterSettings(MILLISECONDS.toNanos(tickMillis), cellLeaves, pilotLeaves),

@@ -69,24 +69,24 @@ final class PlanCommand implements Callable<Integer> {
       description = "Make no credentials: the nodes are open to anyone who can reach them.")
   boolean insecure;
 
-  @Mixin final ArchiveOptions archive = new ArchiveOptions();
+  @Mixin final CollectionOptions collection = new CollectionOptions();
 
   @Override
   public Integer call() throws IOException {
-    var _ = archive.archive(); // Refuses a bad definition before anything is written.
+    var _ = collection.spec(); // Refuses a bad definition before anything is written.
     NodeOptions.requireKnown(extra);
     HostList list = HostList.read(hosts, port);
     List<Layout.Place> places = list.places();
     var layout = new Layout(places, list.roles(), coordinators, 0);
     Files.createDirectories(out);
-    if (archive.mapping != null) {
-      Files.write(out.resolve("mapping.json"), archive.mappingJson(archive.mapping));
+    if (collection.mapping != null) {
+      Files.write(out.resolve("mapping.json"), collection.mappingJson(collection.mapping));
     }
     var urls = new ArrayList<String>();
     for (Layout.Place place : places) {
-      Map<String, String> settings = layout.settings(place, archive);
+      Map<String, String> settings = layout.settings(place, collection);
       settings.put("data", data.resolve(place.name()).toString());
-      if (archive.mapping != null) {
+      if (collection.mapping != null) {
         settings.put("mapping", "mapping.json");
       }
       if (insecure) {

@@ -86,7 +86,7 @@ final class UpCommand implements Callable<Integer> {
       description = "Another option of the command node, for every node.")
   Map<String, String> extra = new LinkedHashMap<>();
 
-  @Mixin final ArchiveOptions archive = new ArchiveOptions();
+  @Mixin final CollectionOptions collection = new CollectionOptions();
 
   Duration patience = Readiness.PATIENCE;
 
@@ -153,7 +153,7 @@ final class UpCommand implements Callable<Integer> {
   }
 
   private void create() throws IOException {
-    var _ = archive.archive(); // Refuses a bad definition before anything is written.
+    var _ = collection.spec(); // Refuses a bad definition before anything is written.
     if (racks < 1 || port < 1 || port + 2L * nodes > 65_536) {
       throw new IllegalArgumentException(
           "--racks must be 1 or more, and the ports must lie from 1 to 65535");
@@ -177,14 +177,14 @@ final class UpCommand implements Callable<Integer> {
       ClusterFile.keyring(dir.path).createIfAbsent();
     }
     new ClusterFile(
-            ClusterFile.FORMAT, archive.collection, archive.shards, heapOrDefault(), List.of())
+            ClusterFile.FORMAT, collection.name, collection.shards, heapOrDefault(), List.of())
         .write(dir.path);
     try (var cluster = LocalCluster.open(dir.path)) {
       for (var place : places) {
-        cluster.add(place, layout.settings(place, archive));
+        cluster.add(place, layout.settings(place, collection));
       }
-      if (archive.mapping != null) {
-        Files.write(dir.path.resolve("mapping.json"), archive.mappingJson(archive.mapping));
+      if (collection.mapping != null) {
+        Files.write(dir.path.resolve("mapping.json"), collection.mappingJson(collection.mapping));
         cluster.set(Map.of("mapping", "mapping.json"));
       }
     }
@@ -203,8 +203,8 @@ final class UpCommand implements Callable<Integer> {
   private void configure(LocalCluster cluster) throws IOException {
     ClusterFile file = cluster.file();
     requireSame("--nodes", nodes, file.nodes().size());
-    requireSame("--shards", archive.shards, file.shards());
-    requireSame("--collection", archive.collection, file.collection());
+    requireSame("--shards", collection.shards, file.shards());
+    requireSame("--collection", collection.name, file.collection());
     requireSame("--port", port, URI.create(file.nodes().getFirst().http()).getPort());
     requireSame(
         "--racks",
@@ -218,7 +218,7 @@ final class UpCommand implements Callable<Integer> {
         (int) file.nodes().stream().filter(node -> node.roles().contains("relay")).count());
     requireSame("--secure", secure, ClusterFile.keyring(dir.path).exists());
     Path kept = dir.path.resolve("mapping.json");
-    if (archive.mapping != null && (!Files.exists(kept) || !archive.hasMappingOf(kept))) {
+    if (collection.mapping != null && (!Files.exists(kept) || !collection.hasMappingOf(kept))) {
       throw new IllegalArgumentException(
           "the cluster in " + dir.path + " was created with another mapping");
     }
@@ -242,7 +242,7 @@ final class UpCommand implements Callable<Integer> {
     var first = new NodeProcess(dir.path, ClusterFile.read(dir.path).nodes().getFirst());
     Map<String, String> kept = NodeFile.read(first.settings());
     requireSame(
-        "--copysets", Integer.toString(archive.copysets), kept.getOrDefault("copysets", "0"));
+        "--copysets", Integer.toString(collection.copysets), kept.getOrDefault("copysets", "0"));
     for (String name : FOUNDING) {
       if (extra.containsKey(name) && !extra.get(name).equals(kept.get(name))) {
         throw new IllegalArgumentException(

@@ -21,23 +21,23 @@ import quillstone.model.document.Outcome;
 import quillstone.model.document.Requester;
 import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 
 /** {@code _bulk}. */
 public final class BulkApi {
   private static final int BODY_BYTES = 100 << 20;
   private static final long ITEM_RESPONSE_BYTES = 200;
 
-  private final Archive archive;
+  private final CollectionSpec collection;
   private final Documents documents;
   private final BulkParser parser;
 
   private record Row(String action, String index, @Nullable String id, WriteResult result) {}
 
-  public BulkApi(Archive archive, Documents documents) {
-    this.archive = archive;
+  public BulkApi(CollectionSpec collection, Documents documents) {
+    this.collection = collection;
     this.documents = documents;
-    this.parser = new BulkParser(archive);
+    this.parser = new BulkParser(collection);
   }
 
   public List<Route> routes() {
@@ -103,7 +103,7 @@ public final class BulkApi {
             case Valid(String action, Write write) ->
                 new Row(
                     action,
-                    archive.name(),
+                    collection.name(),
                     write.id(),
                     WriteResult.of(write.action(), outcomes.next()));
             case Invalid bad ->

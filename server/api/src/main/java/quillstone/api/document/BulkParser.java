@@ -10,7 +10,7 @@ import quillstone.http.Access;
 import quillstone.http.ApiException;
 import quillstone.http.Caller;
 import quillstone.model.document.Write;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 
 /**
  * Reads a bulk body. A bad document or option fails its own item only. A line that names no action
@@ -20,7 +20,7 @@ import quillstone.model.schema.Archive;
 final class BulkParser {
   static final int MAX_ITEMS = 100_000;
 
-  private final Archive archive;
+  private final CollectionSpec collection;
   private final Writes writes;
 
   /** One action of a bulk. */
@@ -33,9 +33,9 @@ final class BulkParser {
   record Invalid(String action, String index, @Nullable String id, ApiException error)
       implements Item {}
 
-  BulkParser(Archive archive) {
-    this.archive = archive;
-    this.writes = new Writes(archive.mapping());
+  BulkParser(CollectionSpec collection) {
+    this.collection = collection;
+    this.writes = new Writes(collection.mapping());
   }
 
   List<Item> parse(byte[] body, @Nullable String defaultIndex, Caller caller) {
@@ -71,7 +71,7 @@ final class BulkParser {
     try {
       id = options.text("_id");
       index = options.node("_index") == null ? defaultIndex : options.text("_index");
-      Names.requireIndex(archive, index);
+      Names.requireIndex(collection, index);
       caller.require(action.equals("takedown") ? Access.TAKEDOWN : Access.WRITE);
       WriteOptions.checkAction(options);
       Write write =
@@ -87,7 +87,7 @@ final class BulkParser {
       options.finish();
       return new Valid(action, write);
     } catch (ApiException error) {
-      return new Invalid(action, index == null ? archive.name() : index, id, error);
+      return new Invalid(action, index == null ? collection.name() : index, id, error);
     }
   }
 }

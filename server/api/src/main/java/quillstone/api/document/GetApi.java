@@ -23,7 +23,7 @@ import quillstone.model.document.Change;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.SourceFilter;
 
 /** {@code GET _doc} and {@code _mget}. */
@@ -38,13 +38,13 @@ public final class GetApi {
   /** For an id that no document could have, which is no reason to fail the others of an _mget. */
   private static final Outcome NONE = new Outcome.Found(Change.absent(new Key(0, "none")));
 
-  private final Archive archive;
+  private final CollectionSpec collection;
   private final Documents documents;
 
   private record Wanted(String id, SourceChoice source) {}
 
-  public GetApi(Archive archive, Documents documents) {
-    this.archive = archive;
+  public GetApi(CollectionSpec collection, Documents documents) {
+    this.collection = collection;
     this.documents = documents;
   }
 
@@ -115,7 +115,7 @@ public final class GetApi {
   }
 
   private Wanted wanted(@Nullable String index, @Nullable String id, SourceChoice source) {
-    Names.requireIndex(archive, index);
+    Names.requireIndex(collection, index);
     return new Wanted(id == null || id.isEmpty() ? Names.requireId(id) : id, source);
   }
 
@@ -157,7 +157,7 @@ public final class GetApi {
   }
 
   private void writeFields(JsonGenerator json, Wanted wanted, Outcome outcome) throws IOException {
-    json.writeStringField("_index", archive.name());
+    json.writeStringField("_index", collection.name());
     json.writeStringField("_id", wanted.id);
     if (!(outcome instanceof Outcome.Found(Change change))) {
       WriteResult.errorOf(outcome).writeFields(json);

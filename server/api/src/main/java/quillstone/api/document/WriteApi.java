@@ -14,7 +14,7 @@ import quillstone.http.Route;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.search.Gate;
 
 /** The put, delete and takedown of one document. */
@@ -24,16 +24,16 @@ public final class WriteApi {
   private static final Response OVERLOADED =
       ApiException.overloaded("the cluster is past its capacity: try again shortly").toResponse();
 
-  private final Archive archive;
+  private final CollectionSpec collection;
   private final Documents documents;
   private final Writes writes;
   private final Gate gate;
 
-  public WriteApi(Archive archive, Documents documents, Gate gate) {
+  public WriteApi(CollectionSpec collection, Documents documents, Gate gate) {
     this.gate = gate;
-    this.archive = archive;
+    this.collection = collection;
     this.documents = documents;
-    this.writes = new Writes(archive.mapping());
+    this.writes = new Writes(collection.mapping());
   }
 
   public List<Route> routes() {
@@ -81,7 +81,7 @@ public final class WriteApi {
   }
 
   private Parameters checked(Request request) {
-    Names.requireIndex(archive, request.parameters().text("index"));
+    Names.requireIndex(collection, request.parameters().text("index"));
     WriteOptions.checkUrl(request.parameters());
     return request.parameters();
   }
@@ -99,7 +99,7 @@ public final class WriteApi {
           Response.json(
               done.status(),
               json -> {
-                json.writeStringField("_index", archive.name());
+                json.writeStringField("_index", collection.name());
                 json.writeStringField("_id", write.id());
                 done.writeFields(json);
               });

@@ -6,7 +6,7 @@ import java.util.List;
 import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.ApiException;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Glob;
 
 /** Checks the names that requests give to the collection and to documents. */
@@ -17,24 +17,24 @@ public final class Names {
   private Names() {}
 
   /** Requires the collection's own name. */
-  public static void requireIndex(Archive archive, @Nullable String index) {
+  public static void requireIndex(CollectionSpec collection, @Nullable String index) {
     if (index == null) {
       throw invalid("index is missing");
     }
-    if (!index.equals(archive.name())) {
+    if (!index.equals(collection.name())) {
       throw new ApiException(
           404,
           "index_not_found_exception",
-          "no such index [" + index + "]: this cluster serves [" + archive.name() + "]");
+          "no such index [" + index + "]: this cluster serves [" + collection.name() + "]");
     }
   }
 
   /** Requires no name, or a list of names and patterns that all fit the collection. */
-  public static void requireSelected(Archive archive, @Nullable String indices) {
-    if (indices != null && !indices.equals(archive.name())) {
+  public static void requireSelected(CollectionSpec collection, @Nullable String indices) {
+    if (indices != null && !indices.equals(collection.name())) {
       for (String pattern : indices.split(",", -1)) {
-        if (!fits(archive, pattern)) {
-          requireIndex(archive, pattern);
+        if (!fits(collection, pattern)) {
+          requireIndex(collection, pattern);
         }
       }
     }
@@ -42,22 +42,22 @@ public final class Names {
 
   /** The same, but with {@code ignore_unavailable} it is enough that one of them fits. */
   public static void requireSelected(
-      Archive archive, @Nullable String indices, boolean ignoreUnavailable) {
+      CollectionSpec collection, @Nullable String indices, boolean ignoreUnavailable) {
     if (indices == null || !ignoreUnavailable) {
-      requireSelected(archive, indices);
+      requireSelected(collection, indices);
       return;
     }
     List<String> patterns = List.of(indices.split(",", -1));
     if (patterns.stream().anyMatch(pattern -> pattern.startsWith("-"))
-        || patterns.stream().noneMatch(pattern -> fits(archive, pattern))) {
+        || patterns.stream().noneMatch(pattern -> fits(collection, pattern))) {
       throw ApiException.badRequest(
           "[ignore_unavailable] needs a list of indices that selects [%s], and excludes none"
-              .formatted(archive.name()));
+              .formatted(collection.name()));
     }
   }
 
-  private static boolean fits(Archive archive, String pattern) {
-    return pattern.equals("_all") || Glob.matches(pattern, archive.name());
+  private static boolean fits(CollectionSpec collection, String pattern) {
+    return pattern.equals("_all") || Glob.matches(pattern, collection.name());
   }
 
   /** Half a surrogate pair has no UTF-8 form, so such an id would be stored as another. */

@@ -12,14 +12,14 @@ import quillstone.http.ApiException;
 import quillstone.http.Request;
 import quillstone.http.Response;
 import quillstone.http.Route;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 
 /** What clients ask of the index before they use it. The collection itself never changes. */
 public final class IndexApi {
-  private final Archive archive;
+  private final CollectionSpec collection;
 
-  public IndexApi(Archive archive) {
-    this.archive = archive;
+  public IndexApi(CollectionSpec collection) {
+    this.collection = collection;
   }
 
   public List<Route> routes() {
@@ -42,27 +42,27 @@ public final class IndexApi {
 
   /** An acknowledged write is already searchable, so there is nothing to do. */
   private Response refresh(Request request) {
-    Names.requireSelected(archive, request.parameters().text("index"));
+    Names.requireSelected(collection, request.parameters().text("index"));
     return Response.json(
         200,
         json -> {
           json.writeObjectFieldStart("_shards");
-          json.writeNumberField("total", archive.shardCount());
-          json.writeNumberField("successful", archive.shardCount());
+          json.writeNumberField("total", collection.shardCount());
+          json.writeNumberField("successful", collection.shardCount());
           json.writeNumberField("failed", 0);
           json.writeEndObject();
         });
   }
 
   private Response describe(Request request, boolean withSettings) {
-    Names.requireSelected(archive, request.parameters().text("index"));
+    Names.requireSelected(collection, request.parameters().text("index"));
     return Response.json(200, json -> writeMapping(json, withSettings));
   }
 
   private void writeMapping(JsonGenerator json, boolean withSettings) throws IOException {
-    json.writeObjectFieldStart(archive.name());
-    Response.writeRawField(json, "mappings", MappingJson.format(archive.mapping()));
-    ObjectNode settings = MappingJson.formatSettings(archive.mapping());
+    json.writeObjectFieldStart(collection.name());
+    Response.writeRawField(json, "mappings", MappingJson.format(collection.mapping()));
+    ObjectNode settings = MappingJson.formatSettings(collection.mapping());
     if (withSettings && !settings.isEmpty()) {
       Response.writeRawField(json, "settings", settings.toString().getBytes(UTF_8));
     }
@@ -70,11 +70,11 @@ public final class IndexApi {
   }
 
   private Response create(Request request) {
-    boolean ours = archive.name().equals(request.parameters().text("index"));
+    boolean ours = collection.name().equals(request.parameters().text("index"));
     throw new ApiException(
         400,
         ours ? "resource_already_exists_exception" : "illegal_argument_exception",
         "this cluster serves the one index [%s], whose fields were set when it was created"
-            .formatted(archive.name()));
+            .formatted(collection.name()));
   }
 }

@@ -22,7 +22,7 @@ import quillstone.http.Response;
 import quillstone.http.Route;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.HeapShare;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Finding;
 import quillstone.model.search.Search;
@@ -33,20 +33,21 @@ public final class SearchApi {
   private static final int MAX_SEARCHES = 256;
   private static final CompletableFuture<Void> NO_OTHERS = CompletableFuture.completedFuture(null);
 
-  private final Archive archive;
+  private final CollectionSpec collection;
   private final Supplier<SearchDefaults> defaults;
   private final SearchParser parser;
   private final SearchRunner runner;
 
   private final Allowance waiting = Allowance.of(HeapShare.WAITING_FINDINGS);
 
-  public SearchApi(Archive archive, Searches searches, Supplier<SearchDefaults> defaults) {
-    this.archive = archive;
+  public SearchApi(
+      CollectionSpec collection, Searches searches, Supplier<SearchDefaults> defaults) {
+    this.collection = collection;
     this.defaults = defaults;
-    this.parser = new SearchParser(archive.mapping());
+    this.parser = new SearchParser(collection.mapping());
     // Large queries get as much room as reads by id have.
     this.runner =
-        new SearchRunner(searches, archive.shardCount(), Allowance.of(HeapShare.READ_REQUESTS));
+        new SearchRunner(searches, collection.shardCount(), Allowance.of(HeapShare.READ_REQUESTS));
   }
 
   public List<Route> routes() {
@@ -157,7 +158,7 @@ public final class SearchApi {
     try {
       List<String> indices = header.texts("index");
       Names.requireSelected(
-          archive,
+          collection,
           indices.isEmpty() ? null : String.join(",", indices),
           header.flag(
               Names.IGNORE_UNAVAILABLE,
@@ -203,7 +204,7 @@ public final class SearchApi {
 
   private SearchRequest.Policy policy(Request request, SearchRequest.Policy base) {
     Parameters url = request.parameters();
-    Names.requireSelected(archive, url.text("index"), url.flag(Names.IGNORE_UNAVAILABLE, false));
+    Names.requireSelected(collection, url.text("index"), url.flag(Names.IGNORE_UNAVAILABLE, false));
     return SearchParser.policy(base, url);
   }
 
@@ -218,7 +219,7 @@ public final class SearchApi {
         search.policy(),
         others,
         found -> {
-          var result = SearchResult.of(archive.name(), search, found, request.arrivalNanos());
+          var result = SearchResult.of(collection.name(), search, found, request.arrivalNanos());
           onFound.accept(result.found().ranked());
           return result.toResult();
         });

@@ -6,7 +6,7 @@ import java.util.Locale;
 import quillstone.api.status.ClusterStatus.Node;
 import quillstone.api.status.ClusterStatus.Snapshot;
 import quillstone.model.cluster.Member;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 
 /** What {@code _cat} lists. */
 final class CatTables {
@@ -32,13 +32,13 @@ final class CatTables {
   }
 
   static Table shards(Snapshot snapshot) {
-    Archive archive = snapshot.archive();
+    CollectionSpec collection = snapshot.collection();
     var table = new Table("index", "shard", "state", "node", "rack");
-    for (int shard = 0; shard < archive.shardCount(); shard++) {
+    for (int shard = 0; shard < collection.shardCount(); shard++) {
       for (Node node : snapshot.nodes()) {
         if (node.assigned().contains(shard)) {
           table.add(
-              archive.name(),
+              collection.name(),
               Integer.toString(shard),
               node.stateOf(shard).name(),
               node.id().name(),

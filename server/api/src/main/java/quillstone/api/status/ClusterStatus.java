@@ -6,7 +6,7 @@ import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 
 /** What this node knows of the cluster. Any thread may call it, and it must not block. */
 public interface ClusterStatus {
@@ -20,7 +20,10 @@ public interface ClusterStatus {
    * @param problems warnings that also keep health from green
    */
   record Snapshot(
-      Archive archive, List<Node> nodes, List<String> warnings, List<HealthProblem> problems) {}
+      CollectionSpec collection,
+      List<Node> nodes,
+      List<String> warnings,
+      List<HealthProblem> problems) {}
 
   /**
    * One member and its replicas.

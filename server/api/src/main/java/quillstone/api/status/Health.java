@@ -35,7 +35,7 @@ final class Health {
   private final Map<ReplicaState, Integer> replicasByState = new EnumMap<>(ReplicaState.class);
 
   Health(Snapshot snapshot) {
-    int shardCount = snapshot.archive().shardCount();
+    int shardCount = snapshot.collection().shardCount();
     this.snapshot = snapshot;
     assignedByShard = new int[shardCount];
     startedByShard = new int[shardCount];

@@ -151,7 +151,7 @@ public final class StatusApi {
         .snapshot()
         .thenApply(
             snapshot -> {
-              Names.requireSelected(snapshot.archive(), request.parameters().text("index"));
+              Names.requireSelected(snapshot.collection(), request.parameters().text("index"));
               return snapshot;
             });
   }

@@ -56,7 +56,7 @@ public final class Readmission {
   private final Loop loop;
   private final NodeId self;
   private final List<NodeId> others;
-  private final Network.Port<Survey> port;
+  private final Network.Port<ReadmissionMessage> port;
   private final Map<NodeId, Heard> heard = new HashMap<>();
 
   /**
@@ -87,8 +87,8 @@ public final class Readmission {
     this.loop = loop;
     this.self = network.self();
     this.others = controllers.stream().filter(node -> !node.equals(self)).toList();
-    this.port = network.port(Survey.PROTOCOL);
-    network.listen(Survey.PROTOCOL, loop, this::receive);
+    this.port = network.port(ReadmissionMessage.PROTOCOL);
+    network.listen(ReadmissionMessage.PROTOCOL, loop, this::receive);
   }
 
   /**
@@ -231,33 +231,33 @@ public final class Readmission {
     }
     reconsider();
     if (!admitted) {
-      others.forEach(other -> port.send(other, new Survey.Question(nonce)));
+      others.forEach(other -> port.send(other, new ReadmissionMessage.Question(nonce)));
       timer = loop.schedule(ROUND_NANOS, this::ask);
     }
   }
 
-  private void receive(NodeId from, Survey message) {
+  private void receive(NodeId from, ReadmissionMessage message) {
     Log own = log.get();
     if (!others.contains(from)) {
       return;
     }
     if (own == null) {
-      if (message instanceof Survey.Answer answer && answer.nonce() == nonce) {
+      if (message instanceof ReadmissionMessage.Answer answer && answer.nonce() == nonce) {
         holders.compute(from, (_, _) -> answer.cluster() == 0 ? null : answer.cluster());
       }
       return;
     }
     writtenOff.remove(from);
     switch (message) {
-      case Survey.Question(long asked) -> {
+      case ReadmissionMessage.Question(long asked) -> {
         Floor known = floor;
         long term = Math.max(own.term(), known == null ? 0 : known.term());
         port.send(
             from,
-            new Survey.Answer(
+            new ReadmissionMessage.Answer(
                 asked, own.cluster(), term, own.end(), admitted, List.copyOf(writtenOff)));
       }
-      case Survey.Answer answer -> {
+      case ReadmissionMessage.Answer answer -> {
         if (answer.nonce() == nonce && Memory.areOfOneCluster(own.cluster(), answer.cluster())) {
           note(from, answer);
         }
@@ -265,7 +265,7 @@ public final class Readmission {
     }
   }
 
-  private void note(NodeId from, Survey.Answer answer) {
+  private void note(NodeId from, ReadmissionMessage.Answer answer) {
     // Any answer since the restart will do, and the lowest is the soonest reached.
     Heard earlier = heard.get(from);
     Position end =

@@ -64,7 +64,7 @@ public final class LocalCopy {
   /** Applies the delta if it fits. One that leaves a gap is made up for at the next heartbeat. */
   public void take(Delta delta) {
     ClusterState before = state;
-    if (before == null ? delta.archive() == null : !fits(before, delta)) {
+    if (before == null ? delta.collection() == null : !fits(before, delta)) {
       return;
     }
     state = before == null ? ClusterState.of(delta) : before.with(delta);

@@ -48,8 +48,8 @@ public final class Planner {
 
   private final Ledger ledger;
   private final ControlSettings settings;
-  private final Census census;
-  private final Picture picture;
+  private final NodeQuotas census;
+  private final PlannedPlacement picture;
   private final Plan plan = new Plan(new ArrayList<>(), new TreeSet<>());
 
   /** The groups from which a move has begun in this round, by their first shard. */
@@ -57,11 +57,11 @@ public final class Planner {
 
   private int candidatesWeighed;
 
-  private Planner(Ledger ledger, Census census, ControlSettings settings) {
+  private Planner(Ledger ledger, NodeQuotas census, ControlSettings settings) {
     this.ledger = ledger;
     this.settings = settings;
     this.census = census;
-    this.picture = new Picture(ledger.groups().list(), census);
+    this.picture = new PlannedPlacement(ledger.groups().list(), census);
   }
 
   /**
@@ -75,7 +75,8 @@ public final class Planner {
       ToLongBiFunction<NodeId, NodeId> unansweredNanos,
       ControlSettings settings) {
     var planner =
-        new Planner(ledger, new Census(ledger, silentNanos, unansweredNanos, settings), settings);
+        new Planner(
+            ledger, new NodeQuotas(ledger, silentNanos, unansweredNanos, settings), settings);
     List<Group> groups = ledger.groups().list();
     groups.forEach(planner::cancelIfHopeless);
     groups.forEach(planner::rebuild);
@@ -159,7 +160,7 @@ public final class Planner {
     if (to == null) {
       plan.stranded.add(from);
     } else if (picture.canReceive(to)
-        && census.countRacks(Picture.replaced(members, from, to)) >= leastRacks) {
+        && census.countRacks(PlannedPlacement.replaced(members, from, to)) >= leastRacks) {
       begin(group, from, to, room(to) > 0 ? room(to) : settings.shardsPerMove());
     }
   }
@@ -171,7 +172,7 @@ public final class Planner {
     }
     var offers = new ArrayList<Offer>();
     for (Group group : ledger.groups().list()) {
-      List<NodeId> members = Picture.futureMembers(group);
+      List<NodeId> members = PlannedPlacement.futureMembers(group);
       if (members.stream().allMatch(node -> census.shouldHold(node) && census.isAlive(node))) {
         members.stream()
             .filter(node -> excess(node) > 0)
@@ -216,7 +217,7 @@ public final class Planner {
   }
 
   private boolean keepsItsRacks(Offer offer, NodeId to) {
-    return census.countRacks(Picture.replaced(offer.members, offer.donor, to))
+    return census.countRacks(PlannedPlacement.replaced(offer.members, offer.donor, to))
         >= census.countRacks(offer.members);
   }
 
@@ -275,7 +276,7 @@ public final class Planner {
   }
 
   private boolean makesNoCopyset(List<NodeId> members, NodeId from, NodeId to) {
-    return picture.copysetSize(Picture.replaced(members, from, to)) > 0;
+    return picture.copysetSize(PlannedPlacement.replaced(members, from, to)) > 0;
   }
 
   private int excess(NodeId node) {

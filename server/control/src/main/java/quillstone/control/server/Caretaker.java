@@ -148,12 +148,12 @@ public final class Caretaker {
   private void foundIfReady() {
     List<Member> dataNodes = dataNodes();
     if (dataNodes.size() >= founding.dataNodes()) {
-      int shards = founding.archive().shardCount();
+      int shards = founding.collection().shardCount();
       LOG.info("Creating the cluster: {} shards on {} data nodes", shards, dataNodes.size());
       propose.accept(
           new Command.Found(
               loop.random().nextLong(1, Long.MAX_VALUE),
-              founding.archive(),
+              founding.collection(),
               founding.restoring(),
               attendance.alive(),
               Layout.place(shards, dataNodes, founding.copysetsPerNode())));

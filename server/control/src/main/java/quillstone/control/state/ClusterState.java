@@ -15,7 +15,7 @@ import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardMap;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 
 /**
  * A node's copy of what the controllers had agreed by one position of their log. Immutable.
@@ -26,7 +26,7 @@ import quillstone.model.schema.Archive;
 public final class ClusterState {
   private final long cluster;
   private final Position position;
-  private final Archive archive;
+  private final CollectionSpec collection;
   private final boolean restoring;
   private final @Nullable Restore restore;
   private final FormerHolders formerHolders;
@@ -39,10 +39,14 @@ public final class ClusterState {
 
   /** A state of which nothing else is known. */
   public ClusterState(
-      Position position, Archive archive, boolean restoring, List<Member> members, Groups groups) {
+      Position position,
+      CollectionSpec collection,
+      boolean restoring,
+      List<Member> members,
+      Groups groups) {
     this.cluster = 0;
     this.position = position;
-    this.archive = archive;
+    this.collection = collection;
     this.restoring = restoring;
     this.restore = null;
     this.formerHolders = FormerHolders.UNKNOWN;
@@ -57,7 +61,7 @@ public final class ClusterState {
     boolean sameRevision = delta.revision() == before.groups.revision();
     this.cluster = delta.cluster();
     this.position = delta.position();
-    this.archive = before.archive;
+    this.collection = before.collection;
     this.restoring = delta.restoring();
     this.restore = delta.restore() == null ? before.restore : delta.restore();
     this.formerHolders = requireNonNullElse(delta.formerHolders(), before.formerHolders);
@@ -72,8 +76,8 @@ public final class ClusterState {
 
   /** The state that a delta from the start describes. */
   public static ClusterState of(Delta whole) {
-    Archive archive = requireNonNull(whole.archive());
-    return new ClusterState(Position.START, archive, false, List.of(), new Groups(0, List.of()))
+    CollectionSpec collection = requireNonNull(whole.collection());
+    return new ClusterState(Position.START, collection, false, List.of(), new Groups(0, List.of()))
         .with(whole);
   }
 
@@ -86,8 +90,8 @@ public final class ClusterState {
     return position;
   }
 
-  public Archive archive() {
-    return archive;
+  public CollectionSpec collection() {
+    return collection;
   }
 
   /** As in {@link Ledger}. An old copy can be wrong only by saying yes. */
@@ -134,7 +138,8 @@ public final class ClusterState {
   public ShardMap shardMap() {
     if (shardMap.get() == null) {
       shardMap.compareAndSet(
-          null, new ShardMap(groups.revision(), archive.shardCount(), members, groups.copysets()));
+          null,
+          new ShardMap(groups.revision(), collection.shardCount(), members, groups.copysets()));
     }
     return requireNonNull(shardMap.get());
   }

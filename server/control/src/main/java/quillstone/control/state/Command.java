@@ -6,7 +6,7 @@ import quillstone.control.shards.ShardCommand;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardMap.Copyset;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.wire.Added;
 import quillstone.model.wire.Tag;
 
@@ -16,7 +16,7 @@ public sealed interface Command {
   @Tag(-2027)
   record Found(
       long cluster,
-      Archive archive,
+      CollectionSpec collection,
       boolean restoring,
       List<Member> members,
       List<Copyset> copysets)

@@ -7,14 +7,14 @@ import quillstone.control.log.Position;
 import quillstone.control.shards.FormerHolders;
 import quillstone.control.shards.Group;
 import quillstone.model.cluster.Member;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.wire.Added;
 
 /**
  * The present value of what changed between two positions. It brings any state from {@code since}
  * onwards up to {@code position}.
  *
- * @param archive present only in a delta from the start, which holds everything
+ * @param collection present only in a delta from the start, which holds everything
  * @param restore null if there is none, or it has not changed
  * @param formerHolders null if they have not changed. Only the node's own part, unless complete
  * @param complete whether it has every changed group, as a coordinator needs
@@ -25,7 +25,7 @@ public record Delta(
     long cluster,
     Position since,
     Position position,
-    @Nullable Archive archive,
+    @Nullable CollectionSpec collection,
     boolean restoring,
     @Nullable Restore restore,
     @Nullable FormerHolders formerHolders,

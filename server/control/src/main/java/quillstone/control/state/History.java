@@ -52,7 +52,7 @@ public final class History {
   public History(Position position, Ledger ledger) {
     this.position = position;
     this.ledger = ledger;
-    groupOf = new Dated[ledger.archive().shardCount()];
+    groupOf = new Dated[ledger.collection().shardCount()];
     ledger.groups().list().forEach(group -> date(group, position.index()));
     rosterCutAt = position.index();
     restoreChangedAt = position.index();
@@ -94,7 +94,7 @@ public final class History {
         ledger.cluster(),
         whole ? Position.START : known,
         position,
-        whole ? ledger.archive() : null,
+        whole ? ledger.collection() : null,
         ledger.restoring(),
         restoreChangedAt > seen ? ledger.restore() : null,
         formerHoldersChangedAt > seen ? (complete ? former : former.about(node.id())) : null,

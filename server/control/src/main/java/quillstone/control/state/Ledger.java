@@ -17,7 +17,7 @@ import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.wire.Added;
 
 /**
@@ -30,7 +30,7 @@ import quillstone.model.wire.Added;
  */
 public record Ledger(
     long cluster,
-    Archive archive,
+    CollectionSpec collection,
     boolean restoring,
     @Added(1) @Nullable Restore restore,
     Map<NodeId, Enrolment> roster,
@@ -61,7 +61,7 @@ public record Ledger(
     var empty =
         new Ledger(
             found.cluster(),
-            found.archive(),
+            found.collection(),
             found.restoring(),
             null,
             Map.of(),
@@ -96,7 +96,8 @@ public record Ledger(
       case Command.SettleBundle settled ->
           restore == null ? rejected("no restore has begun") : progress(restore.after(settled));
       case Command.EndRestore _ ->
-          new Applied(new Ledger(cluster, archive, false, restore, roster, shards, settings), DONE);
+          new Applied(
+              new Ledger(cluster, collection, false, restore, roster, shards, settings), DONE);
       case Command.Configure change -> configure(change);
       case Command.Register(Member member) -> register(member);
       case Command.Drain(NodeId node, boolean draining) -> drain(node, draining);
@@ -132,7 +133,7 @@ public record Ledger(
 
   private Applied progress(Restore latest) {
     return new Applied(
-        new Ledger(cluster, archive, restoring, latest, roster, shards, settings), DONE);
+        new Ledger(cluster, collection, restoring, latest, roster, shards, settings), DONE);
   }
 
   private Applied configure(Command.Configure change) {
@@ -142,7 +143,7 @@ public record Ledger(
     return new Applied(
         new Ledger(
             cluster,
-            archive,
+            collection,
             restoring,
             restore,
             roster,
@@ -201,7 +202,7 @@ public record Ledger(
   }
 
   private Ledger with(ShardLedger changed) {
-    return new Ledger(cluster, archive, restoring, restore, roster, changed, settings);
+    return new Ledger(cluster, collection, restoring, restore, roster, changed, settings);
   }
 
   private Ledger withRoster(Consumer<Map<NodeId, Enrolment>> edit) {
@@ -209,7 +210,7 @@ public record Ledger(
     edit.accept(edited);
     return new Ledger(
         cluster,
-        archive,
+        collection,
         restoring,
         restore,
         Collections.unmodifiableMap(edited),

@@ -16,7 +16,7 @@ import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.LogPosition;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 
 /** A ledger, its planner, and live nodes that take each step of a move in one round. */
@@ -34,11 +34,11 @@ final class PlannedCluster {
   }
 
   PlannedCluster(int shards, List<Member> nodes, int copysetsPerNode) {
-    var archive = new Archive("archive", shards, Mapping.DEFAULT);
+    var collection = new CollectionSpec("archive", shards, Mapping.DEFAULT);
     ledger =
         Ledger.of(
             new Command.Found(
-                1, archive, false, nodes, Layout.place(shards, nodes, copysetsPerNode)));
+                1, collection, false, nodes, Layout.place(shards, nodes, copysetsPerNode)));
     nodes.forEach(node -> boot(node.id()));
     ledger.groups().list().forEach(this::recover);
   }

@@ -23,7 +23,7 @@ import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.LogPosition;
 import quillstone.model.freshness.Mark;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 
 class HistoryTest {
@@ -41,9 +41,9 @@ class HistoryTest {
     List<Member> data = dataNodes(NODES, 3);
     var members = new ArrayList<>(data);
     members.add(member(0, 1, Role.COORDINATOR));
-    var archive = new Archive("archive", SHARDS, Mapping.DEFAULT);
+    var collection = new CollectionSpec("archive", SHARDS, Mapping.DEFAULT);
     Ledger ledger =
-        Ledger.of(new Command.Found(1, archive, false, members, Layout.place(SHARDS, data, 1)));
+        Ledger.of(new Command.Found(1, collection, false, members, Layout.place(SHARDS, data, 1)));
     var history = new History(new Position(1, 1), ledger);
     Map<Member, ClusterState> copies = new LinkedHashMap<>();
     for (Member member : members) {

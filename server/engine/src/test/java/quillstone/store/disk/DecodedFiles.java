@@ -62,7 +62,7 @@ public final class DecodedFiles {
     }
     Path parent = path.getParent();
     var folder = new IndexFolder(parent, DiskGate.OPEN, IndexFolder.deviceOf(parent));
-    Mapping mapping = Manifest.of(Manifest.Frame.read(folder)).archive().mapping();
+    Mapping mapping = Manifest.of(Manifest.Frame.read(folder)).collection().mapping();
     SegmentFile file;
     try {
       file = new SegmentFile(path, mapping, Arena.global(), MemorySegment.ofArray(bytes), _ -> {});

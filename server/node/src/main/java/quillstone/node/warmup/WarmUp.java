@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.MDC;
 import quillstone.api.CollectionApi;
 import quillstone.http.HttpServer;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.transport.net.Address;
 import quillstone.transport.thread.SocketThreads;
@@ -34,8 +34,8 @@ public final class WarmUp {
   private static final int FLOODING_CLIENTS = 8;
   private static final int REFUSALS_EACH = 16;
 
-  private static final Archive ARCHIVE =
-      new Archive("warm", MiniatureCluster.SHARDS, Mapping.DEFAULT);
+  private static final CollectionSpec COLLECTION =
+      new CollectionSpec("warm", MiniatureCluster.SHARDS, Mapping.DEFAULT);
 
   /** Any error but a 429, which is rehearsed too. */
   private static final Pattern FAILURE =
@@ -66,7 +66,7 @@ public final class WarmUp {
       // The log leaves out this thread's slow and partial searches.
       loop.execute(() -> MDC.put("warm-up", "true"));
       var cluster = new MiniatureCluster(loop, relayed, meters);
-      server.serve(CollectionApi.routes(ARCHIVE, new StandInDocuments(), cluster));
+      server.serve(CollectionApi.routes(COLLECTION, new StandInDocuments(), cluster));
       server.ready();
       String requests = requests();
       long endNanos = System.nanoTime() + time.toNanos();

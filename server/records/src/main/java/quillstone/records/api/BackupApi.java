@@ -9,7 +9,7 @@ import quillstone.http.Request;
 import quillstone.http.Response;
 import quillstone.http.Route;
 import quillstone.model.document.Key;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.records.backup.Bundle;
 import quillstone.records.listing.Listings;
 
@@ -17,8 +17,8 @@ import quillstone.records.listing.Listings;
 public final class BackupApi {
   private final Paging paging;
 
-  public BackupApi(Archive archive, Listings listings, Controllers controllers) {
-    this.paging = new Paging(archive, listings, controllers);
+  public BackupApi(CollectionSpec collection, Listings listings, Controllers controllers) {
+    this.paging = new Paging(collection, listings, controllers);
   }
 
   public List<Route> routes() {

@@ -15,14 +15,14 @@ import quillstone.http.Parameters;
 import quillstone.http.Request;
 import quillstone.http.Response;
 import quillstone.model.document.Key;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.records.backup.Origin;
 import quillstone.records.listing.Listings;
 import quillstone.records.listing.Page;
 import quillstone.records.listing.Selection;
 
 /** Listings as a client walks them to export them. */
-record Paging(Archive archive, Listings listings, Controllers controllers) {
+record Paging(CollectionSpec collection, Listings listings, Controllers controllers) {
   /** A walk names its cluster, since another may come to answer at the same address. */
   static final String PARAMETERS = "after cluster_uuid";
 
@@ -59,20 +59,20 @@ record Paging(Archive archive, Listings listings, Controllers controllers) {
   /** Where the request wants to go on. */
   Key after(Request request) {
     Parameters url = request.parameters();
-    Names.requireIndex(archive, url.text("index"));
+    Names.requireIndex(collection, url.text("index"));
     String cluster = Origin.of(controllers.state()).cluster();
     if (!url.text("cluster_uuid", cluster).equals(cluster)) {
       throw url.invalid("cluster_uuid", "that of this cluster, " + cluster);
     }
     Matcher parts = CURSOR.matcher(url.text("after", Page.cursor(Listings.START)));
-    if (!parts.matches() || Integer.parseInt(parts.group(1)) >= archive.shardCount()) {
+    if (!parts.matches() || Integer.parseInt(parts.group(1)) >= collection.shardCount()) {
       throw url.invalid("after", "the [next] of an earlier page");
     }
     return new Key(Integer.parseInt(parts.group(1)), parts.group(2));
   }
 
   CompletableFuture<Response> describeOrigin(Request request, Export export) {
-    Names.requireIndex(archive, request.parameters().text("index"));
+    Names.requireIndex(collection, request.parameters().text("index"));
     return stateUnless(ClusterState::restoring)
         .thenApply(
             state -> {

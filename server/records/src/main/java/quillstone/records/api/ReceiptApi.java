@@ -17,22 +17,25 @@ import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Change;
 import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.records.listing.Listings;
 import quillstone.records.listing.Page;
 
 /** One takedown's receipt, and the list of all. */
 public final class ReceiptApi {
-  private final Archive archive;
+  private final CollectionSpec collection;
   private final Documents documents;
   private final Paging paging;
   private final UnreachedHolders unreached;
 
   public ReceiptApi(
-      Archive archive, Documents documents, Listings listings, ControlClient controllers) {
-    this.archive = archive;
+      CollectionSpec collection,
+      Documents documents,
+      Listings listings,
+      ControlClient controllers) {
+    this.collection = collection;
     this.documents = documents;
-    this.paging = new Paging(archive, listings, controllers);
+    this.paging = new Paging(collection, listings, controllers);
     this.unreached = new UnreachedHolders(controllers);
   }
 
@@ -57,7 +60,7 @@ public final class ReceiptApi {
   }
 
   private CompletableFuture<Response> lookUp(Request request) {
-    Names.requireIndex(archive, request.parameters().text("index"));
+    Names.requireIndex(collection, request.parameters().text("index"));
     String id = Names.requireId(request.parameters().text("id"));
     return documents
         .getWithoutSources(List.of(id), Timeouts.remainingNanos(request, 1))
@@ -94,7 +97,7 @@ public final class ReceiptApi {
     return Response.json(
         found ? 200 : 404,
         json -> {
-          json.writeStringField("_index", archive.name());
+          json.writeStringField("_index", collection.name());
           json.writeStringField("_id", change.key().id());
           json.writeBooleanField("found", found);
           if (found) {
@@ -105,7 +108,7 @@ public final class ReceiptApi {
 
   private CompletableFuture<Response> list(Request request) {
     return paging
-        .page(export(request), paging.after(request), archive.shardCount())
+        .page(export(request), paging.after(request), collection.shardCount())
         .thenCompose(
             page ->
                 unreachedFor(page.changes())
@@ -117,7 +120,7 @@ public final class ReceiptApi {
 
   private void write(JsonGenerator json, Page page, UnreachedHolders.Found absent)
       throws IOException {
-    json.writeStringField("_index", archive.name());
+    json.writeStringField("_index", collection.name());
     json.writeArrayFieldStart("receipts");
     for (Change change : page.changes()) {
       json.writeStartObject();

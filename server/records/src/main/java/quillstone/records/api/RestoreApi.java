@@ -24,7 +24,7 @@ import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.SourceParser;
 import quillstone.model.wire.MalformedException;
@@ -39,19 +39,19 @@ public final class RestoreApi {
   /** A page, and one document of the largest size after it. */
   private static final int BUNDLE_BYTES = 64 << 20;
 
-  private final Archive archive;
+  private final CollectionSpec collection;
   private final Documents documents;
   private final RestoreProgress progress;
   private final Paging paging;
   private final SourceParser sources;
 
   public RestoreApi(
-      Archive archive, Documents documents, Listings listings, RestoreProgress progress) {
-    this.paging = new Paging(archive, listings, progress.client());
-    this.archive = archive;
+      CollectionSpec collection, Documents documents, Listings listings, RestoreProgress progress) {
+    this.paging = new Paging(collection, listings, progress.client());
+    this.collection = collection;
     this.documents = documents;
     this.progress = progress;
-    this.sources = new SourceParser(archive.mapping());
+    this.sources = new SourceParser(collection.mapping());
   }
 
   public List<Route> routes() {
@@ -69,7 +69,7 @@ public final class RestoreApi {
 
   private CompletableFuture<Response> begin(Request request) {
     Parameters url = request.parameters();
-    Names.requireIndex(archive, url.text("index"));
+    Names.requireIndex(collection, url.text("index"));
     return progress
         .begin(
             new Command.BeginRestore(
@@ -95,7 +95,7 @@ public final class RestoreApi {
     Key after = paging.after(request);
     CompletableFuture<Page> read =
         progress.client().state().restore() == null
-            ? paging.read(Selection.EVERYTHING, after, archive.shardCount())
+            ? paging.read(Selection.EVERYTHING, after, collection.shardCount())
             : CompletableFuture.completedFuture(new Page(List.of(), null));
     return read.thenApply(
         page ->
@@ -124,7 +124,7 @@ public final class RestoreApi {
   /** It answers 200 only once every write is settled. */
   private CompletableFuture<Response> restore(Request request) {
     Parameters url = request.parameters();
-    Names.requireIndex(archive, url.text("index"));
+    Names.requireIndex(collection, url.text("index"));
     if (!progress.client().state().restoring()) {
       throw ApiException.badRequest(Ledger.NOT_RESTORING);
     }

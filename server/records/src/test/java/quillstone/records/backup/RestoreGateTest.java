@@ -26,7 +26,7 @@ import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
 import quillstone.model.freshness.LogPosition;
 import quillstone.model.runtime.Loop;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 
 class RestoreGateTest {
@@ -129,13 +129,13 @@ class RestoreGateTest {
   }
 
   private static ClusterState state(boolean restoring, Restore restore) {
-    var archive = new Archive("archive", 1, Mapping.DEFAULT);
+    var collection = new CollectionSpec("archive", 1, Mapping.DEFAULT);
     return ClusterState.of(
         new Delta(
             1,
             Position.START,
             Position.START,
-            archive,
+            collection,
             restoring,
             restore,
             null,

@@ -64,7 +64,7 @@ final class BulkWindows {
   /** Starts the operation once its turn has come. */
   void enqueue(Operation operation) {
     var group = placement.groups().list().get(placement.indexOf(operation.key().shard()));
-    boolean paced = operation.intent() == Intent.PUT && operation.errand().hasManyItems();
+    boolean paced = operation.intent() == Intent.PUT && operation.documentCall().hasManyItems();
     windows
         .computeIfAbsent(new Destination(group.members(), operation.intent(), paced), Window::new)
         .enqueue(operation);
@@ -74,7 +74,7 @@ final class BulkWindows {
   final class Window {
     private final Destination destination;
     private final long limitBytes;
-    private final SequencedMap<Errand, Queue<Operation>> waiting = new LinkedHashMap<>();
+    private final SequencedMap<DocumentCall, Queue<Operation>> waiting = new LinkedHashMap<>();
     private final SequencedSet<Operation> started = new LinkedHashSet<>();
     private long startedBytes;
     private long extendedNanos = loop.nanos();
@@ -90,7 +90,7 @@ final class BulkWindows {
     void progressed() {
       if (loop.nanos() - extendedNanos >= EXTEND_EVERY_NANOS) {
         extendedNanos = loop.nanos();
-        waiting.keySet().forEach(errand -> errand.deadline().extend());
+        waiting.keySet().forEach(documentCall -> documentCall.deadline().extend());
       }
     }
 
@@ -106,14 +106,14 @@ final class BulkWindows {
         startedBytes -= operation.heldBytes();
       } else {
         // An operation ends before its turn only when its whole call is given up.
-        waiting.remove(operation.errand());
+        waiting.remove(operation.documentCall());
       }
       startWhatFits();
     }
 
     private void enqueue(Operation operation) {
       operation.enter(this);
-      waiting.computeIfAbsent(operation.errand(), _ -> new ArrayDeque<>()).add(operation);
+      waiting.computeIfAbsent(operation.documentCall(), _ -> new ArrayDeque<>()).add(operation);
       startWhatFits();
     }
 

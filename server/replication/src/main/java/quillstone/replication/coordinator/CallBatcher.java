@@ -5,21 +5,21 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import quillstone.model.runtime.Loop;
-import quillstone.replication.Beat;
+import quillstone.replication.BatchTimer;
 
-/** Starts small calls together, on a {@link Beat}. Any thread may add one. */
+/** Starts small calls together, on a {@link BatchTimer}. Any thread may add one. */
 final class CallBatcher {
   private record Call(long cameNanos, Runnable start) {}
 
   private final Loop loop;
-  private final Beat beat;
+  private final BatchTimer beat;
   private final BooleanSupplier nothingUnderWay;
   private final Queue<Call> calls = new ConcurrentLinkedQueue<>();
 
   /** The loop is woken only for the first, and counts out those that it has started. */
   private final AtomicInteger waiting = new AtomicInteger();
 
-  CallBatcher(Loop loop, Beat beat, BooleanSupplier nothingUnderWay) {
+  CallBatcher(Loop loop, BatchTimer beat, BooleanSupplier nothingUnderWay) {
     this.loop = loop;
     this.beat = beat;
     this.nothingUnderWay = nothingUnderWay;

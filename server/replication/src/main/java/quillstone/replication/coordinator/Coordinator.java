@@ -19,8 +19,8 @@ import quillstone.model.document.WriteTerms;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
-import quillstone.model.schema.Archive;
-import quillstone.replication.Beat;
+import quillstone.model.schema.CollectionSpec;
+import quillstone.replication.BatchTimer;
 import quillstone.replication.ReplicationSettings;
 import quillstone.replication.message.Request.Intent;
 
@@ -30,10 +30,10 @@ public final class Coordinator implements Documents {
   private static final long LEAST_NANOS_FOR_A_BEAT = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final Loop loop;
-  private final Archive archive;
+  private final CollectionSpec collection;
   private final long largeCallBytes;
   private final LoadPacer pacer;
-  private final Beat beat;
+  private final BatchTimer beat;
   private final CallBatcher smallCalls;
 
   /** One for each kind of call, so that no load leaves a takedown or a read without room. */
@@ -43,11 +43,11 @@ public final class Coordinator implements Documents {
 
   private Coordinator(
       Loop loop,
-      Archive archive,
+      CollectionSpec collection,
       ReplicationSettings settings,
       Function<LoadPacer, Quorums> onLoop) {
     this.loop = loop;
-    this.archive = archive;
+    this.collection = collection;
     this.pacer = new LoadPacer(loop.nanos());
     this.largeCallBytes = settings.largeCallBytes();
     for (Intent intent : Intent.values()) {
@@ -57,7 +57,7 @@ public final class Coordinator implements Documents {
               intent == Intent.READ ? settings.readBytes() : settings.coordinatorBytes()));
     }
     this.quorums = new CompletableFuture<>();
-    this.beat = new Beat(loop, settings.lingerNanos(), 2 * settings.lingerNanos());
+    this.beat = new BatchTimer(loop, settings.lingerNanos(), 2 * settings.lingerNanos());
     this.smallCalls = new CallBatcher(loop, beat, () -> quorums.resultNow().isIdle());
     loop.execute(() -> quorums.complete(onLoop.apply(pacer)));
   }
@@ -72,7 +72,7 @@ public final class Coordinator implements Documents {
     var coordinator =
         new Coordinator(
             loop,
-            controllers.state().archive(),
+            controllers.state().collection(),
             settings,
             pacer -> new Quorums(loop, network, controllers, settings, pacer, meters));
     meters.gauge("quillstone.coordinator.held.bytes", coordinator, Coordinator::heldBytes);
@@ -90,10 +90,11 @@ public final class Coordinator implements Documents {
     var deadline = new Deadline(loop, terms.timeoutNanos(), terms.patient());
     boolean anyPut = writes.stream().anyMatch(write -> write.action() == Action.PUT);
     Allowance allowance = allowance(anyPut ? Intent.PUT : Intent.REMOVE);
-    var errand = Errand.toWrite(writes, archive, allowance, deadline, terms.requester());
-    return errand.requestBytes() > largeCallBytes
-        ? admit(errand, loop, Quorums::enqueue)
-        : admitSmall(errand);
+    var documentCall =
+        DocumentCall.toWrite(writes, collection, allowance, deadline, terms.requester());
+    return documentCall.requestBytes() > largeCallBytes
+        ? admit(documentCall, loop, Quorums::enqueue)
+        : admitSmall(documentCall);
   }
 
   @Override
@@ -109,7 +110,8 @@ public final class Coordinator implements Documents {
   private CompletableFuture<List<Outcome>> read(
       List<String> ids, long timeoutNanos, boolean sources) {
     var deadline = new Deadline(loop, timeoutNanos, /* patient= */ false);
-    return admitSmall(Errand.toRead(ids, sources, archive, allowance(Intent.READ), deadline));
+    return admitSmall(
+        DocumentCall.toRead(ids, sources, collection, allowance(Intent.READ), deadline));
   }
 
   private Allowance allowance(Intent intent) {
@@ -120,19 +122,20 @@ public final class Coordinator implements Documents {
     return allowances.values().stream().mapToLong(Allowance::heldBytes).sum();
   }
 
-  private CompletableFuture<List<Outcome>> admitSmall(Errand errand) {
-    boolean hurried = errand.deadline().nanosUntil(1) < LEAST_NANOS_FOR_A_BEAT;
-    return admit(errand, hurried ? loop : smallCalls::add, Quorums::survey);
+  private CompletableFuture<List<Outcome>> admitSmall(DocumentCall documentCall) {
+    boolean hurried = documentCall.deadline().nanosUntil(1) < LEAST_NANOS_FOR_A_BEAT;
+    return admit(documentCall, hurried ? loop : smallCalls::add, Quorums::readVersions);
   }
 
   private CompletableFuture<List<Outcome>> admit(
-      Errand errand, Executor onLoop, BiConsumer<Quorums, Operation> begin) {
-    if (errand.admit()) {
-      onLoop.execute(() -> errand.start(loop, next -> begin.accept(quorums.resultNow(), next)));
-      errand.requester().onHangUp(() -> onLoop.execute(errand::giveUp));
+      DocumentCall documentCall, Executor onLoop, BiConsumer<Quorums, Operation> begin) {
+    if (documentCall.admit()) {
+      onLoop.execute(
+          () -> documentCall.start(loop, next -> begin.accept(quorums.resultNow(), next)));
+      documentCall.requester().onHangUp(() -> onLoop.execute(documentCall::giveUp));
     } else {
-      errand.giveUp();
+      documentCall.giveUp();
     }
-    return errand.outcomes();
+    return documentCall.outcomes();
   }
 }

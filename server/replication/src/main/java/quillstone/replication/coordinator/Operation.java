@@ -29,21 +29,21 @@ final class Operation {
   /** An item of the client's call, and the one before it that it overwrites. */
   private record Item(int index, @Nullable Write write, @Nullable Item earlier) {}
 
-  private final Errand errand;
+  private final DocumentCall documentCall;
   private final Key key;
   private Item last;
   private @Nullable Operation next;
   private BulkWindows.@Nullable Window window;
-  private Settling.@Nullable AwaitedBody awaitedBody;
+  private ReadRepair.@Nullable AwaitedBody awaitedBody;
   private Reason obstacle = Reason.OVERLOADED;
   private long silentSinceNanos;
-  private int surveys;
-  private int surveysWhenAwaited;
+  private int versionRounds;
+  private int versionRoundsWhenAwaited;
   private boolean exposed;
   private boolean done;
 
-  Operation(Errand errand, Key key, int index, @Nullable Write write) {
-    this.errand = errand;
+  Operation(DocumentCall documentCall, Key key, int index, @Nullable Write write) {
+    this.documentCall = documentCall;
     this.key = key;
     this.last = new Item(index, write, null);
   }
@@ -68,12 +68,12 @@ final class Operation {
     return key;
   }
 
-  Errand errand() {
-    return errand;
+  DocumentCall documentCall() {
+    return documentCall;
   }
 
   Deadline deadline() {
-    return errand.deadline();
+    return documentCall.deadline();
   }
 
   boolean isDone() {
@@ -118,7 +118,7 @@ final class Operation {
 
   /** If its turn has not come, it takes the reason from the operations ahead of it. */
   void noteWhyItWaits() {
-    if (!done && window != null && surveys == 0) {
+    if (!done && window != null && versionRounds == 0) {
       obstacle = window.obstacle();
       silentSinceNanos = deadline().nowNanos() - LEAST_SILENCE_NANOS;
     }
@@ -131,25 +131,25 @@ final class Operation {
     return unproven ? Reason.OVERLOADED : obstacle;
   }
 
-  Settling.AwaitedBody awaitedBody() {
+  ReadRepair.AwaitedBody awaitedBody() {
     if (awaitedBody == null) {
-      awaitedBody = new Settling.AwaitedBody();
+      awaitedBody = new ReadRepair.AwaitedBody();
     }
     return awaitedBody;
   }
 
   /** Accounts for a body that was read, and refuses the operation if there is no room for it. */
   boolean mayKeep(Change read) {
-    if (!done && !errand.holdBody(read.body().length)) {
+    if (!done && !documentCall.holdBody(read.body().length)) {
       finish(new Refused(Reason.OVERLOADED, "too many large documents are being read at once"));
     }
     return !done;
   }
 
-  void beginSurvey() {
-    surveys++;
+  void beginVersionRound() {
+    versionRounds++;
     // One that begins this late, behind others of its id, may simply run out of time.
-    if (surveys > 1 || !deadline().hasSpent(LATE_START)) {
+    if (versionRounds > 1 || !deadline().hasSpent(LATE_START)) {
       awaitMajority();
     }
   }
@@ -162,18 +162,18 @@ final class Operation {
     }
   }
 
-  int surveys() {
-    return surveys;
+  int versionRounds() {
+    return versionRounds;
   }
 
   /** Notes that the client was still waiting after this write's stamp was fixed. */
   void noteAwaited() {
-    surveysWhenAwaited = surveys;
+    versionRoundsWhenAwaited = versionRounds;
   }
 
-  /** A new survey gives a new stamp, of which the client's earlier presence says nothing. */
+  /** A new version round gives a new stamp, of which the client's earlier presence says nothing. */
   boolean wasAwaitedSinceItsStamp() {
-    return surveysWhenAwaited == surveys;
+    return versionRoundsWhenAwaited == versionRounds;
   }
 
   /** Names the reason to give if time runs out now. */
@@ -237,7 +237,8 @@ final class Operation {
       return new Change(key, new Version(true, write.externalVersion(), stamp), write.body());
     }
     if (write.restored()) {
-      // A client's write may be under way that the survey did not see, and with an earlier stamp.
+      // A client's write may be under way that the version round did not see, and with an earlier
+      // stamp.
       var version = new Version(false, write.externalVersion(), stamp.beforeAllViews());
       return new Change(key, version, write.body());
     }
@@ -260,7 +261,7 @@ final class Operation {
       byte[] receipt = version.takenDown() ? settled.body() : new byte[0];
       for (Item item = last; item != null; item = item.earlier) {
         boolean liveBefore = item.earlier == null ? wasLive : isPut(item.earlier);
-        errand.record(
+        documentCall.record(
             item.index,
             new Outcome.Written(new Head(key, version, isPut(item)), liveBefore, receipt));
       }
@@ -272,7 +273,7 @@ final class Operation {
   void finish(Outcome outcome) {
     if (!done) {
       for (Item item = last; item != null; item = item.earlier) {
-        errand.record(item.index, outcome);
+        documentCall.record(item.index, outcome);
       }
       end();
     }
@@ -304,7 +305,7 @@ final class Operation {
     if (window != null) {
       window.ended(this);
     }
-    errand.finished(next);
+    documentCall.finished(next);
   }
 
   private static boolean isPut(Item item) {

@@ -9,7 +9,7 @@ import quillstone.model.document.Outcome.Reason;
 import quillstone.model.document.Outcome.Refused;
 import quillstone.model.runtime.Loop;
 import quillstone.replication.coordinator.Batcher.Batch;
-import quillstone.replication.coordinator.Storing.Item;
+import quillstone.replication.coordinator.StoreRound.Item;
 
 /**
  * Lets a write be stored only if its client was still waiting after its stamp was fixed. Whatever
@@ -26,10 +26,10 @@ record PresenceCheck(Loop loop, Consumer<Item> storeLater) {
 
   /** The items that may be sent now. Each call's client is asked once for the batch. */
   Batch<Item> screen(Batch<Item> batch) {
-    var unasked = new LinkedHashMap<Errand, List<Item>>();
+    var unasked = new LinkedHashMap<DocumentCall, List<Item>>();
     for (Item item : batch.items()) {
       if (!maySend(item)) {
-        unasked.computeIfAbsent(item.operation().errand(), _ -> new ArrayList<>()).add(item);
+        unasked.computeIfAbsent(item.operation().documentCall(), _ -> new ArrayList<>()).add(item);
       }
     }
     unasked.forEach(this::ask);
@@ -41,29 +41,29 @@ record PresenceCheck(Loop loop, Consumer<Item> storeLater) {
     return !item.own() || item.operation().wasAwaitedSinceItsStamp();
   }
 
-  private void ask(Errand errand, List<Item> items) {
+  private void ask(DocumentCall documentCall, List<Item> items) {
     CompletableFuture<Boolean> answer =
-        errand.requester().stillWaits(errand.deadline().longestStallNanos());
+        documentCall.requester().stillWaits(documentCall.deadline().longestStallNanos());
     if (answer.isDone()) {
-      note(errand, items, answer.resultNow());
+      note(documentCall, items, answer.resultNow());
       return;
     }
     items.forEach(item -> item.operation().blockedBy(Reason.OVERLOADED));
     var _ =
         answer.thenAcceptAsync(
             waits -> {
-              note(errand, items, waits);
+              note(documentCall, items, waits);
               items.forEach(storeLater);
             },
             loop);
   }
 
-  private static void note(Errand errand, List<Item> items, boolean waits) {
+  private static void note(DocumentCall documentCall, List<Item> items, boolean waits) {
     if (waits) {
       items.forEach(item -> item.operation().noteAwaited());
     } else {
       items.forEach(item -> item.operation().finish(GONE));
-      errand.giveUp();
+      documentCall.giveUp();
     }
   }
 }

@@ -27,8 +27,9 @@ final class Quorums {
   final Marker marker;
   final LinkProbes probes;
 
-  private final Map<Intent, Batcher<Operation>> surveys = new EnumMap<>(Intent.class);
-  private final Map<Storing.Kind, Batcher<Storing.Item>> stores = new EnumMap<>(Storing.Kind.class);
+  private final Map<Intent, Batcher<Operation>> versionRounds = new EnumMap<>(Intent.class);
+  private final Map<StoreRound.Kind, Batcher<StoreRound.Item>> stores =
+      new EnumMap<>(StoreRound.Kind.class);
   private final BulkWindows windows;
   private long clock;
 
@@ -46,26 +47,27 @@ final class Quorums {
     this.marker = new Marker(loop, controllers, meters);
     this.probes =
         new LinkProbes(loop, exchanges, placement, Protocols.PROBE, controllers::reportUnreached);
-    this.windows = new BulkWindows(loop, placement, settings.windowBytes(), pacer, this::survey);
+    this.windows =
+        new BulkWindows(loop, placement, settings.windowBytes(), pacer, this::readVersions);
     var presence = new PresenceCheck(loop, this::store);
     long storeBytes = Math.min(settings.batchBytes(), settings.windowBytes() / BATCHES_PER_WINDOW);
-    for (Storing.Kind kind : Storing.Kind.values()) {
+    for (StoreRound.Kind kind : StoreRound.Kind.values()) {
       var store =
-          new Step<Storing.Item>(
-              Storing.Item::operation,
+          new Step<StoreRound.Item>(
+              StoreRound.Item::operation,
               item -> Operation.OVERHEAD_BYTES + item.change().body().length,
               Math.max(1, storeBytes),
-              batch -> new Storing(this, kind, presence.screen(batch)).start());
+              batch -> new StoreRound(this, kind, presence.screen(batch)).start());
       stores.put(kind, new Batcher<>(loop, placement, settings, store));
     }
-    var survey =
+    var readVersions =
         new Step<Operation>(
             operation -> operation,
             Operation::bodyBytes,
             settings.batchBytes(),
-            batch -> new Surveying(this, batch).start());
+            batch -> new VersionRound(this, batch).start());
     for (Intent intent : List.of(Intent.values())) {
-      surveys.put(intent, new Batcher<>(loop, placement, settings, survey));
+      versionRounds.put(intent, new Batcher<>(loop, placement, settings, readVersions));
     }
     placement.watch(exchanges::endOldViews);
   }
@@ -81,13 +83,14 @@ final class Quorums {
   }
 
   /** Starts the operation, or starts it again if it has written nothing. */
-  void survey(Operation operation) {
+  void readVersions(Operation operation) {
     // Deletes travel with puts, unless that has failed once: they may use room that puts may not.
-    boolean withPuts = operation.intent() == Intent.REMOVE && operation.surveys() == 0;
-    Objects.requireNonNull(surveys.get(withPuts ? Intent.PUT : operation.intent())).add(operation);
+    boolean withPuts = operation.intent() == Intent.REMOVE && operation.versionRounds() == 0;
+    Objects.requireNonNull(versionRounds.get(withPuts ? Intent.PUT : operation.intent()))
+        .add(operation);
   }
 
-  void store(Storing.Item item) {
+  void store(StoreRound.Item item) {
     Objects.requireNonNull(stores.get(item.kind())).add(item);
   }
 

@@ -19,7 +19,7 @@ import quillstone.model.freshness.LogPosition;
 public record Frame(
     LogPosition previous,
     LogPosition position,
-    @Nullable Knowledge knowledge,
+    @Nullable CopyClaims knowledge,
     ShardSet rebuilt,
     List<Batch> batches) {
   /** Changes that arrived together, and a set that holds their shards. */

@@ -48,7 +48,7 @@ public final class LogReader {
   public record Opened(
       LogWriter writer,
       LogPosition end,
-      Knowledge knowledge,
+      CopyClaims knowledge,
       boolean damaged,
       boolean ofEarlierRelease,
       List<FileInfo> unreadable,
@@ -64,7 +64,7 @@ public final class LogReader {
   private List<FileInfo> unreadable = List.of();
   private LogPosition end = LogPosition.START;
   private LogPosition fence = LogPosition.START;
-  private Knowledge knowledge = Knowledge.NONE;
+  private CopyClaims knowledge = CopyClaims.NONE;
 
   /** Null until the first frame, in a log of a release that did not record it. */
   private @Nullable LogPosition beginning;
@@ -247,7 +247,7 @@ public final class LogReader {
         new Opened(
             writer,
             end,
-            outdated ? Knowledge.NONE : knowledge,
+            outdated ? CopyClaims.NONE : knowledge,
             damaged || outdated,
             anyUnsealed,
             unreadable,

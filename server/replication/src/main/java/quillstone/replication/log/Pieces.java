@@ -41,7 +41,7 @@ public final class Pieces {
   public void add(String file, Frame frame, boolean sealed) {
     add(sealed ? frame.previous() : frame.position(), frame.position());
     long segment = LogFormat.segmentNumber(file);
-    Knowledge known = frame.knowledge();
+    CopyClaims known = frame.knowledge();
     if (known != null && segment >= latest.segment && !frame.position().isBefore(latest.position)) {
       Cursors cursors = known.cursors().merged(known.losses().cursors());
       latest =

@@ -22,7 +22,8 @@ public sealed interface Reply {
    *     earlier build leaves it empty
    */
   @Tag(1)
-  record Surveyed(List<Head> heads, long clock, long nodeClock, @Added(1) List<Boolean> everywhere)
+  record VersionsRead(
+      List<Head> heads, long clock, long nodeClock, @Added(1) List<Boolean> everywhere)
       implements Reply {
     public boolean isEverywhere(int index) {
       return index < everywhere.size() && everywhere.get(index);

@@ -27,9 +27,9 @@ public sealed interface Request {
 
   /** Reads the keys' versions and clocks, and raises the clocks to {@code clock}. */
   @Tag(1)
-  record Survey(Intent intent, List<Key> keys, long clock) implements FromCoordinator {}
+  record ReadVersions(Intent intent, List<Key> keys, long clock) implements FromCoordinator {}
 
-  /** Raises the keys' clocks, after a survey whose guess was too low. */
+  /** Raises the keys' clocks, after a version round whose guess was too low. */
   @Tag(2)
   record Raise(List<Key> keys, long clock) implements FromCoordinator {}
 

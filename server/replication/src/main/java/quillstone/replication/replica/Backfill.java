@@ -11,25 +11,25 @@ import quillstone.model.document.Head;
 import quillstone.model.document.Key;
 import quillstone.replication.message.Reply;
 import quillstone.replication.message.Request;
-import quillstone.replication.replica.Conversation.Purpose;
+import quillstone.replication.replica.PullSteps.Purpose;
 
 /** Sees to it that this node has each of a peer's heads, or a greater, durable and searchable. */
 final class Backfill {
   static final int KEYS_PER_FETCH = 512;
 
-  private final Conversation talk;
-  private final Local local;
+  private final PullSteps talk;
+  private final ReplicaContext local;
   private final ShardSet shards;
 
   /** Null if this takes only removals. */
-  private final @Nullable Room room;
+  private final @Nullable PullRoom room;
 
   private final Runnable onDone;
   private final ArrayDeque<Head> missing = new ArrayDeque<>();
   private long ticket;
   private long waits;
 
-  private Backfill(Conversation talk, ShardSet shards, @Nullable Room room, Runnable onDone) {
+  private Backfill(PullSteps talk, ShardSet shards, @Nullable PullRoom room, Runnable onDone) {
     this.talk = talk;
     this.local = talk.local;
     this.shards = shards;
@@ -39,13 +39,12 @@ final class Backfill {
 
   /** Heads of other shards are passed over. */
   static void run(
-      Conversation talk, ShardSet shards, List<Head> heads, Room room, Runnable onDone) {
+      PullSteps talk, ShardSet shards, List<Head> heads, PullRoom room, Runnable onDone) {
     new Backfill(talk, shards, room, onDone).start(heads);
   }
 
   /** The same for the deletes and takedowns among the heads, which need no room. */
-  static void runForRemovals(
-      Conversation talk, ShardSet shards, List<Head> heads, Runnable onDone) {
+  static void runForRemovals(PullSteps talk, ShardSet shards, List<Head> heads, Runnable onDone) {
     new Backfill(talk, shards, null, onDone)
         .start(heads.stream().filter(head -> !head.live()).toList());
   }

@@ -12,7 +12,7 @@ import quillstone.model.runtime.Loop;
 import quillstone.replication.message.Exchanges.Exchange;
 import quillstone.replication.message.Request;
 import quillstone.replication.message.Scope;
-import quillstone.replication.replica.Conversation.Purpose;
+import quillstone.replication.replica.PullSteps.Purpose;
 
 /**
  * Pulls from one peer until every shard has caught up or is stuck, or the peer stops answering, or
@@ -21,24 +21,24 @@ import quillstone.replication.replica.Conversation.Purpose;
 final class Copying {
   private static final int MAX_ABANDONED = 16;
 
-  private final Local local;
+  private final ReplicaContext local;
   private final Scope scope;
   private final Purpose purpose;
   private final long firstPatienceNanos;
-  private final @Nullable Overdraft overdraft;
+  private final @Nullable ErasureRoomClaim roomClaim;
   private final ArrayDeque<Exchange> abandoned = new ArrayDeque<>();
-  private final Map<NodeId, Patience> patiences = new HashMap<>();
+  private final Map<NodeId, SourcePatience> patiences = new HashMap<>();
   private @Nullable Pull pull;
   private Loop.@Nullable Timer timer;
   private List<NodeId> others = List.of();
   private @Nullable Exchange callToOthers;
 
-  Copying(Local local, Scope scope, Purpose purpose, long firstPatienceNanos) {
+  Copying(ReplicaContext local, Scope scope, Purpose purpose, long firstPatienceNanos) {
     this.local = local;
     this.scope = scope;
     this.purpose = purpose;
     this.firstPatienceNanos = firstPatienceNanos;
-    this.overdraft = purpose == Purpose.RECOVER ? new Overdraft(local, scope) : null;
+    this.roomClaim = purpose == Purpose.RECOVER ? new ErasureRoomClaim(local, scope) : null;
   }
 
   /** The peer that is being copied from, or null. */
@@ -57,8 +57,8 @@ final class Copying {
    */
   void from(NodeId peer, List<NodeId> otherSources, Consumer<ShardSet> onEnd) {
     others = otherSources;
-    pull(peer, new Triage(scope.shards()), ShardSet.EMPTY, onEnd);
-    watch(patiences.computeIfAbsent(peer, _ -> new Patience(firstPatienceNanos)), onEnd);
+    pull(peer, new PullShardChooser(scope.shards()), ShardSet.EMPTY, onEnd);
+    watch(patiences.computeIfAbsent(peer, _ -> new SourcePatience(firstPatienceNanos)), onEnd);
   }
 
   void stop() {
@@ -76,19 +76,20 @@ final class Copying {
       timer.cancel();
     }
     endCall();
-    if (overdraft != null) {
-      overdraft.release();
+    if (roomClaim != null) {
+      roomClaim.release();
     }
   }
 
-  private void pull(NodeId peer, Triage triage, ShardSet before, Consumer<ShardSet> onEnd) {
+  private void pull(
+      NodeId peer, PullShardChooser triage, ShardSet before, Consumer<ShardSet> onEnd) {
     pull =
         new Pull(
             local,
             new Scope(scope.view(), triage.next()),
             peer,
             purpose,
-            overdraft,
+            roomClaim,
             result -> {
               ShardSet caughtUp = before.union(result.caughtUp());
               triage.pulled(result);
@@ -102,7 +103,7 @@ final class Copying {
     pull.start(before);
   }
 
-  private void watch(Patience patience, Consumer<ShardSet> onEnd) {
+  private void watch(SourcePatience patience, Consumer<ShardSet> onEnd) {
     if (pull != null && pull.conversation().unansweredNanos() >= patience.nanos()) {
       patience.ranOut();
       if (purpose == Purpose.MOVE) {
@@ -125,11 +126,11 @@ final class Copying {
     }
   }
 
-  private boolean hasLongLackedRoom(Patience patience) {
+  private boolean hasLongLackedRoom(SourcePatience patience) {
     return pull != null && pull.room().searchesInVain() >= patience.searches();
   }
 
-  private void otherAnswered(Patience patience, Consumer<ShardSet> onEnd) {
+  private void otherAnswered(SourcePatience patience, Consumer<ShardSet> onEnd) {
     endCall();
     if (pull != null && hasLongLackedRoom(patience)) {
       patience.lackedRoom();

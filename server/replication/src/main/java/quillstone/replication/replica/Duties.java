@@ -29,21 +29,21 @@ final class Duties {
 
   private record Post(Role role, Scope scope) {}
 
-  private final Local local;
+  private final ReplicaContext local;
   private final Consumer<ReplicaStatus> onStatus;
   private final Proofs proofs;
-  private final Shelving shelving;
-  private final Pooling pooling;
+  private final ShardReconciler reconciler;
+  private final HandOverReporter handOver;
   private final Map<Post, Duty> running = new LinkedHashMap<>();
   private final AtomicLong shardsBehind = new AtomicLong();
   private final AtomicLong lagNanos = new AtomicLong();
 
-  Duties(Local local, Consumer<ReplicaStatus> onStatus) {
+  Duties(ReplicaContext local, Consumer<ReplicaStatus> onStatus) {
     this.local = local;
     this.onStatus = onStatus;
     this.proofs = new Proofs(local, shards -> forFollowing(shards, Following::urge));
-    this.shelving = new Shelving(local, this::reconcile);
-    this.pooling = new Pooling(local);
+    this.reconciler = new ShardReconciler(local, this::reconcile);
+    this.handOver = new HandOverReporter(local);
   }
 
   void start() {
@@ -85,7 +85,7 @@ final class Duties {
     local.exchanges.endOldViews();
     wanted.forEach(
         (post, group) -> running.computeIfAbsent(post, p -> begin(p, group)).update(group));
-    shelving.reconcile();
+    reconciler.reconcile();
     proofs.reconsider();
     publishStatus();
   }
@@ -170,7 +170,7 @@ final class Duties {
     local.store.noteOverridden(overridden);
     local.keptLogs.noteOverridden(overridden);
     local.store.noteRecovered(local.repaired());
-    pooling.review();
+    handOver.review();
     ShardSet recovering = local.seating().wanted().minus(serving).minus(handingOver);
     onStatus.accept(new ReplicaStatus(serving, recovering, waits, alarms(), silentPeers()));
   }

@@ -14,21 +14,21 @@ import quillstone.model.freshness.LogPosition;
  * Stands in for the controllers' record of overrides, until that covers this node. Below {@link
  * FeatureVersion#REMEMBERED_OVERRIDES} the node cannot know that it missed none. So it keeps every
  * file that it cannot read, and every copy: a handover looks like an override that it slept
- * through. At that version it has those copies recorded as left out, which only {@link Pooling}
- * ends.
+ * through. At that version it has those copies recorded as left out, which only {@link
+ * HandOverReporter} ends.
  *
  * <p>No disk says which release last wrote it, so this is done at every start. The controllers heed
  * only the first, and the first after an accepted loss, which may have undone moves to this node.
  */
 final class EarlierOverrides {
-  private final Local local;
+  private final ReplicaContext local;
   private final CompletableFuture<Void> onRecord = new CompletableFuture<>();
   private ShardSet doubtful;
 
   private boolean heldBack;
   private boolean asking;
 
-  EarlierOverrides(Local local) {
+  EarlierOverrides(ReplicaContext local) {
     this.local = local;
     // A new folder calls every shard incomplete, but has nothing that could be a last copy.
     boolean hasLog =

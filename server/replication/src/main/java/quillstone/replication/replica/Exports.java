@@ -25,10 +25,10 @@ final class Exports {
     }
   }
 
-  private final Local local;
+  private final ReplicaContext local;
   private final Map<Long, Open> byId = new HashMap<>();
 
-  Exports(Local local) {
+  Exports(ReplicaContext local) {
     this.local = local;
   }
 

@@ -6,15 +6,15 @@ import quillstone.model.runtime.Disk.FileInfo;
 import quillstone.model.store.ShardImport;
 import quillstone.replication.message.Reply;
 import quillstone.replication.message.Request;
-import quillstone.replication.replica.Conversation.Purpose;
+import quillstone.replication.replica.PullSteps.Purpose;
 
 /**
  * Copies one shard's files from a peer. They replace what is here, so this is only for a shard that
  * is empty and takes no writes: replacing it is then the same as adding to it.
  */
 final class FileCopy {
-  private final Conversation talk;
-  private final Room room;
+  private final PullSteps talk;
+  private final PullRoom room;
   private final int shard;
   private final Reply.Exported export;
   private final ShardImport files;
@@ -23,8 +23,8 @@ final class FileCopy {
   private long bytesLeft;
 
   private FileCopy(
-      Conversation talk,
-      Room room,
+      PullSteps talk,
+      PullRoom room,
       int shard,
       Reply.Exported export,
       Consumer<Reply.Moment> onCopied,
@@ -46,12 +46,12 @@ final class FileCopy {
    * @param onCopied takes the moment that the files are of
    */
   static void attempt(
-      Conversation talk,
-      Room room,
+      PullSteps talk,
+      PullRoom room,
       int shard,
       Consumer<Reply.Moment> onCopied,
       Runnable otherwise) {
-    Local local = talk.local;
+    ReplicaContext local = talk.local;
     boolean relied = talk.purpose() != Purpose.MOVE && !local.seating().blank().contains(shard);
     // A kept file of the log may give the shard changes at any time.
     if (relied || !local.keptLogs.gone().isDone()) {

@@ -5,7 +5,7 @@ import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Loop;
 import quillstone.replication.message.Scope;
-import quillstone.replication.replica.Conversation.Purpose;
+import quillstone.replication.replica.PullSteps.Purpose;
 
 /** Follows one serving peer's log: the more often the more writes arrive, and at once if urged. */
 final class Follower {
@@ -18,12 +18,12 @@ final class Follower {
   /** An urged pull passes over so many changes about as quickly as over none. */
   private static final int CHANGES_PER_PULL = 64;
 
-  private final Local local;
+  private final ReplicaContext local;
   private final Scope scope;
   private final NodeId peer;
   private final Proofs proofs;
   private final Runnable onProgress;
-  private final Triage triage;
+  private final PullShardChooser triage;
   private @Nullable Pull pull;
   private Loop.@Nullable Timer timer;
   private ShardSet caughtUp = ShardSet.EMPTY;
@@ -33,13 +33,13 @@ final class Follower {
   /** Between pulls while writes arrive. */
   private int periods = 1;
 
-  Follower(Local local, Scope scope, NodeId peer, Proofs proofs, Runnable onProgress) {
+  Follower(ReplicaContext local, Scope scope, NodeId peer, Proofs proofs, Runnable onProgress) {
     this.local = local;
     this.scope = scope;
     this.peer = peer;
     this.proofs = proofs;
     this.onProgress = onProgress;
-    this.triage = new Triage(scope.shards());
+    this.triage = new PullShardChooser(scope.shards());
     pullAfter(0);
   }
 

@@ -29,7 +29,7 @@ final class Following implements Duty {
   /** A question is repeated every second, and a busy peer may take a few to answer. */
   private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  private final Local local;
+  private final ReplicaContext local;
   private final Scope scope;
   private final Proofs proofs;
   private final TreeMap<NodeId, Follower> followers = new TreeMap<>();
@@ -39,7 +39,7 @@ final class Following implements Duty {
   private boolean clearing;
   private boolean closed;
 
-  Following(Local local, Scope scope, Group group, Proofs proofs) {
+  Following(ReplicaContext local, Scope scope, Group group, Proofs proofs) {
     this.local = local;
     this.scope = scope;
     this.group = group;

@@ -16,9 +16,9 @@ import quillstone.model.document.Head;
 import quillstone.model.runtime.Disk;
 import quillstone.model.runtime.Disk.FileInfo;
 import quillstone.replication.Retry;
+import quillstone.replication.log.CopyClaims.Unread;
 import quillstone.replication.log.Frame;
 import quillstone.replication.log.FrameScan;
-import quillstone.replication.log.Knowledge.Unread;
 import quillstone.replication.log.Pieces;
 
 /**
@@ -38,7 +38,7 @@ final class KeptLogs {
   /** An empty file that says that there was an override. It is found and goes with the others. */
   private static final String NOTE = "override" + Disk.UNREADABLE;
 
-  private final Local local;
+  private final ReplicaContext local;
   private final Disk disk;
   private final CompletableFuture<Void> gone = new CompletableFuture<>();
 
@@ -58,7 +58,7 @@ final class KeptLogs {
   private boolean reading;
   private long dueNanos;
 
-  KeptLogs(Local local, Disk disk, List<FileInfo> files) {
+  KeptLogs(ReplicaContext local, Disk disk, List<FileInfo> files) {
     this.local = local;
     this.disk = disk;
     this.files = files;

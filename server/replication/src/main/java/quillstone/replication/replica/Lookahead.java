@@ -23,14 +23,14 @@ final class Lookahead {
     void read(ShardSet shards, List<Head> heads, Runnable next);
   }
 
-  private final Conversation talk;
+  private final PullSteps talk;
   private final ShardSet shards;
   private final Reader reader;
 
   /** The reader has had the peer's heads up to here. Null until the shards have been compared. */
   private @Nullable LogPosition place;
 
-  Lookahead(Conversation talk, ShardSet shards, Reader reader) {
+  Lookahead(PullSteps talk, ShardSet shards, Reader reader) {
     this.reader = reader;
     this.talk = talk;
     this.shards = shards;

@@ -4,9 +4,9 @@ import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.store.ShardStore;
+import quillstone.replication.log.CopyClaims.Lost;
+import quillstone.replication.log.CopyClaims.Unread;
 import quillstone.replication.log.Cursors;
-import quillstone.replication.log.Knowledge.Lost;
-import quillstone.replication.log.Knowledge.Unread;
 import quillstone.replication.log.Pieces;
 import quillstone.replication.storage.Holdings;
 

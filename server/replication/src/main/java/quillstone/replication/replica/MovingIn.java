@@ -10,7 +10,7 @@ import quillstone.control.shards.ShardCommand;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.runtime.Loop;
 import quillstone.replication.message.Scope;
-import quillstone.replication.replica.Conversation.Purpose;
+import quillstone.replication.replica.PullSteps.Purpose;
 
 /**
  * The duty of a move's target: to copy the shards at a limited rate while the three members go on
@@ -19,7 +19,7 @@ import quillstone.replication.replica.Conversation.Purpose;
 final class MovingIn implements Duty {
   private static final long PAUSE_NANOS = MILLISECONDS.toNanos(500);
 
-  private final Local local;
+  private final ReplicaContext local;
   private final Scope scope;
   private final Copying copying;
   private Group group;
@@ -27,11 +27,11 @@ final class MovingIn implements Duty {
   private int turn;
   private boolean closed;
 
-  MovingIn(Local local, Scope scope, Group group) {
+  MovingIn(ReplicaContext local, Scope scope, Group group) {
     this.local = local;
     this.scope = scope;
     this.group = group;
-    this.copying = new Copying(local, scope, Purpose.MOVE, Patience.FIRST_NANOS);
+    this.copying = new Copying(local, scope, Purpose.MOVE, SourcePatience.FIRST_NANOS);
     this.timer = local.loop.schedule(0, this::copy);
   }
 

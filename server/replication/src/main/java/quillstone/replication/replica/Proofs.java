@@ -46,14 +46,14 @@ final class Proofs implements Prover {
     }
   }
 
-  private final Local local;
+  private final ReplicaContext local;
   private final Consumer<ShardSet> urgeFollowers;
   private final List<Waiter> waiting = new ArrayList<>();
   private final Counter waited;
   private final Counter declined;
   private long latestQuery;
 
-  Proofs(Local local, Consumer<ShardSet> urgeFollowers) {
+  Proofs(ReplicaContext local, Consumer<ShardSet> urgeFollowers) {
     this.local = local;
     this.urgeFollowers = urgeFollowers;
     this.waited = local.meters.counter("quillstone.proofs.waited");

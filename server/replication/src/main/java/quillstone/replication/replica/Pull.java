@@ -13,7 +13,7 @@ import quillstone.replication.message.Reply.Moment;
 import quillstone.replication.message.Reply.Scanned;
 import quillstone.replication.message.Request;
 import quillstone.replication.message.Scope;
-import quillstone.replication.replica.Conversation.Purpose;
+import quillstone.replication.replica.PullSteps.Purpose;
 import quillstone.replication.storage.Holdings;
 
 /**
@@ -34,36 +34,36 @@ final class Pull {
    */
   record Result(ShardSet caughtUp, ShardSet withServingPeer, int changes, boolean failed) {}
 
-  private final Conversation talk;
+  private final PullSteps talk;
   private final Holdings holdings;
   private final NodeId peer;
   private final ShardSet shards;
-  private final Room room;
+  private final PullRoom room;
   private final Consumer<Result> onEnd;
   private ShardSet caughtUp = ShardSet.EMPTY;
   private ShardSet withServingPeer = ShardSet.EMPTY;
   private int changes;
 
   Pull(
-      Local local,
+      ReplicaContext local,
       Scope scope,
       NodeId peer,
       Purpose purpose,
-      @Nullable Overdraft overdraft,
+      @Nullable ErasureRoomClaim roomClaim,
       Consumer<Result> onEnd) {
-    this.talk = new Conversation(local, peer, scope.view(), purpose, () -> end(/* failed= */ true));
+    this.talk = new PullSteps(local, peer, scope.view(), purpose, () -> end(/* failed= */ true));
     this.holdings = local.holdings;
     this.peer = peer;
     this.shards = scope.shards();
-    this.room = new Room(talk, shards, overdraft);
+    this.room = new PullRoom(talk, shards, roomClaim);
     this.onEnd = onEnd;
   }
 
-  Conversation conversation() {
+  PullSteps conversation() {
     return talk;
   }
 
-  Room room() {
+  PullRoom room() {
     return room;
   }
 

@@ -18,18 +18,18 @@ import quillstone.replication.log.Cursors;
 import quillstone.replication.message.Exchanges.Exchange;
 import quillstone.replication.message.Request;
 import quillstone.replication.message.Scope;
-import quillstone.replication.replica.Conversation.Purpose;
+import quillstone.replication.replica.PullSteps.Purpose;
 
 /**
  * The duty of a member that does not serve yet: to copy from its peers, one at a time, until its
- * {@link Testimony} is enough, and then to tell the controllers.
+ * {@link RecoveryProof} is enough, and then to tell the controllers.
  */
 final class Recovery implements Duty {
   private static final long ROUND_PAUSE_NANOS = MILLISECONDS.toNanos(250);
 
-  private final Local local;
+  private final ReplicaContext local;
   private final Scope scope;
-  private final Testimony testimony;
+  private final RecoveryProof recoveryProof;
   private final Copying copying;
   private final Exchange hello;
   private final TreeSet<NodeId> answering = new TreeSet<>();
@@ -39,13 +39,15 @@ final class Recovery implements Duty {
   private boolean finishing;
   private boolean closed;
 
-  Recovery(Local local, Scope scope, Group group) {
+  Recovery(ReplicaContext local, Scope scope, Group group) {
     this.local = local;
     this.scope = scope;
     this.group = group;
-    this.testimony = new Testimony(local.self, scope.shards(), group);
+    this.recoveryProof = new RecoveryProof(local.self, scope.shards(), group);
     long patienceNanos =
-        testimony.isNewcomerIn(group) ? Patience.FIRST_OF_A_NEWCOMER_NANOS : Patience.FIRST_NANOS;
+        recoveryProof.isNewcomerIn(group)
+            ? SourcePatience.FIRST_OF_A_NEWCOMER_NANOS
+            : SourcePatience.FIRST_NANOS;
     this.copying = new Copying(local, scope, Purpose.RECOVER, patienceNanos);
     this.hello =
         local.exchanges.open(
@@ -79,7 +81,8 @@ final class Recovery implements Duty {
     if (finishing) {
       return "recovered, and waiting to record it";
     }
-    List<NodeId> silent = sources().stream().filter(node -> !testimony.hasCopied(node)).toList();
+    List<NodeId> silent =
+        sources().stream().filter(node -> !recoveryProof.hasCopied(node)).toList();
     NodeId source = copying.source();
     if (source != null && silent.contains(source)) {
       return "copying from " + source;
@@ -102,7 +105,7 @@ final class Recovery implements Duty {
     if (closed || finishing || copying.source() != null) {
       return;
     }
-    if (finishBy(testimony)) {
+    if (finishBy(recoveryProof)) {
       return;
     }
     Optional<NodeId> source =
@@ -120,7 +123,7 @@ final class Recovery implements Duty {
    * Every acknowledged write is on two disks. So once all the others have been copied, this one has
    * whatever it may have lost, and cursors that were in doubt hold again.
    */
-  private Cursors credibleCursors(Testimony given) {
+  private Cursors credibleCursors(RecoveryProof given) {
     return sources().stream().allMatch(given::hasCopied)
         ? local.vouched().merged(local.holdings.knowledge().inDoubt())
         : local.vouched();
@@ -149,9 +152,9 @@ final class Recovery implements Duty {
         sources().stream().filter(node -> !node.equals(source)).toList(),
         copied -> {
           if (copied.equals(scope.shards())) {
-            testimony.copied(source, before.seatOf(source));
+            recoveryProof.copied(source, before.seatOf(source));
           } else if (!copied.isEmpty()) {
-            Testimony part = testimony.about(copied);
+            RecoveryProof part = recoveryProof.about(copied);
             part.copied(source, before.seatOf(source));
             var _ = finishBy(part);
           }
@@ -160,7 +163,7 @@ final class Recovery implements Duty {
   }
 
   /** Finishes for the shards that have recovered, and says whether any has. */
-  private boolean finishBy(Testimony given) {
+  private boolean finishBy(RecoveryProof given) {
     Cursors cursors = credibleCursors(given);
     ShardSet ready =
         given

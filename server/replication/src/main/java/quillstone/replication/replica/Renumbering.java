@@ -25,12 +25,12 @@ import quillstone.replication.storage.PutScreen;
  * shows them. Otherwise both could pass unseen by each other.
  */
 final class Renumbering {
-  private final Local local;
+  private final ReplicaContext local;
 
   /** The end of the latest turn at each id, while that has not come. */
   private final Map<Key, CompletableFuture<Void>> turns = new HashMap<>();
 
-  Renumbering(Local local) {
+  Renumbering(ReplicaContext local) {
     this.local = local;
   }
 

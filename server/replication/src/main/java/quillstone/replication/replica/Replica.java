@@ -24,9 +24,9 @@ import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
 import quillstone.model.store.ShardStore;
 import quillstone.replication.ReplicationSettings;
+import quillstone.replication.log.CopyClaims;
 import quillstone.replication.log.Cursors;
 import quillstone.replication.log.Frame;
-import quillstone.replication.log.Knowledge;
 import quillstone.replication.log.LogReader;
 import quillstone.replication.log.LogReader.Opened;
 import quillstone.replication.log.Pieces;
@@ -47,10 +47,10 @@ public final class Replica implements Prover {
   private static final String AWAITING_BOOT =
       "waiting for the controllers, to learn whether its disk is old";
 
-  private final Surroundings outside;
+  private final ReplicaEnvironment outside;
   private final History history;
   private final Holdings holdings;
-  private final CompletableFuture<Local> started = new CompletableFuture<>();
+  private final CompletableFuture<ReplicaContext> started = new CompletableFuture<>();
   private ShardSet replayed = ShardSet.EMPTY;
 
   /** The shards into which the replay has put changes from before they were rebuilt. */
@@ -66,7 +66,7 @@ public final class Replica implements Prover {
   private volatile ReplicaStatus status =
       new ReplicaStatus(ShardSet.EMPTY, ShardSet.EMPTY, List.of(), List.of(), List.of());
 
-  private Replica(Surroundings outside) {
+  private Replica(ReplicaEnvironment outside) {
     this.outside = outside;
     this.history = new History(outside.settings().historyBytes());
     this.holdings = new Holdings(outside.loop(), outside.store(), this::shardsLost);
@@ -86,7 +86,8 @@ public final class Replica implements Prover {
       ReplicationSettings settings,
       MeterRegistry meters) {
     var replica =
-        new Replica(new Surroundings(loop, network, disk, store, controllers, settings, meters));
+        new Replica(
+            new ReplicaEnvironment(loop, network, disk, store, controllers, settings, meters));
     replica.waitFor("replaying its log");
     loop.execute(() -> LogReader.open(loop, disk, replica.new Replay(), replica::boot));
     return replica;
@@ -143,7 +144,7 @@ public final class Replica implements Prover {
     if (!started.isDone()) {
       return ShardSet.range(0, ShardSet.MAX_SHARDS);
     }
-    Local local = started.join();
+    ReplicaContext local = started.join();
     local.placement.refresh();
     return local
         .seating()
@@ -191,7 +192,7 @@ public final class Replica implements Prover {
             .thenCompose(
                 state -> {
                   NodeId self = outside.network().self();
-                  reliedOn = reliedOn.union(Seating.reliedOn(state.groups(), self));
+                  reliedOn = reliedOn.union(NodeSeats.reliedOn(state.groups(), self));
                   lostAtStart = lostAtStart.union(reliedOn.minus(intact));
                   return controllers.submit(
                       new ShardCommand.Boot(self, state.groups().revision(), end, intact),
@@ -214,7 +215,7 @@ public final class Replica implements Prover {
   }
 
   private void begin(Opened opened, ShardOutcome.Booted booted) {
-    var local = new Local(outside, opened, booted.boot(), holdings, history);
+    var local = new ReplicaContext(outside, opened, booted.boot(), holdings, history);
     // An old disk may have been copied file by file, so that its log and its index are of different
     // moments. Its data is of use, but not what its log claims.
     if (!booted.diskIsOld()) {
@@ -231,7 +232,7 @@ public final class Replica implements Prover {
     if (pieces != null && booted.reported() != null) {
       pieces.require(booted.reported());
       local.lostCopies.note(
-          new Knowledge.Unread(
+          new CopyClaims.Unread(
               local.seating().answerable(), reliedOn, local.keptLogs.names(), pieces.found()));
     }
     local.lostCopies.forgetAllBut(local.seating().answerable());

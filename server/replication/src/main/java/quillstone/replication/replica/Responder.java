@@ -27,13 +27,13 @@ import quillstone.replication.storage.History;
 
 /** Answers coordinators and peers. */
 final class Responder {
-  private final Local local;
+  private final ReplicaContext local;
   private final Clocks clocks;
   private final Exports exports;
   private final Lookups lookups;
   private final Ports<Return> ports;
 
-  Responder(Local local) {
+  Responder(ReplicaContext local) {
     this.local = local;
     this.exports = new Exports(local);
     this.lookups = new Lookups(local.loop, local.settings.intakeBytes());
@@ -73,7 +73,7 @@ final class Responder {
         return;
       }
       switch (call.request()) {
-        case Request.Survey survey -> survey(survey);
+        case Request.ReadVersions readVersions -> readVersions(readVersions);
         case Request.Raise(List<Key> keys, long clock) -> {
           var _ = clocks.raise(keys, clock);
           reply(new Reply.Done());
@@ -109,20 +109,21 @@ final class Responder {
       return ready.containsAll(shards) ? null : Obstacle.NOT_READY;
     }
 
-    private void survey(Request.Survey survey) {
-      if (survey.intent() == Intent.PUT && local.watermark.isReached()) {
+    private void readVersions(Request.ReadVersions readVersions) {
+      if (readVersions.intent() == Intent.PUT && local.watermark.isReached()) {
         local.watermark.measure();
         decline(Obstacle.DISK_FULL);
-      } else if (isBusy(survey.intent())) {
+      } else if (isBusy(readVersions.intent())) {
         declineAsBusy();
-      } else if (mayLookUp(Lookups.shareOf(survey.intent(), survey.keys()))) {
-        long before = clocks.raise(survey.keys(), survey.clock());
+      } else if (mayLookUp(Lookups.shareOf(readVersions.intent(), readVersions.keys()))) {
+        long before = clocks.raise(readVersions.keys(), readVersions.clock());
         Consumer<List<Head>> then =
-            heads -> reply(new Reply.Surveyed(heads, before, clocks.highest(), everywhere(heads)));
-        if (survey.intent() == Intent.PUT) {
-          local.screen.survey(survey.keys(), then, () -> decline(Obstacle.NOT_READY));
+            heads ->
+                reply(new Reply.VersionsRead(heads, before, clocks.highest(), everywhere(heads)));
+        if (readVersions.intent() == Intent.PUT) {
+          local.screen.readVersions(readVersions.keys(), then, () -> decline(Obstacle.NOT_READY));
         } else {
-          await(local.store.heads(survey.keys()), then);
+          await(local.store.heads(readVersions.keys()), then);
         }
       }
     }
@@ -137,7 +138,9 @@ final class Responder {
           .toList();
     }
 
-    /** Writes are turned away at their survey if at all, while a refusal is still certain. */
+    /**
+     * Writes are turned away at their version round if at all, while a refusal is still certain.
+     */
     private boolean isBusy(Intent intent) {
       long limitBytes = local.settings.intakeBytes();
       return switch (intent) {

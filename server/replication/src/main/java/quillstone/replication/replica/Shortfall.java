@@ -14,18 +14,18 @@ import quillstone.replication.message.Request;
  * bodies and drops them, but no more of them than would fit.
  */
 final class Shortfall {
-  private final Conversation talk;
+  private final PullSteps talk;
   private final Consumer<Boolean> onEnd;
   private long roomBytes;
 
-  private Shortfall(Conversation talk, long roomBytes, Consumer<Boolean> onEnd) {
+  private Shortfall(PullSteps talk, long roomBytes, Consumer<Boolean> onEnd) {
     this.talk = talk;
     this.roomBytes = roomBytes;
     this.onEnd = onEnd;
   }
 
   /** Says whether they are known to fit in so many bytes. */
-  static void fits(Conversation talk, ShardSet shards, long roomBytes, Consumer<Boolean> onEnd) {
+  static void fits(PullSteps talk, ShardSet shards, long roomBytes, Consumer<Boolean> onEnd) {
     var heads = new Lookahead(talk, shards, new Shortfall(talk, roomBytes, onEnd)::count);
     heads.walk(
         whole -> {

@@ -12,9 +12,9 @@ import quillstone.model.freshness.LogPosition;
 import quillstone.model.runtime.Loop;
 import quillstone.model.store.ShardStore;
 import quillstone.replication.Retry;
+import quillstone.replication.log.CopyClaims;
 import quillstone.replication.log.Cursors;
 import quillstone.replication.log.Frame;
-import quillstone.replication.log.Knowledge;
 
 /** Which shards this node holds, and how far each has caught up. It claims nothing of any other. */
 public final class Holdings {
@@ -24,7 +24,7 @@ public final class Holdings {
   private final ShardStore store;
   private final Runnable onLoss;
   private ShardSet held;
-  private Knowledge knowledge = Knowledge.NONE;
+  private CopyClaims knowledge = CopyClaims.NONE;
 
   /**
    * Where to go on reading each peer's log. Unlike a cursor, a place says nothing about marks: the
@@ -33,7 +33,7 @@ public final class Holdings {
   private Cursors places = Cursors.NONE;
 
   /** What was known of the shards that were found corrupt since {@link #takeLost}. */
-  private Knowledge ofLost = Knowledge.NONE;
+  private CopyClaims ofLost = CopyClaims.NONE;
 
   /** The listener hears of shards found corrupt, once they are no longer held. */
   public Holdings(Loop loop, ShardStore store, Runnable onLoss) {
@@ -48,7 +48,7 @@ public final class Holdings {
     return held;
   }
 
-  public Knowledge knowledge() {
+  public CopyClaims knowledge() {
     return knowledge;
   }
 
@@ -82,14 +82,14 @@ public final class Holdings {
   }
 
   /** What was known, until then, of the shards that were found corrupt since the last call. */
-  public Knowledge takeLost() {
-    Knowledge taken = ofLost;
-    ofLost = Knowledge.NONE;
+  public CopyClaims takeLost() {
+    CopyClaims taken = ofLost;
+    ofLost = CopyClaims.NONE;
     return taken;
   }
 
   /** Has the log remember these losses, in place of any others. */
-  public void remember(Knowledge.Lost losses) {
+  public void remember(CopyClaims.Lost losses) {
     knowledge = knowledge.with(losses);
   }
 
@@ -139,7 +139,7 @@ public final class Holdings {
     if (!lost.isEmpty()) {
       LOG.warn("shards {} are corrupt here, and will be copied again from their peers", lost);
       ofLost =
-          new Knowledge(
+          new CopyClaims(
               ofLost.cursors().merged(knowledge.cursors().about(lost)),
               ofLost.recovered().union(knowledge.recovered().intersect(lost)),
               null,

@@ -13,17 +13,17 @@ import quillstone.model.document.Head;
 import quillstone.model.document.Key;
 import quillstone.model.freshness.LogPosition;
 import quillstone.model.runtime.Loop;
-import quillstone.replication.Beat;
+import quillstone.replication.BatchTimer;
 import quillstone.replication.ReplicationSettings;
+import quillstone.replication.log.CopyClaims;
 import quillstone.replication.log.Frame;
-import quillstone.replication.log.Knowledge;
 import quillstone.replication.log.LogReader.Opened;
 import quillstone.replication.log.LogWriter;
 
 /**
  * Takes changes into the log and then into the index. All that arrives during one fsync, or one
- * {@link Beat}, shares the next fsync. Each frame has a <em>ticket</em>, and frames finish in the
- * order of their tickets.
+ * {@link BatchTimer}, shares the next fsync. Each frame has a <em>ticket</em>, and frames finish in
+ * the order of their tickets.
  *
  * <p>A coordinator's deletes and takedowns join the first frame that is still to be written, go to
  * the index by themselves, and are confirmed without waiting for any put to be indexed. So a
@@ -69,13 +69,13 @@ public final class Intake {
   private final History history;
   private final RecentChanges recent;
   private final LatestChanges latest;
-  private final Beat beat;
+  private final BatchTimer beat;
   private final long boot;
   private final long frameBytes;
   private final ArrayDeque<Draft> unwritten = new ArrayDeque<>();
   private final ArrayDeque<Draft> unfinished = new ArrayDeque<>();
   private Runnable onChanges = () -> {};
-  private Knowledge loggedKnowledge = Knowledge.NONE;
+  private CopyClaims loggedKnowledge = CopyClaims.NONE;
   private LogPosition written;
   private LogPosition durable;
   private LogPosition end;
@@ -100,7 +100,7 @@ public final class Intake {
     this.written = opened.end();
     this.durable = opened.end();
     this.end = opened.end();
-    this.beat = new Beat(loop, 0, settings.lingerNanos());
+    this.beat = new BatchTimer(loop, 0, settings.lingerNanos());
     this.boot = boot;
     this.holdings = holdings;
     this.history = history;
@@ -324,7 +324,7 @@ public final class Intake {
     boolean moves = !batches.isEmpty() || !draft.rebuilt.isEmpty() || written.boot() != boot;
     LogPosition previous = written;
     written = moves ? new LogPosition(boot, previous.offset() + 1) : previous;
-    Knowledge knowledge = holdings.knowledge();
+    CopyClaims knowledge = holdings.knowledge();
     boolean repeats = !log.atSegmentStart() && knowledge.equals(loggedKnowledge);
     loggedKnowledge = knowledge;
     return new Frame(previous, written, repeats ? null : knowledge, draft.rebuilt, batches);

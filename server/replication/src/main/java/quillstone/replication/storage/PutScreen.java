@@ -20,7 +20,7 @@ import quillstone.model.store.ShardStore;
  * erased. Owned by the replica's loop.
  *
  * <p>A look-up that finds no takedown holds until the next erasure begins, since that erasure trims
- * the log. So the one that a write's survey makes serves for its put too.
+ * the log. So the one that a write's version round makes serves for its put too.
  */
 public final class PutScreen {
   /** Several bulks' worth. A put whose id has been forgotten is looked up again. */
@@ -29,7 +29,7 @@ public final class PutScreen {
   private final Loop loop;
   private final ShardStore store;
 
-  /** The ids that surveys have found not taken down since the last erasure began. */
+  /** The ids that version rounds have found not taken down since the last erasure began. */
   private final Set<Key> passed = new HashSet<>();
 
   private long erasures;
@@ -46,7 +46,7 @@ public final class PutScreen {
   }
 
   /** Looks up ids that are about to be put. */
-  public void survey(List<Key> keys, Consumer<List<Head>> then, Runnable onFailure) {
+  public void readVersions(List<Key> keys, Consumer<List<Head>> then, Runnable onFailure) {
     long erasuresBefore = erasures;
     loop.when(
         store.heads(keys),

@@ -43,7 +43,7 @@ class LogTest {
     return new Frame(
         offset == 1 ? LogPosition.START : new LogPosition(1, offset - 1),
         new LogPosition(1, offset),
-        Knowledge.NONE,
+        CopyClaims.NONE,
         ShardSet.EMPTY,
         List.of(new Frame.Batch(ShardSet.of(0), List.of(change))));
   }
@@ -260,7 +260,7 @@ class LogTest {
 
   @Test
   void aLogKeepsItsKnowledgeThroughDamageUnlessItEndsBeforeItsFence() {
-    Knowledge known = Knowledge.NONE.withRecovered(ShardSet.of(0));
+    CopyClaims known = CopyClaims.NONE.withRecovered(ShardSet.of(0));
     var end = new LogPosition(1, 1);
     append(
         1, LogFormat.encode(new Frame(LogPosition.START, end, known, ShardSet.EMPTY, List.of())));
@@ -270,7 +270,7 @@ class LogTest {
     assertThat(open().knowledge()).isEqualTo(known);
 
     world.await(new Fence(disk).moveTo(new LogPosition(1, 2)));
-    assertThat(open().knowledge()).isEqualTo(Knowledge.NONE);
+    assertThat(open().knowledge()).isEqualTo(CopyClaims.NONE);
     assertThat(world.await(disk.list())).as("a segment, a beginning and one fence").hasSize(3);
   }
 

@@ -43,7 +43,7 @@ class PutScreenTest {
   void aPutNeedsNoLookUpAfterItsSurvey() {
     Change put = change("filing", false);
     node.store().preload(ShardSet.of(0));
-    world.await(survey(put));
+    world.await(readVersions(put));
 
     assertThat(screen(put)).isCompletedWithValue(List.of(put));
   }
@@ -52,7 +52,7 @@ class PutScreenTest {
   void aSurveyThatFindsATakedownLetsNoPutPass() {
     node.store().preload(ShardSet.of(0));
     node.store().preload(change("sealed", true));
-    world.await(survey(change("sealed", false)));
+    world.await(readVersions(change("sealed", false)));
 
     assertThat(world.await(screen(change("sealed", false)))).isEmpty();
   }
@@ -61,7 +61,7 @@ class PutScreenTest {
   void aSurveyFromBeforeAnErasureLetsNoPutPass() {
     Change put = change("sealed", false);
     node.store().preload(ShardSet.of(0));
-    world.await(survey(put));
+    world.await(readVersions(put));
 
     node.store().preload(change("sealed", true));
     screen.erasureBegins();
@@ -74,19 +74,19 @@ class PutScreenTest {
     Change put = change("sealed", false);
     node.store().preload(ShardSet.of(0));
     node.store().setLatency(Delay.fixed(SECONDS));
-    CompletableFuture<List<Head>> surveyed = survey(put);
+    CompletableFuture<List<Head>> versionsRead = readVersions(put);
     world.runFor(1_500 * MILLIS);
 
     node.store().preload(change("sealed", true));
     screen.erasureBegins();
 
-    assertThat(world.await(surveyed)).containsExactly(Head.absent(put.key()));
+    assertThat(world.await(versionsRead)).containsExactly(Head.absent(put.key()));
     assertThat(world.await(screen(put))).isEmpty();
   }
 
-  private CompletableFuture<List<Head>> survey(Change change) {
+  private CompletableFuture<List<Head>> readVersions(Change change) {
     var heads = new CompletableFuture<List<Head>>();
-    screen.survey(List.of(change.key()), heads::complete, () -> fail());
+    screen.readVersions(List.of(change.key()), heads::complete, () -> fail());
     return heads;
   }
 

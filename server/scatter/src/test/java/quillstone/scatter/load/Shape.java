@@ -4,7 +4,7 @@ import static quillstone.testkit.world.Delay.MICROS;
 
 import quillstone.control.Founding;
 import quillstone.model.cluster.ShardMap;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.scatter.Maps;
 import quillstone.scatter.ScatterSettings;
@@ -61,7 +61,7 @@ record Shape(
   ShardMap map() {
     var founding =
         new Founding(
-            new Archive("archive", SHARDS, Mapping.DEFAULT), nodes, copysetsPerNode, false);
+            new CollectionSpec("archive", SHARDS, Mapping.DEFAULT), nodes, copysetsPerNode, false);
     return Maps.of(
         nodes, racks, coordinators, SHARDS, founding.copysetsPerNode(), Maps.dataRoles(relayed));
   }

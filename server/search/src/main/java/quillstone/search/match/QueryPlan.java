@@ -14,7 +14,7 @@ import quillstone.index.segment.NumberRange;
 import quillstone.index.segment.Postings;
 import quillstone.index.segment.SegmentView;
 import quillstone.model.document.Key;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Query;
 import quillstone.model.search.Statistics;
@@ -40,7 +40,7 @@ public final class QueryPlan {
 
   final Prefetcher prefetcher = new Prefetcher();
 
-  private final Archive archive;
+  private final CollectionSpec collection;
   private final Statistics statistics;
   private final SearchAccount account;
   private final Workspace space;
@@ -65,12 +65,12 @@ public final class QueryPlan {
    *     java.util.concurrent.CancellationException}, and may be tried again
    */
   public QueryPlan(
-      Archive archive,
+      CollectionSpec collection,
       Query query,
       Statistics statistics,
       SearchAccount account,
       BooleanSupplier turnIsOver) {
-    this.archive = archive;
+    this.collection = collection;
     this.statistics = statistics;
     this.account = account;
     this.turnIsOver = turnIsOver;
@@ -79,8 +79,8 @@ public final class QueryPlan {
   }
 
   /** A plan for a search that has the process to itself. */
-  public QueryPlan(Archive archive, Query query, Statistics statistics) {
-    this(archive, query, statistics, SearchAccount.alone(), () -> false);
+  public QueryPlan(CollectionSpec collection, Query query, Statistics statistics) {
+    this(collection, query, statistics, SearchAccount.alone(), () -> false);
   }
 
   /** Whether a document may cost more than a look at its postings. */
@@ -267,7 +267,7 @@ public final class QueryPlan {
 
   private Clause ids(List<String> ids, float score) {
     account.charge((long) CLAUSE_BYTES * ids.size());
-    List<Key> keys = ids.stream().distinct().map(archive::keyOf).toList();
+    List<Key> keys = ids.stream().distinct().map(collection::keyOf).toList();
     return new LeafClause(score) {
       @Override
       @Nullable Matcher bindIn(Scope scope) {
@@ -291,7 +291,7 @@ public final class QueryPlan {
   }
 
   private Bm25.Weight weight(Field field, float weight) {
-    Mapping mapping = archive.mapping();
+    Mapping mapping = collection.mapping();
     return new Bm25.Weight(weight, mapping.k1(), mapping.b(), field.averageLength);
   }
 
@@ -301,8 +301,8 @@ public final class QueryPlan {
     }
     if (lastField == null || !lastField.name.equals(name)) {
       fieldBefore = lastField;
-      int number = archive.mapping().numberOf(name);
-      Mapping.Type type = number < 0 ? null : archive.mapping().fields().get(number).type();
+      int number = collection.mapping().numberOf(name);
+      Mapping.Type type = number < 0 ? null : collection.mapping().fields().get(number).type();
       lastField = new Field(name, number, type, statistics.averageLength(name));
     }
     return lastField;

@@ -15,7 +15,7 @@ import quillstone.index.analysis.DocumentAnalyzer;
 import quillstone.index.segment.SegmentView;
 import quillstone.model.document.Change;
 import quillstone.model.document.Key;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Query;
 import quillstone.search.TestSegments;
@@ -23,7 +23,8 @@ import quillstone.testkit.search.RandomCorpus;
 import quillstone.testkit.search.RandomQueries;
 
 class WriteBufferTest {
-  private static final Archive ARCHIVE = new Archive("test", 4, RandomCorpus.RICH_MAPPING);
+  private static final CollectionSpec COLLECTION =
+      new CollectionSpec("test", 4, RandomCorpus.RICH_MAPPING);
 
   private record Observation(Query query, List<SegmentView> views, List<String> hits) {}
 
@@ -45,11 +46,11 @@ class WriteBufferTest {
   @ValueSource(booleans = {false, true})
   void aSnapshotAnswersAlikeDuringWritesAndAfterThem(boolean forLoad) {
     var random = new SplittableRandom(5);
-    var corpus = new RandomCorpus(random, ARCHIVE.mapping(), ARCHIVE.shardCount());
+    var corpus = new RandomCorpus(random, COLLECTION.mapping(), COLLECTION.shardCount());
     List<Change> changes = corpus.churn(20_000);
     List<Query> queries =
         Stream.generate(new RandomQueries(random, corpus)::any).limit(500).toList();
-    var segments = new TestSegments(ARCHIVE.mapping());
+    var segments = new TestSegments(COLLECTION.mapping());
     if (forLoad) {
       segments.flush(0);
     }
@@ -65,12 +66,12 @@ class WriteBufferTest {
     var observations = new ArrayList<Observation>();
     for (Query query : queries) {
       List<SegmentView> views = published.get();
-      observations.add(new Observation(query, views, TestSegments.rank(ARCHIVE, query, views)));
+      observations.add(new Observation(query, views, TestSegments.rank(COLLECTION, query, views)));
     }
     writes.join();
 
     for (Observation seen : observations) {
-      assertThat(TestSegments.rank(ARCHIVE, seen.query, seen.views)).isEqualTo(seen.hits);
+      assertThat(TestSegments.rank(COLLECTION, seen.query, seen.views)).isEqualTo(seen.hits);
     }
   }
 }

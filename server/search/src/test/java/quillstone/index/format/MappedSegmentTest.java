@@ -19,7 +19,7 @@ import quillstone.index.segment.SegmentView;
 import quillstone.model.document.Change;
 import quillstone.model.document.Key;
 import quillstone.model.document.Version;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Query;
 import quillstone.search.TestSegments;
@@ -27,7 +27,7 @@ import quillstone.testkit.search.RandomCorpus;
 import quillstone.testkit.search.RandomQueries;
 
 class MappedSegmentTest {
-  private static final Archive ARCHIVE = new Archive("test", 4, Mapping.DEFAULT);
+  private static final CollectionSpec COLLECTION = new CollectionSpec("test", 4, Mapping.DEFAULT);
 
   private final SplittableRandom random = new SplittableRandom(3);
   private final RandomCorpus corpus = new RandomCorpus(random, Mapping.DEFAULT, 4);
@@ -39,14 +39,15 @@ class MappedSegmentTest {
     MemorySegment memory = TestSegments.write(Mapping.DEFAULT, segments.views());
     List<Query> queries =
         Stream.generate(new RandomQueries(random, corpus)::any).limit(30).toList();
-    List<List<String>> right = queries.stream().map(query -> rank(ARCHIVE, query, memory)).toList();
+    List<List<String>> right =
+        queries.stream().map(query -> rank(COLLECTION, query, memory)).toList();
     int refused = 0;
     int answered = 0;
     for (long at = 0; at + 512 < memory.byteSize(); at += random.nextInt(8192)) {
       invert(memory.asSlice(at, 512));
       for (int i = 0; i < queries.size(); i++) {
         try {
-          assertThat(rank(ARCHIVE, queries.get(i), memory)).isEqualTo(right.get(i));
+          assertThat(rank(COLLECTION, queries.get(i), memory)).isEqualTo(right.get(i));
           answered++;
         } catch (CorruptSectionException _) {
           refused++;
@@ -94,7 +95,7 @@ class MappedSegmentTest {
     segments.apply(List.of(put("old", "{\"title\":\"order\",\"pages\":3}")));
     MemorySegment old = TestSegments.write(Mapping.DEFAULT, segments.views());
     var grown =
-        new Archive("test", 4, new Mapping(RandomCorpus.RICH_MAPPING.fields(), 1.2f, 0.75f));
+        new CollectionSpec("test", 4, new Mapping(RandomCorpus.RICH_MAPPING.fields(), 1.2f, 0.75f));
     var later = new TestSegments(grown.mapping());
     later.apply(List.of(put("new", "{\"title\":\"order\",\"pages\":3}")));
     var both = List.of(open(grown, old), later.views().getFirst());
@@ -104,20 +105,20 @@ class MappedSegmentTest {
     assertThat(TestSegments.rank(grown, pages, both)).containsExactly("new 1.0");
     assertThat(rank(grown, pages, merged)).containsExactly("new 1.0");
     assertThat(rank(grown, new Query.Term("title", "order"), merged)).hasSize(2);
-    assertThatThrownBy(() -> open(ARCHIVE, merged)).hasMessageContaining("[body.english]");
+    assertThatThrownBy(() -> open(COLLECTION, merged)).hasMessageContaining("[body.english]");
   }
 
   @Test
   void aFlushWritesTheSameBytesAsAMergeOfTheSameDocuments() {
     segments.apply(corpus.add(3000));
     SegmentView buffer = segments.views().getFirst();
-    SegmentView written = open(ARCHIVE, TestSegments.write(Mapping.DEFAULT, List.of(buffer)));
+    SegmentView written = open(COLLECTION, TestSegments.write(Mapping.DEFAULT, List.of(buffer)));
     for (int doc = 0; doc < 3000; doc += 1 + random.nextInt(20)) {
       Segment from = buffer.segment();
       buffer = buffer.without(doc);
       written = written.without(written.segment().find(from.shard(doc), from.id(doc)));
     }
-    SegmentView empty = open(ARCHIVE, TestSegments.write(Mapping.DEFAULT, List.of()));
+    SegmentView empty = open(COLLECTION, TestSegments.write(Mapping.DEFAULT, List.of()));
 
     MemorySegment flushed = TestSegments.write(Mapping.DEFAULT, List.of(buffer));
 
@@ -133,19 +134,19 @@ class MappedSegmentTest {
   void aSegmentMayBeEmpty() {
     MemorySegment memory = TestSegments.write(Mapping.DEFAULT, segments.views());
 
-    assertThat(rank(ARCHIVE, new Query.MatchAll(), memory)).isEmpty();
+    assertThat(rank(COLLECTION, new Query.MatchAll(), memory)).isEmpty();
   }
 
   private static Change put(String id, String source) {
-    return new Change(Key.of(id, ARCHIVE.shardCount()), Version.NONE, source.getBytes(UTF_8));
+    return new Change(Key.of(id, COLLECTION.shardCount()), Version.NONE, source.getBytes(UTF_8));
   }
 
-  private static SegmentView open(Archive archive, MemorySegment memory) {
-    return new SegmentView(new MappedSegment(archive.mapping(), memory), Deletions.NONE);
+  private static SegmentView open(CollectionSpec collection, MemorySegment memory) {
+    return new SegmentView(new MappedSegment(collection.mapping(), memory), Deletions.NONE);
   }
 
-  private static List<String> rank(Archive archive, Query query, MemorySegment memory) {
-    return TestSegments.rank(archive, query, List.of(open(archive, memory)));
+  private static List<String> rank(CollectionSpec collection, Query query, MemorySegment memory) {
+    return TestSegments.rank(collection, query, List.of(open(collection, memory)));
   }
 
   private static void invert(MemorySegment bytes) {

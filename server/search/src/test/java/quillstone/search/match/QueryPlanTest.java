@@ -13,7 +13,7 @@ import quillstone.model.document.Change;
 import quillstone.model.document.Key;
 import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Query;
 import quillstone.model.search.Statistics;
@@ -23,7 +23,8 @@ import quillstone.search.account.SearchHeap;
 import quillstone.search.account.TooMuchWorkException;
 
 class QueryPlanTest {
-  private static final Archive ARCHIVE = new Archive("archive", 1, Mapping.DEFAULT);
+  private static final CollectionSpec COLLECTION =
+      new CollectionSpec("archive", 1, Mapping.DEFAULT);
 
   private final TestSegments segments = new TestSegments(Mapping.DEFAULT);
 
@@ -45,7 +46,7 @@ class QueryPlanTest {
     List<Query> clauses = IntStream.range(0, 1000).mapToObj(clause).toList();
     var query = new Query.Bool(List.of(), clauses, List.of(), List.of(), 0);
     try (var account = new SearchAccount(new SearchHeap(8 << 20), () -> false)) {
-      var plan = new QueryPlan(ARCHIVE, query, Statistics.NONE, account, () -> false);
+      var plan = new QueryPlan(COLLECTION, query, Statistics.NONE, account, () -> false);
       return new SegmentSearch(plan, segments.views().getFirst(), ShardSet.of(0)).count();
     }
   }

@@ -19,7 +19,7 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Key;
 import quillstone.model.document.Version;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Finding;
@@ -279,7 +279,7 @@ class RankingTest {
             .map(hit -> hit.id() + " " + hit.score())
             .toList();
 
-    var plan = new QueryPlan(new Archive("test", shardCount, mapping), query, statistics);
+    var plan = new QueryPlan(new CollectionSpec("test", shardCount, mapping), query, statistics);
     var ranked = new TopScores(search.limit(), floor);
     var rankedByPasses = new TopScores(search.limit(), floor);
     var rankedAmongMatches = new TopScores(search.limit(), floor);

@@ -13,14 +13,15 @@ import quillstone.model.document.Change;
 import quillstone.model.document.Key;
 import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Query;
 import quillstone.search.TestSegments;
 import quillstone.store.disk.VersionKey;
 
 class PreparerTest {
-  private static final Archive ARCHIVE = new Archive("archive", 1, Mapping.DEFAULT);
+  private static final CollectionSpec COLLECTION =
+      new CollectionSpec("archive", 1, Mapping.DEFAULT);
 
   private long clock;
 
@@ -29,14 +30,14 @@ class PreparerTest {
   void aDocumentOnWhichTheBufferThrowsHalfWayCostsNoOther(boolean empty)
       throws IOException, InterruptedException {
     var unindexed = new Unindexed();
-    var preparer = new Preparer(ARCHIVE.mapping(), unindexed);
+    var preparer = new Preparer(COLLECTION.mapping(), unindexed);
     var held = new Catalog(ShardSet.of(0), List.of());
-    var state = new IndexState(ARCHIVE, held, new BufferLimits(1 << 20, 4, () -> false));
+    var state = new IndexState(COLLECTION, held, new BufferLimits(1 << 20, 4, () -> false));
     if (!empty) {
       preparer.add(List.of(put("odd"), put("earlier")), state::apply);
     }
     // It has only the first two fields, so the buffer throws once it has taken those.
-    var narrow = new Mapping(ARCHIVE.mapping().fields().subList(0, 2), 1.2f, 0.75f);
+    var narrow = new Mapping(COLLECTION.mapping().fields().subList(0, 2), 1.2f, 0.75f);
     PreparedChange odd = PreparedChange.of(put("odd"), new DocumentAnalyzer(narrow));
 
     preparer.addPrepared(
@@ -45,7 +46,7 @@ class PreparerTest {
 
     try (IndexSnapshot snapshot = state.pin()) {
       List<String> hits =
-          TestSegments.rank(ARCHIVE, new Query.Term("body", "sealed"), snapshot.views());
+          TestSegments.rank(COLLECTION, new Query.Term("body", "sealed"), snapshot.views());
       assertThat(hits).hasSize(empty ? 2 : 3).noneMatch(hit -> hit.contains("odd"));
       assertThat(snapshot.catalog().versionOf(VersionKey.of(odd.key()))).isEqualTo(odd.version());
     }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 import quillstone.index.io.CorruptSectionException;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Head;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.wire.Added;
 import quillstone.model.wire.Codec;
 
@@ -26,7 +26,7 @@ import quillstone.model.wire.Codec;
  * @param unindexed the puts that the segments may have without their terms
  */
 public record Manifest(
-    Archive archive,
+    CollectionSpec collection,
     ShardSet held,
     List<Entry> segments,
     @Added(1) @Nullable Damage damage,
@@ -130,7 +130,7 @@ public record Manifest(
   }
 
   /** Refuses a folder that was made for another archive. */
-  public static void requireSame(Archive stored, Archive wanted, IndexFolder folder)
+  public static void requireSame(CollectionSpec stored, CollectionSpec wanted, IndexFolder folder)
       throws IOException {
     if (!stored.equals(wanted)) {
       throw new IOException(

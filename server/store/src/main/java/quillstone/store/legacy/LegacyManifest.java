@@ -5,12 +5,12 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import quillstone.model.cluster.ShardSet;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.wire.Codec;
 import quillstone.store.disk.Manifest;
 
 /** A manifest of version 1. */
-record LegacyManifest(Archive archive, Map<Integer, List<Entry>> shards) {
+record LegacyManifest(CollectionSpec collection, Map<Integer, List<Entry>> shards) {
   static final int VERSION = 1;
 
   private static final Codec<LegacyManifest> CODEC = Codec.of(LegacyManifest.class);

@@ -18,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.index.io.CorruptSectionException;
 import quillstone.model.cluster.ShardSet;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.store.StoreSettings;
 import quillstone.store.disk.IndexFolder;
 import quillstone.store.disk.Manifest;
@@ -61,7 +61,7 @@ public final class LegacyMigration {
 
   /** Does nothing to a folder that has no files of format 1, or that is of a later format. */
   public static void run(
-      Archive archive, SegmentFiles files, Preparer preparer, StoreSettings settings)
+      CollectionSpec collection, SegmentFiles files, Preparer preparer, StoreSettings settings)
       throws IOException {
     IndexFolder folder = files.folder();
     Manifest.Frame frame;
@@ -78,7 +78,7 @@ public final class LegacyMigration {
     }
     if (frame != null && frame.version() == LegacyManifest.VERSION) {
       LegacyManifest old = LegacyManifest.of(frame);
-      Manifest.requireSame(old.archive(), archive, folder);
+      Manifest.requireSame(old.collection(), collection, folder);
       removeExpendable(folder);
       new LegacyMigration(old, files, preparer, settings).migrate();
     }
@@ -107,7 +107,11 @@ public final class LegacyMigration {
       ShardSet lost = ShardSet.of(damaged, shard -> shard);
       var damage = new Manifest.Damage(lost, old.entriesOf(lost), lost);
       new Manifest(
-              old.archive(), old.held().minus(lost), entries, damage, preparer.unindexed().list())
+              old.collection(),
+              old.held().minus(lost),
+              entries,
+              damage,
+              preparer.unindexed().list())
           .write(files.folder());
     } catch (CompletionException e) {
       files.keepOnly(oldFiles);

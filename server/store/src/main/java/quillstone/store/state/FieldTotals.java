@@ -4,7 +4,7 @@ import java.util.List;
 import quillstone.index.segment.FieldIndex;
 import quillstone.index.segment.Segment;
 import quillstone.model.cluster.ShardSet;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.search.Statistics;
 
 /**
@@ -26,9 +26,9 @@ public final class FieldTotals {
   }
 
   /** Counts the live documents of these sources. */
-  public static FieldTotals of(Archive archive, List<MaskedSource> sources) {
-    int fields = archive.mapping().fields().size();
-    int pages = Math.ceilDiv(archive.firstShard() + archive.shardCount(), SHARDS_PER_PAGE);
+  public static FieldTotals of(CollectionSpec collection, List<MaskedSource> sources) {
+    int fields = collection.mapping().fields().size();
+    int pages = Math.ceilDiv(collection.firstShard() + collection.shardCount(), SHARDS_PER_PAGE);
     var totals = new FieldTotals(fields, new long[pages][2 * SHARDS_PER_PAGE * fields]);
     for (MaskedSource masked : sources) {
       Segment index = masked.source().index();

@@ -16,7 +16,7 @@ import quillstone.index.segment.Deletions;
 import quillstone.index.segment.Segment;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Version;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.store.disk.SegmentFile;
 import quillstone.store.disk.StoredVersion;
 import quillstone.store.disk.VersionSource;
@@ -39,7 +39,7 @@ public final class IndexState {
   /** Readers take no lock, so they wake nobody when they leave. */
   private static final long READERS_POLL_MILLIS = 20;
 
-  private final Archive archive;
+  private final CollectionSpec collection;
   private final BufferLimits limits;
   private final List<FrozenBuffer> frozen = new ArrayList<>();
   private final LingeringBuffers lingering = new LingeringBuffers();
@@ -61,11 +61,11 @@ public final class IndexState {
   private volatile Buffered buffered = new Buffered(0, 0);
 
   /** It takes over the first references of the catalog's files. */
-  public IndexState(Archive archive, Catalog committed, BufferLimits limits) {
-    this.archive = archive;
+  public IndexState(CollectionSpec collection, Catalog committed, BufferLimits limits) {
+    this.collection = collection;
     this.limits = limits;
     catalog = committed;
-    totals = FieldTotals.of(archive, committed.sources());
+    totals = FieldTotals.of(collection, committed.sources());
     openBuffer(false);
     published = new IndexSnapshot(catalog, totals, epoch);
   }
@@ -195,7 +195,7 @@ public final class IndexState {
   /** Lets incomplete shards be read as they are now. It counts their documents again. */
   public synchronized void makeWhole(ShardSet shards) {
     Catalog theirs = catalog.keeping(masked -> masked.shards().intersects(shards));
-    totals = totals.with(shards, FieldTotals.of(archive, theirs.sources()));
+    totals = totals.with(shards, FieldTotals.of(collection, theirs.sources()));
     publish(catalog.withIncomplete(catalog.incomplete().minus(shards)), List.of());
   }
 
@@ -385,10 +385,10 @@ public final class IndexState {
   private void openBuffer(boolean forLoad) {
     Segment largest =
         catalog.sources().isEmpty() ? null : catalog.sources().getFirst().source().index();
-    open = new VersionBuffer(archive.mapping(), largest, forLoad);
+    open = new VersionBuffer(collection.mapping(), largest, forLoad);
     openedInEpoch = epoch.number();
     openSource = open.snapshot();
-    ShardSet any = archive.shards();
+    ShardSet any = collection.shards();
     catalog =
         catalog.with(ShardSet.EMPTY, List.of(new MaskedSource(openSource, Deletions.NONE, any, 0)));
   }

@@ -17,7 +17,7 @@ import quillstone.index.io.CorruptSectionException;
 import quillstone.index.segment.Deletions;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Head;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.store.disk.Manifest;
 import quillstone.store.disk.SegmentFile;
 import quillstone.store.disk.SegmentFiles;
@@ -31,7 +31,7 @@ import quillstone.store.state.MaskedSource;
  * incomplete. A read that fails is made again while the rest of the disk works. Any other failure,
  * such as too few file handles, stops the node and removes nothing.
  */
-public record CatalogLoader(Archive archive, SegmentFiles files, Duration badSectorAge) {
+public record CatalogLoader(CollectionSpec collection, SegmentFiles files, Duration badSectorAge) {
   private static final Logger LOG = LoggerFactory.getLogger(CatalogLoader.class);
 
   /** So much is verified at a start, in about a second. The rest is verified on first use. */
@@ -101,7 +101,7 @@ public record CatalogLoader(Archive archive, SegmentFiles files, Duration badSec
         file.verify();
       } else {
         // The index is about to read this much, and damage there must not stop every start.
-        var _ = FieldTotals.of(archive, List.of(masked));
+        var _ = FieldTotals.of(collection, List.of(masked));
       }
       return masked;
     } catch (IOException | RuntimeException | Error e) {
@@ -127,7 +127,7 @@ public record CatalogLoader(Archive archive, SegmentFiles files, Duration badSec
       return files.list().isEmpty() ? incomplete(List.of()) : withoutManifest("missing");
     }
     Manifest manifest = Manifest.of(frame);
-    Manifest.requireSame(manifest.archive(), archive, files.folder());
+    Manifest.requireSame(manifest.collection(), collection, files.folder());
     return manifest;
   }
 
@@ -137,7 +137,7 @@ public record CatalogLoader(Archive archive, SegmentFiles files, Duration badSec
         "This node serves no shard until it has been repaired, since its manifest is {}", why);
     var found = new ArrayList<Manifest.Entry>();
     for (String name : files.list()) {
-      ShardSet shards = SegmentFiles.shardsByName(name, archive.shards());
+      ShardSet shards = SegmentFiles.shardsByName(name, collection.shards());
       found.add(new Manifest.Entry(name, Manifest.Entry.UNKNOWN, shards, new byte[0], 0));
     }
     return incomplete(found);
@@ -145,10 +145,10 @@ public record CatalogLoader(Archive archive, SegmentFiles files, Duration badSec
 
   private Manifest incomplete(List<Manifest.Entry> found) {
     return new Manifest(
-        archive,
+        collection,
         ShardSet.EMPTY,
         List.of(),
-        new Manifest.Damage(archive.shards(), found, archive.shards()),
+        new Manifest.Damage(collection.shards(), found, collection.shards()),
         List.of());
   }
 }

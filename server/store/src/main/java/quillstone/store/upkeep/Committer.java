@@ -11,7 +11,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.lucene.util.IOSupplier;
 import quillstone.model.cluster.ShardSet;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.store.disk.IndexFolder;
 import quillstone.store.disk.Manifest;
 import quillstone.store.disk.SegmentFile;
@@ -35,7 +35,7 @@ import quillstone.store.state.Unindexed;
 public final class Committer implements AutoCloseable {
   private static final long WORTH_A_SEGMENT_BYTES = 16 << 20;
 
-  private final Archive archive;
+  private final CollectionSpec collection;
   private final IndexState state;
   private final SegmentFiles files;
   private final DamagedFiles damaged;
@@ -57,7 +57,7 @@ public final class Committer implements AutoCloseable {
 
   /** The state must hold what the manifest names, and nothing else. */
   Committer(
-      Archive archive,
+      CollectionSpec collection,
       IndexState state,
       SegmentFiles files,
       List<Manifest.Entry> setAside,
@@ -66,7 +66,7 @@ public final class Committer implements AutoCloseable {
       Duration sweepPause) {
     this.unaccounted = unaccounted;
     this.unindexed = unindexed;
-    this.archive = archive;
+    this.collection = collection;
     this.state = state;
     this.files = files;
     damaged = new DamagedFiles(files, setAside);
@@ -265,7 +265,7 @@ public final class Committer implements AutoCloseable {
   }
 
   private void edit(ShardSet dropped, Catalog added) {
-    state.replace(dropped, added, FieldTotals.of(archive, added.sources()));
+    state.replace(dropped, added, FieldTotals.of(collection, added.sources()));
     committed =
         committed.without(dropped, System.currentTimeMillis()).with(added.held(), added.sources());
     written = false;
@@ -277,7 +277,7 @@ public final class Committer implements AutoCloseable {
       var damage =
           new Manifest.Damage(
               committed.incomplete(), damaged.entries(), unaccounted.intersect(committed.held()));
-      new Manifest(archive, committed.whole(), entries, damage, unindexed.list())
+      new Manifest(collection, committed.whole(), entries, damage, unindexed.list())
           .write(files.folder());
       written = true;
     }
@@ -309,7 +309,7 @@ public final class Committer implements AutoCloseable {
   }
 
   private List<Manifest.Entry> damagedFilesOf(ShardSet shards) {
-    ShardSet others = archive.shards().minus(shards.intersect(committed.incomplete()));
+    ShardSet others = collection.shards().minus(shards.intersect(committed.incomplete()));
     return damaged.entries().stream()
         .map(entry -> entry.without(others))
         .filter(entry -> !entry.shards().isEmpty())

@@ -4,7 +4,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import quillstone.model.cluster.ShardSet;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.store.StoreSettings;
 import quillstone.store.disk.Manifest;
 import quillstone.store.disk.SegmentFiles;
@@ -25,7 +25,7 @@ public record Upkeep(
   private static final Duration SWEEP_PAUSE = Duration.ofSeconds(5);
 
   public static Upkeep start(
-      Archive archive,
+      CollectionSpec collection,
       IndexState state,
       SegmentFiles files,
       List<Manifest.Entry> damaged,
@@ -35,7 +35,7 @@ public record Upkeep(
       StoreSettings settings,
       MeterRegistry meters) {
     var committer =
-        new Committer(archive, state, files, damaged, unaccounted, unindexed, SWEEP_PAUSE);
+        new Committer(collection, state, files, damaged, unaccounted, unindexed, SWEEP_PAUSE);
     var inspector = new Inspector(state, files.folder(), committer, settings.badSectorAge());
     var merger = new Merger(state, files, inspector, pace, settings, meters);
     return new Upkeep(

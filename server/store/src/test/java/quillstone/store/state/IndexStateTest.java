@@ -13,17 +13,18 @@ import quillstone.model.document.Change;
 import quillstone.model.document.Key;
 import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 
 class IndexStateTest {
-  private static final Archive ARCHIVE = new Archive("archive", 1, Mapping.DEFAULT);
+  private static final CollectionSpec COLLECTION =
+      new CollectionSpec("archive", 1, Mapping.DEFAULT);
   private static final Key KEY = new Key(0, "filing-7");
 
   @Test
   void aChangeThatFailsHalfWayIsNeverShownAndIsFatal() throws IOException, InterruptedException {
     var held = new Catalog(ShardSet.of(0), List.of());
-    var state = new IndexState(ARCHIVE, held, new BufferLimits(1 << 20, 1, () -> false));
+    var state = new IndexState(COLLECTION, held, new BufferLimits(1 << 20, 1, () -> false));
     var put = new Change(KEY, version(false, 1), "{\"body\":\"sealed\"}".getBytes(UTF_8));
     state.apply(List.of(PreparedChange.of(put, new DocumentAnalyzer(Mapping.DEFAULT))));
     Catalog before = state.peek();

@@ -13,19 +13,20 @@ import quillstone.model.document.Change;
 import quillstone.model.document.Key;
 import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.store.disk.Listing;
 import quillstone.store.disk.VersionKey;
 
 class LoadBufferTest {
-  private static final Archive ARCHIVE = new Archive("archive", 1, Mapping.DEFAULT);
+  private static final CollectionSpec COLLECTION =
+      new CollectionSpec("archive", 1, Mapping.DEFAULT);
 
   private final DocumentAnalyzer analyzer = new DocumentAnalyzer(Mapping.DEFAULT);
   private final AtomicBoolean searched = new AtomicBoolean();
   private final BufferLimits limits = new BufferLimits(1 << 30, 1, searched::get, 0);
   private final IndexState state =
-      new IndexState(ARCHIVE, new Catalog(ShardSet.of(0), List.of()), limits);
+      new IndexState(COLLECTION, new Catalog(ShardSet.of(0), List.of()), limits);
 
   @Test
   void aLoadsBufferTakesNoMoreOnceASearchHasCome() throws IOException, InterruptedException {

@@ -17,7 +17,7 @@ import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
 import quillstone.model.runtime.Disk.Space;
 import quillstone.model.runtime.DiskGate;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.store.disk.IndexFolder;
 import quillstone.store.disk.Manifest;
@@ -33,7 +33,8 @@ import quillstone.store.state.Unindexed;
 
 /** An index that flushes, merges and commits only when a test tells it to. */
 final class ManualIndex implements AutoCloseable {
-  private static final Archive ARCHIVE = new Archive("archive", 1, Mapping.DEFAULT);
+  private static final CollectionSpec COLLECTION =
+      new CollectionSpec("archive", 1, Mapping.DEFAULT);
 
   final IndexState state;
   final Committer committer;
@@ -43,17 +44,23 @@ final class ManualIndex implements AutoCloseable {
 
   ManualIndex(Path path) throws IOException {
     var folder = new IndexFolder(path, DiskGate.OPEN, () -> new Space(1L << 40, 1L << 40));
-    files = new SegmentFiles(folder, ARCHIVE.mapping(), Runnable::run);
-    state = new IndexState(ARCHIVE, Catalog.EMPTY, new BufferLimits(1 << 30, 1, () -> false));
+    files = new SegmentFiles(folder, COLLECTION.mapping(), Runnable::run);
+    state = new IndexState(COLLECTION, Catalog.EMPTY, new BufferLimits(1 << 30, 1, () -> false));
     committer =
         new Committer(
-            ARCHIVE, state, files, List.of(), ShardSet.EMPTY, new Unindexed(), Duration.ofDays(1));
-    committer.create(ARCHIVE.shards(), List.of()).join();
+            COLLECTION,
+            state,
+            files,
+            List.of(),
+            ShardSet.EMPTY,
+            new Unindexed(),
+            Duration.ofDays(1));
+    committer.create(COLLECTION.shards(), List.of()).join();
   }
 
   /** Puts the ids of a range, each with so many bytes that cannot be compressed. */
   void put(int from, int to, int bytes) throws IOException, InterruptedException {
-    var analyzer = new DocumentAnalyzer(ARCHIVE.mapping());
+    var analyzer = new DocumentAnalyzer(COLLECTION.mapping());
     var changes = new ArrayList<PreparedChange>();
     for (int id = from; id < to; id++) {
       byte[] noise = new byte[bytes];

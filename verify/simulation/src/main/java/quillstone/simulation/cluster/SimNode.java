@@ -17,7 +17,7 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Documents;
 import quillstone.model.freshness.EvidenceSource;
 import quillstone.model.runtime.Loop;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Searches;
 import quillstone.records.backup.RestoreGate;
@@ -68,13 +68,13 @@ public final class SimNode {
     this.boot = machine.start();
     SimLoop loop = boot.loop();
     if (member.has(Role.CONTROLLER)) {
-      var archive = new Archive("archive", shape.shards(), Mapping.DEFAULT);
+      var collection = new CollectionSpec("archive", shape.shards(), Mapping.DEFAULT);
       Controller.start(
           loop,
           boot.network(),
           cluster.register().join(member.id(), loop),
           shape.withRole(Role.CONTROLLER),
-          new Founding(archive, shape.founders(), Founding.AUTOMATIC, cluster.isForRestore()),
+          new Founding(collection, shape.founders(), Founding.AUTOMATIC, cluster.isForRestore()),
           shape.control(),
           meters);
     }

@@ -24,7 +24,7 @@ import quillstone.model.search.Query;
 import quillstone.model.search.Search;
 import quillstone.replication.ReplicationSettings;
 import quillstone.scatter.ScatterSettings;
-import quillstone.simulation.Convalescence;
+import quillstone.simulation.HealingCheck;
 import quillstone.simulation.client.Client;
 import quillstone.simulation.cluster.Shape;
 import quillstone.simulation.cluster.SimCluster;
@@ -92,7 +92,7 @@ public final class PauseStudy {
   }
 
   private void run(long nanos, boolean rackDown) {
-    new Convalescence(cluster).awaitRest();
+    new HealingCheck(cluster).awaitRest();
     Client client = Client.all(cluster).getFirst();
     // The coordinator is spared: real clients hedge between several.
     for (Member member : cluster.shape().members()) {

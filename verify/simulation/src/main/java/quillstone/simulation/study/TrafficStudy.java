@@ -24,7 +24,7 @@ import quillstone.model.document.Write;
 import quillstone.model.runtime.Protocol;
 import quillstone.replication.ReplicationSettings;
 import quillstone.scatter.ScatterSettings;
-import quillstone.simulation.Convalescence;
+import quillstone.simulation.HealingCheck;
 import quillstone.simulation.client.Client;
 import quillstone.simulation.cluster.Shape;
 import quillstone.simulation.cluster.SimCluster;
@@ -84,7 +84,7 @@ public final class TrafficStudy {
     world.runUntil(
         () -> cluster.running().stream().allMatch(n -> n.control().joined().isDone()),
         60 * SECONDS);
-    new Convalescence(cluster).awaitRest();
+    new HealingCheck(cluster).awaitRest();
     roles
         .keySet()
         .forEach(

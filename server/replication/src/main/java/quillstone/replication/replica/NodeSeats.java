@@ -19,7 +19,7 @@ import quillstone.model.cluster.ShardSet;
  * @param blank where it has a seat, and a copy on which nobody relies
  * @param superseded whether a later process has started under this node's name
  */
-record Seating(
+record NodeSeats(
     List<Group> groups,
     ShardSet wanted,
     ShardSet leftOut,
@@ -28,15 +28,15 @@ record Seating(
     ShardSet serving,
     ShardSet blank,
     boolean superseded) {
-  static Seating of(Groups all, NodeId self, long boot) {
+  static NodeSeats of(Groups all, NodeId self, long boot) {
     List<Group> groups = all.list().stream().filter(group -> group.concerns(self)).toList();
     if (!seated(groups, self, seat -> seat.boot() > boot).isEmpty()) {
       ShardSet none = ShardSet.EMPTY;
-      return new Seating(List.of(), none, none, none, none, none, none, true);
+      return new NodeSeats(List.of(), none, none, none, none, none, none, true);
     }
     ShardSet concerning = ShardSet.unionOf(groups, Group::shards);
     ShardSet leftOut = all.leftOutAt(self);
-    return new Seating(
+    return new NodeSeats(
         groups,
         concerning.union(leftOut),
         leftOut,

@@ -9,7 +9,7 @@ import quillstone.model.store.ShardStore;
 import quillstone.replication.ReplicationSettings;
 
 /** Everything that a replica takes from outside. */
-record Surroundings(
+record ReplicaEnvironment(
     Loop loop,
     Network network,
     Disk disk,

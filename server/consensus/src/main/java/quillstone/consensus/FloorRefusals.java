@@ -17,7 +17,7 @@ import quillstone.control.log.Position;
  * Gives the refusals that Ratis would give if its disk held all that the {@link Floor} says it may
  * have held. They name the floor's term, so that the other side moves past it. Thread-safe.
  */
-record Vetting(Supplier<@Nullable Floor> floors) {
+record FloorRefusals(Supplier<@Nullable Floor> floors) {
   /** Fails while there is no floor. */
   Floor floor() throws IOException {
     Floor floor = floors.get();

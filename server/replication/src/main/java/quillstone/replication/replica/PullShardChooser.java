@@ -7,7 +7,7 @@ import quillstone.model.cluster.ShardSet;
  * holds up no other. The shards of a pull that failed are suspects. Each is then tried alone, in
  * turns with a pull of all that are not.
  */
-final class Triage {
+final class PullShardChooser {
   private final ShardSet all;
   private ShardSet suspects = ShardSet.EMPTY;
 
@@ -18,7 +18,7 @@ final class Triage {
   private int lastTried = -1;
   private boolean onTrial;
 
-  Triage(ShardSet all) {
+  PullShardChooser(ShardSet all) {
     this.all = all;
   }
 

@@ -21,7 +21,7 @@ import quillstone.replication.message.Reply;
 import quillstone.replication.message.Request;
 
 /** Which writes wait for company, in simulated time. */
-class BeatTest {
+class BatchTimerTest {
   private static final int WRITES = 800;
 
   private final Trio trio = new Trio();
@@ -30,7 +30,7 @@ class BeatTest {
   private final List<Long> latencies = new ArrayList<>();
   private int stores;
 
-  BeatTest() {
+  BatchTimerTest() {
     trio.world
         .fabric()
         .watch(

@@ -10,8 +10,9 @@ import quillstone.model.wire.Added;
  * <p>Shards are numbered across the cluster, and a collection owns a run of those numbers for good.
  * So a shard's number names its collection, in every {@link Key}, {@link ShardSet} and message.
  */
-public record Archive(String name, int shardCount, Mapping mapping, @Added(9) int firstShard) {
-  public Archive {
+public record CollectionSpec(
+    String name, int shardCount, Mapping mapping, @Added(9) int firstShard) {
+  public CollectionSpec {
     if (firstShard < 0) {
       throw new IllegalArgumentException("a shard's number cannot be " + firstShard);
     }
@@ -23,7 +24,7 @@ public record Archive(String name, int shardCount, Mapping mapping, @Added(9) in
   }
 
   /** A cluster's first collection. */
-  public Archive(String name, int shardCount, Mapping mapping) {
+  public CollectionSpec(String name, int shardCount, Mapping mapping) {
     this(name, shardCount, mapping, 0);
   }
 

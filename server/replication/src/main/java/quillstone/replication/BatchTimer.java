@@ -12,7 +12,7 @@ import quillstone.model.runtime.Loop;
  * <p>Beats fall on multiples of the clock, so the nodes of one machine share them. Owned by the
  * loop.
  */
-public final class Beat {
+public final class BatchTimer {
   /** Searches further apart than this leave the processors idle. */
   private static final long SEARCHED_NANOS = MILLISECONDS.toNanos(20);
 
@@ -28,7 +28,7 @@ public final class Beat {
   private long lastOverlapNanos;
 
   /** Takes the period without searches, and beside them. Either may be 0. */
-  public Beat(Loop loop, long plainNanos, long searchedNanos) {
+  public BatchTimer(Loop loop, long plainNanos, long searchedNanos) {
     this.loop = loop;
     this.plainNanos = plainNanos;
     this.searchedNanos = searchedNanos;

@@ -13,7 +13,7 @@ import quillstone.model.cluster.NodeId;
 /**
  * The placement as it will be once the moves under way have finished, and who is busy with them.
  */
-final class Picture {
+final class PlannedPlacement {
   /** With one move into a node at a time, this is the limit on the rate of repair. */
   private static final int MOVES_PER_NODE = 2;
 
@@ -23,7 +23,7 @@ final class Picture {
   private final Set<NodeId> receivers = new HashSet<>();
 
   /** A move that waits for an absent node occupies nobody, or it could hold up its own repair. */
-  Picture(List<Group> groups, Census census) {
+  PlannedPlacement(List<Group> groups, NodeQuotas census) {
     for (Group group : groups) {
       add(futureMembers(group), group.shards().size());
       Group.Move move = group.move();

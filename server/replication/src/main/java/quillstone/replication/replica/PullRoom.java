@@ -4,7 +4,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
-import quillstone.replication.replica.Conversation.Purpose;
+import quillstone.replication.replica.PullSteps.Purpose;
 import quillstone.replication.storage.Watermark;
 import quillstone.replication.storage.Watermark.Allowance;
 
@@ -13,23 +13,23 @@ import quillstone.replication.storage.Watermark.Allowance;
  * deletes and takedowns ahead of them. Their text must go, and nothing else may ever make that
  * room.
  */
-final class Room {
+final class PullRoom {
   /** A shorter wait for room, as for a trim of the log, is not worth a search for removals. */
   private static final int WAITS_PER_SEARCH = 20;
 
-  private final Conversation talk;
+  private final PullSteps talk;
   private final Watermark watermark;
   private final Lookahead removals;
 
   /** Null unless the pull is part of a recovery. */
-  private final @Nullable Overdraft overdraft;
+  private final @Nullable ErasureRoomClaim roomClaim;
 
   private int searchesInVain;
 
-  Room(Conversation talk, ShardSet shards, @Nullable Overdraft overdraft) {
+  PullRoom(PullSteps talk, ShardSet shards, @Nullable ErasureRoomClaim roomClaim) {
     this.talk = talk;
     this.watermark = talk.local.watermark;
-    this.overdraft = overdraft;
+    this.roomClaim = roomClaim;
     this.removals =
         new Lookahead(
             talk, shards, (some, heads, next) -> Backfill.runForRemovals(talk, some, heads, next));
@@ -63,7 +63,7 @@ final class Room {
         () -> {
           if ((waits + 1) % WAITS_PER_SEARCH == 0) {
             removals.walk(_ -> review(() -> searched(then)));
-          } else if (waits == 0 && overdraft != null && !overdraft.isGranted()) {
+          } else if (waits == 0 && roomClaim != null && !roomClaim.isGranted()) {
             review(then);
           } else {
             then.run();
@@ -77,16 +77,16 @@ final class Room {
   }
 
   private void review(Runnable then) {
-    if (overdraft == null) {
+    if (roomClaim == null) {
       then.run();
     } else {
-      overdraft.review(talk, then);
+      roomClaim.review(talk, then);
     }
   }
 
   private Allowance allowance() {
-    if (overdraft != null) {
-      return overdraft.allowance();
+    if (roomClaim != null) {
+      return roomClaim.allowance();
     }
     return talk.purpose() == Purpose.MOVE ? Allowance.ABOVE_RESERVE : Allowance.NONE;
   }

@@ -22,7 +22,7 @@ import quillstone.replication.log.Cursors;
  * mark against the witness, which the replica's cursors must then reach. If the witness's disk is
  * the old one, this replica's is sound, unless two disks went back at once and unnoticed.
  */
-final class Testimony {
+final class RecoveryProof {
   private final NodeId self;
   private final ShardSet shards;
   private final Seat own;
@@ -30,19 +30,19 @@ final class Testimony {
   /** Each node whose whole state was copied, with its seat as it was before that copy began. */
   private final TreeMap<NodeId, Optional<Seat>> copied = new TreeMap<>();
 
-  Testimony(NodeId self, ShardSet shards, Group group) {
+  RecoveryProof(NodeId self, ShardSet shards, Group group) {
     this(self, shards, requireNonNull(group.seatOf(self)));
   }
 
-  private Testimony(NodeId self, ShardSet shards, Seat own) {
+  private RecoveryProof(NodeId self, ShardSet shards, Seat own) {
     this.self = self;
     this.shards = shards;
     this.own = own;
   }
 
   /** What is known so far of some of the shards, to which a copy of just those may be added. */
-  Testimony about(ShardSet some) {
-    var part = new Testimony(self, some, own);
+  RecoveryProof about(ShardSet some) {
+    var part = new RecoveryProof(self, some, own);
     part.copied.putAll(copied);
     return part;
   }

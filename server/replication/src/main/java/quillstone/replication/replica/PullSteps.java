@@ -17,7 +17,7 @@ import quillstone.replication.message.Request;
 import quillstone.replication.message.Scope;
 
 /** The steps of one {@link Pull}, one at a time. Once it is closed, no further step runs. */
-final class Conversation {
+final class PullSteps {
   /** Why a node is copying from a peer, which decides how it goes about it. */
   enum Purpose {
     /** Nobody is waiting, and what is missing is most likely on its way. */
@@ -29,7 +29,7 @@ final class Conversation {
     MOVE
   }
 
-  final Local local;
+  final ReplicaContext local;
   final NodeId peer;
 
   private final long view;
@@ -43,7 +43,7 @@ final class Conversation {
   private Runnable onClose = () -> {};
   private boolean closed;
 
-  Conversation(Local local, NodeId peer, long view, Purpose purpose, Runnable onFailure) {
+  PullSteps(ReplicaContext local, NodeId peer, long view, Purpose purpose, Runnable onFailure) {
     this.local = local;
     this.peer = peer;
     this.view = view;
@@ -73,7 +73,7 @@ final class Conversation {
           public void onDeclined(NodeId from, Reply.Obstacle obstacle) {
             // A Follow reads no shard, so no one shard can be the cause.
             if (obstacle == Reply.Obstacle.NOT_READY && !(request instanceof Request.Follow)) {
-              ifOpen(Conversation.this::withdrawAndFail);
+              ifOpen(PullSteps.this::withdrawAndFail);
             }
           }
         };

@@ -26,18 +26,18 @@ import quillstone.replication.message.Scope;
  * Makes versions that were read as safe as acknowledged writes, before an answer rests on them. A
  * takedown that reached one replica must not cause a 410 and then be lost.
  */
-final class Settling {
-  /** How long the first holder gets to send a body. Each later survey allows more. */
+final class ReadRepair {
+  /** How long the first holder gets to send a body. Each later version round allows more. */
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(200);
 
   private static final byte[] UNREAD_SOURCE = {'{', '}'};
 
-  /** An operation's wait for a body, which outlasts its surveys. */
+  /** An operation's wait for a body, which outlasts its version rounds. */
   static final class AwaitedBody {
     /** The holders that have yet to reply. Asking one again would only fill its link. */
     private final List<NodeId> asked = new ArrayList<>();
 
-    /** What the latest survey found, or null unless the operation waits for just that. */
+    /** What the latest version round found, or null unless the operation waits for just that. */
     private @Nullable Item item;
   }
 
@@ -62,7 +62,7 @@ final class Settling {
       boolean hasBody = read.live() || read.version().takenDown();
       boolean shown =
           operation.intent() == Intent.READ
-              ? !read.live() || operation.errand().showsSources()
+              ? !read.live() || operation.documentCall().showsSources()
               : operation.repeats(read.version());
       return hasBody && (shown || !isSettled(read.version()));
     }
@@ -77,7 +77,7 @@ final class Settling {
     }
 
     long patienceNanos() {
-      return PATIENCE_NANOS * operation.surveys();
+      return PATIENCE_NANOS * operation.versionRounds();
     }
   }
 
@@ -87,7 +87,7 @@ final class Settling {
   private List<Item> items;
   private Loop.@Nullable Timer timer;
 
-  private Settling(Quorums quorums, Scope scope, NodeId holder, List<Item> items) {
+  private ReadRepair(Quorums quorums, Scope scope, NodeId holder, List<Item> items) {
     this.quorums = quorums;
     this.scope = scope;
     this.holder = holder;
@@ -98,10 +98,11 @@ final class Settling {
     var byHolder = new TreeMap<NodeId, List<Item>>();
     for (Item item : items) {
       if (item.needsBody()) {
-        NodeId holder = item.holders.get((item.operation.surveys() - 1) % item.holders.size());
+        NodeId holder =
+            item.holders.get((item.operation.versionRounds() - 1) % item.holders.size());
         item.awaited().item = item;
         if (item.awaited().asked.contains(holder)) {
-          quorums.loop.schedule(item.patienceNanos(), () -> surveyAgain(quorums, item));
+          quorums.loop.schedule(item.patienceNanos(), () -> readVersionsAgain(quorums, item));
         } else {
           byHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(item);
         }
@@ -111,7 +112,7 @@ final class Settling {
         settle(quorums, item, new Change(item.read.key(), item.read.version(), body));
       }
     }
-    byHolder.forEach((holder, its) -> new Settling(quorums, scope, holder, its).read());
+    byHolder.forEach((holder, its) -> new ReadRepair(quorums, scope, holder, its).read());
   }
 
   private static void settle(Quorums quorums, Item item, Change change) {
@@ -119,7 +120,7 @@ final class Settling {
       item.then.accept(change);
     } else {
       quorums.store(
-          new Storing.Item(item.operation, change, false, () -> item.then.accept(change)));
+          new StoreRound.Item(item.operation, change, false, () -> item.then.accept(change)));
     }
   }
 
@@ -148,7 +149,7 @@ final class Settling {
         quorums.loop.schedule(
             items.getFirst().patienceNanos(),
             () -> {
-              items.forEach(item -> surveyAgain(quorums, item));
+              items.forEach(item -> readVersionsAgain(quorums, item));
               if (items.stream().allMatch(item -> item.operation.isDone())) {
                 exchange.close();
               } else if (exchange.isOpen()) {
@@ -157,10 +158,10 @@ final class Settling {
             });
   }
 
-  private static void surveyAgain(Quorums quorums, Item item) {
+  private static void readVersionsAgain(Quorums quorums, Item item) {
     if (item.isCurrent()) {
       item.awaited().item = null;
-      quorums.survey(item.operation);
+      quorums.readVersions(item.operation);
     }
   }
 
@@ -186,7 +187,10 @@ final class Settling {
     }
   }
 
-  /** A body that an earlier survey asked for counts only if the latest found that very version. */
+  /**
+   * A body that an earlier version round asked for counts only if the latest found that very
+   * version.
+   */
   private void take(Item asked, Change change) {
     Item waiting = asked.awaited().item;
     if (waiting != null && (asked.isCurrent() || waiting.read.version().equals(change.version()))) {

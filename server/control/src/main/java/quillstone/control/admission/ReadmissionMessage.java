@@ -8,12 +8,13 @@ import quillstone.model.wire.Codec;
 import quillstone.model.wire.Tag;
 
 /** How a restarted controller learns what it may have forgotten. */
-sealed interface Survey {
-  Protocol<Survey> PROTOCOL = new Protocol<>(4, Protocol.Traffic.CONTROL, Codec.of(Survey.class));
+sealed interface ReadmissionMessage {
+  Protocol<ReadmissionMessage> PROTOCOL =
+      new Protocol<>(4, Protocol.Traffic.CONTROL, Codec.of(ReadmissionMessage.class));
 
   /** The nonce is new in each life, so that every answer was given after the restart. */
   @Tag(1)
-  record Question(long nonce) implements Survey {}
+  record Question(long nonce) implements ReadmissionMessage {}
 
   /**
    * Where a controller's log stands, and whether it has been admitted itself.
@@ -24,5 +25,5 @@ sealed interface Survey {
   @Tag(2)
   record Answer(
       long nonce, long cluster, long term, Position end, boolean admitted, List<NodeId> writtenOff)
-      implements Survey {}
+      implements ReadmissionMessage {}
 }

@@ -8,7 +8,7 @@ import java.util.OptionalLong;
  * How long one source of a copy may leave a question unanswered, or offer what there is no room
  * for. It says nothing of any other.
  */
-final class Patience {
+final class SourcePatience {
   static final long FIRST_NANOS = MILLISECONDS.toNanos(1500);
 
   /** A newcomer has only moments to make up, and until then its shards have no replica to spare. */
@@ -26,7 +26,7 @@ final class Patience {
   private int searches = FIRST_SEARCHES;
   private OptionalLong lastLateAnswerNanos = OptionalLong.empty();
 
-  Patience(long firstNanos) {
+  SourcePatience(long firstNanos) {
     this.nanos = firstNanos;
   }
 

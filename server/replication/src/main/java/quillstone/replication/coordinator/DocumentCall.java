@@ -13,13 +13,13 @@ import quillstone.model.document.Requester;
 import quillstone.model.document.Write;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.Loop;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 
 /**
  * One client call, as operations. Those of one id run one after another. It is built on the
  * caller's thread, and owned by the loop once started.
  */
-final class Errand {
+final class DocumentCall {
   /** The rest of the timeout is for the answer to reach the client. */
   private static final double ANSWER_BY = 0.95;
 
@@ -37,47 +37,51 @@ final class Errand {
   private long requestBytes;
   private long heldBytes;
 
-  private Errand(int size, Allowance allowance, Deadline deadline, Requester requester) {
+  private DocumentCall(int size, Allowance allowance, Deadline deadline, Requester requester) {
     this.requester = requester;
     this.allowance = allowance;
     this.deadline = deadline;
     this.outcomes = new Outcome[size];
   }
 
-  static Errand toRead(
-      List<String> ids, boolean sources, Archive archive, Allowance allowance, Deadline deadline) {
-    var errand = new Errand(ids.size(), allowance, deadline, Requester.INSIDE);
-    errand.showsSources = sources;
+  static DocumentCall toRead(
+      List<String> ids,
+      boolean sources,
+      CollectionSpec collection,
+      Allowance allowance,
+      Deadline deadline) {
+    var documentCall = new DocumentCall(ids.size(), allowance, deadline, Requester.INSIDE);
+    documentCall.showsSources = sources;
     for (int i = 0; i < ids.size(); i++) {
-      errand.firstOfEachId.add(errand.add(archive.keyOf(ids.get(i)), i, null));
+      documentCall.firstOfEachId.add(documentCall.add(collection.keyOf(ids.get(i)), i, null));
     }
-    return errand;
+    return documentCall;
   }
 
-  static Errand toWrite(
+  static DocumentCall toWrite(
       List<Write> writes,
-      Archive archive,
+      CollectionSpec collection,
       Allowance allowance,
       Deadline deadline,
       Requester requester) {
-    var errand = new Errand(writes.size(), allowance, deadline, requester);
+    var documentCall = new DocumentCall(writes.size(), allowance, deadline, requester);
     var lastOfId = new HashMap<String, Operation>();
     for (int i = 0; i < writes.size(); i++) {
       Write write = writes.get(i);
-      errand.requestBytes += write.body().length;
+      documentCall.requestBytes += write.body().length;
       Operation last = lastOfId.get(write.id());
       if (last != null && last.absorb(i, write)) {
         continue;
       }
-      Operation added = errand.add(archive.keyOf(write.id()), i, write);
+      Operation added = documentCall.add(collection.keyOf(write.id()), i, write);
       lastOfId.put(write.id(), added);
       if (last == null) {
-        errand.firstOfEachId.add(added);
+        documentCall.firstOfEachId.add(added);
       } else {
         last.setNext(added);
       }
     }
-    return errand;
+    return documentCall;
   }
 
   private Operation add(Key key, int item, @Nullable Write write) {

@@ -10,9 +10,10 @@ import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Key;
 import quillstone.model.wire.Codec;
 
-class ArchiveTest {
-  private static final Archive NEWS = new Archive("news", 12, Mapping.DEFAULT);
-  private static final Archive FILINGS = new Archive("filings", 5, Mapping.DEFAULT, 12);
+class CollectionSpecTest {
+  private static final CollectionSpec NEWS = new CollectionSpec("news", 12, Mapping.DEFAULT);
+  private static final CollectionSpec FILINGS =
+      new CollectionSpec("filings", 5, Mapping.DEFAULT, 12);
   private static final List<String> IDS = IntStream.range(0, 200).mapToObj(i -> "d" + i).toList();
 
   @Test
@@ -27,7 +28,7 @@ class ArchiveTest {
 
   @Test
   void aLaterCollectionIsStoredWithItsShards() {
-    Codec<Archive> codec = Codec.of(Archive.class);
+    Codec<CollectionSpec> codec = Codec.of(CollectionSpec.class);
 
     assertThat(codec.decode(codec.encode(FILINGS))).isEqualTo(FILINGS);
   }
@@ -39,7 +40,8 @@ class ArchiveTest {
 
   @Test
   void aCollectionMustFitTheNumbersThatAreLeft() {
-    assertThatThrownBy(() -> new Archive("late", 5, Mapping.DEFAULT, ShardSet.MAX_SHARDS - 4))
+    assertThatThrownBy(
+            () -> new CollectionSpec("late", 5, Mapping.DEFAULT, ShardSet.MAX_SHARDS - 4))
         .hasMessageContaining("from 1 to 4, not 5");
   }
 }

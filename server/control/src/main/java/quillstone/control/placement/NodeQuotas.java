@@ -18,7 +18,7 @@ import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 
 /** Which nodes should hold replicas, and how many each. */
-final class Census {
+final class NodeQuotas {
   /** Giving a move up throws away what it has copied, so a short cut is sat out. */
   private static final long CUT_OFF_NANOS = TimeUnit.SECONDS.toNanos(20);
 
@@ -30,7 +30,7 @@ final class Census {
   private final List<NodeId> targets;
   private final int racks;
 
-  Census(
+  NodeQuotas(
       Ledger ledger,
       ToLongFunction<NodeId> silentNanos,
       ToLongBiFunction<NodeId, NodeId> unansweredNanos,
@@ -44,7 +44,7 @@ final class Census {
     shares =
         holders.size() < REPLICAS
             ? Map.of()
-            : Layout.shares(ledger.archive().shardCount(), holders);
+            : Layout.shares(ledger.collection().shardCount(), holders);
     targets = holders.stream().map(Member::id).filter(this::isAlive).toList();
     racks = countRacks(targets);
   }

@@ -11,8 +11,8 @@ import quillstone.model.freshness.LogPosition;
  * last copies any more: no damaged file is kept for it, and every other member has since taken all
  * that it has. Until then this node gives up neither those shards nor a file that it cannot read.
  */
-final class Pooling {
-  private final Local local;
+final class HandOverReporter {
+  private final ReplicaContext local;
 
   /** The shards that are left out, and have had all that their files can give by {@link #since}. */
   private ShardSet ready = ShardSet.EMPTY;
@@ -21,7 +21,7 @@ final class Pooling {
   private LogPosition since = LogPosition.START;
   private boolean reporting;
 
-  Pooling(Local local) {
+  HandOverReporter(ReplicaContext local) {
     this.local = local;
   }
 

@@ -10,13 +10,13 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import quillstone.api.mapping.MappingJson;
 import quillstone.cli.text.TextLines;
-import quillstone.model.schema.Archive;
+import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 
 /** The options that define the collection. They count only when a cluster is created. */
-final class ArchiveOptions {
+final class CollectionOptions {
   @Option(names = "--collection", paramLabel = "NAME", description = "The collection's name.")
-  String collection = "archive";
+  String name = "archive";
 
   @Option(names = "--shards", paramLabel = "S", description = "How many shards the collection has.")
   int shards = 12;
@@ -43,15 +43,15 @@ final class ArchiveOptions {
   /** The content of each mapping file. A pipe can be read only once. */
   private final Map<Path, byte[]> contents = new HashMap<>();
 
-  Archive archive() throws IOException {
-    if (!collection.matches("[a-z0-9][a-z0-9_.-]{0,254}")) {
+  CollectionSpec spec() throws IOException {
+    if (!name.matches("[a-z0-9][a-z0-9_.-]{0,254}")) {
       throw new IllegalArgumentException(
           "a collection's name is lower-case letters, digits, '_', '.' and '-', and starts with a letter or digit");
     }
     if (copysets < 0) {
       throw new IllegalArgumentException("--copysets must be 0 or more");
     }
-    return new Archive(collection, shards, mapping == null ? Mapping.DEFAULT : read(mapping));
+    return new CollectionSpec(name, shards, mapping == null ? Mapping.DEFAULT : read(mapping));
   }
 
   byte[] mappingJson(Path file) throws IOException {
@@ -64,7 +64,7 @@ final class ArchiveOptions {
   }
 
   boolean hasMappingOf(Path file) throws IOException {
-    return archive().mapping().equals(read(file));
+    return spec().mapping().equals(read(file));
   }
 
   private Mapping read(Path file) throws IOException {

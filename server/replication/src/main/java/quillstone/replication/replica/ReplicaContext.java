@@ -34,7 +34,7 @@ import quillstone.replication.storage.Trimmer;
 import quillstone.replication.storage.Watermark;
 
 /** The parts of a node that has booted, which all its groups share. */
-final class Local {
+final class ReplicaContext {
   private static final long SUBMIT_NANOS = SECONDS.toNanos(5);
 
   final NodeId self;
@@ -66,15 +66,16 @@ final class Local {
   final EarlierOverrides earlierOverrides;
 
   /** The one recovery that may take room for erasure. Two would each count on the same room. */
-  @Nullable Overdraft overdrawing;
+  @Nullable ErasureRoomClaim overdrawing;
 
   private final Controllers controllers;
   private List<NodeId> silentSources = List.of();
   private Groups seatedIn;
   private ShardSet seatedWith;
-  private Seating seating;
+  private NodeSeats seating;
 
-  Local(Surroundings outside, Opened opened, long boot, Holdings holdings, History history) {
+  ReplicaContext(
+      ReplicaEnvironment outside, Opened opened, long boot, Holdings holdings, History history) {
     this.self = outside.network().self();
     this.boot = boot;
     this.loop = outside.loop();
@@ -108,14 +109,14 @@ final class Local {
     this.earlierOverrides = new EarlierOverrides(this);
     this.seatedIn = placement.groups();
     this.seatedWith = earlierOverrides.doubtful();
-    this.seating = Seating.of(earlierOverrides.assumedGroups(), self, boot);
+    this.seating = NodeSeats.of(earlierOverrides.assumedGroups(), self, boot);
   }
 
-  Seating seating() {
+  NodeSeats seating() {
     if (!seatedIn.equals(placement.groups()) || !seatedWith.equals(earlierOverrides.doubtful())) {
       seatedIn = placement.groups();
       seatedWith = earlierOverrides.doubtful();
-      seating = Seating.of(earlierOverrides.assumedGroups(), self, boot);
+      seating = NodeSeats.of(earlierOverrides.assumedGroups(), self, boot);
     }
     return seating;
   }

@@ -26,7 +26,7 @@ import quillstone.replication.message.Exchanges;
 import quillstone.replication.message.Exchanges.Exchange;
 import quillstone.replication.message.Reply;
 import quillstone.replication.message.Reply.Obstacle;
-import quillstone.replication.message.Reply.Surveyed;
+import quillstone.replication.message.Reply.VersionsRead;
 import quillstone.replication.message.Request;
 import quillstone.replication.message.Request.Intent;
 
@@ -38,7 +38,7 @@ import quillstone.replication.message.Request.Intent;
  * was given up on and is still on its way. Both majorities answer in one view, and any restart
  * begins a higher one, so a replica may forget its clocks.
  */
-final class Surveying {
+final class VersionRound {
   /** A write that has waited this share of its time for busy replicas is refused. */
   private static final double BUSY_UNTIL = 0.5;
 
@@ -47,7 +47,7 @@ final class Surveying {
   private final List<Key> keys;
   private final Intent intent;
   private final long startNanos;
-  private final Map<NodeId, Surveyed> replies = new LinkedHashMap<>();
+  private final Map<NodeId, VersionsRead> replies = new LinkedHashMap<>();
   private final Map<NodeId, Obstacle> obstacles = new TreeMap<>();
 
   /** The places in the batch of the operations that have not gone on to their next step. */
@@ -58,7 +58,7 @@ final class Surveying {
   private long clock;
   private int raised;
 
-  Surveying(Quorums quorums, Batch<Operation> batch) {
+  VersionRound(Quorums quorums, Batch<Operation> batch) {
     this.quorums = quorums;
     this.batch = batch;
     this.keys = batch.items().stream().map(Operation::key).toList();
@@ -69,10 +69,12 @@ final class Surveying {
   void start() {
     for (int i = 0; i < keys.size(); i++) {
       waiting.add(i);
-      batch.items().get(i).beginSurvey();
+      batch.items().get(i).beginVersionRound();
     }
     clock = intent == Intent.READ ? 0 : quorums.nextClock();
-    ask(new Request.Survey(intent, keys, clock), (from, reply) -> surveyed(from, (Surveyed) reply));
+    ask(
+        new Request.ReadVersions(intent, keys, clock),
+        (from, reply) -> versionsRead(from, (VersionsRead) reply));
   }
 
   private void ask(Request request, BiConsumer<NodeId, Reply> onReply) {
@@ -95,7 +97,7 @@ final class Surveying {
 
           @Override
           public void onViewEnded() {
-            waiting.forEach(i -> quorums.survey(batch.items().get(i)));
+            waiting.forEach(i -> quorums.readVersions(batch.items().get(i)));
             end();
           }
         };
@@ -107,7 +109,7 @@ final class Surveying {
             listener));
   }
 
-  private void surveyed(NodeId from, Surveyed reply) {
+  private void versionsRead(NodeId from, VersionsRead reply) {
     quorums.heardOf(reply.nodeClock());
     replies.put(from, reply);
     obstacles.remove(from);
@@ -145,7 +147,7 @@ final class Surveying {
       operation.blockedBy(full > 0 ? Reason.DISK_FULL : Reason.OVERLOADED);
       if (operation.intent() != intent) {
         waiting.remove(Integer.valueOf(i));
-        quorums.survey(operation);
+        quorums.readVersions(operation);
       } else if (full >= MAJORITY || operation.deadline().hasSpent(BUSY_UNTIL)) {
         operation.giveUp();
       }
@@ -177,7 +179,7 @@ final class Surveying {
   }
 
   private void settle() {
-    var items = new ArrayList<Settling.Item>();
+    var items = new ArrayList<ReadRepair.Item>();
     for (int i : waiting) {
       Operation operation = batch.items().get(i);
       Head outlasting = outlasting(i);
@@ -190,14 +192,16 @@ final class Surveying {
       boolean everywhere =
           holders.size() == replies.size()
               && replies.values().stream().allMatch(reply -> reply.isEverywhere(i));
-      // Replicas renumber such a version as they store it, so the next survey finds it the
+      // Replicas renumber such a version as they store it, so the next version round finds it the
       // greatest.
       Consumer<Change> then =
-          outlasting == null ? c -> conclude(operation, read, c) : _ -> quorums.survey(operation);
-      items.add(new Settling.Item(operation, read, holders, everywhere, then));
+          outlasting == null
+              ? c -> conclude(operation, read, c)
+              : _ -> quorums.readVersions(operation);
+      items.add(new ReadRepair.Item(operation, read, holders, everywhere, then));
     }
     end();
-    Settling.start(quorums, batch.scope(), items);
+    ReadRepair.start(quorums, batch.scope(), items);
   }
 
   private void conclude(Operation operation, Head read, Change settled) {
@@ -222,13 +226,13 @@ final class Surveying {
     var stamp = Stamp.of(batch.scope().view(), clock, random, provisional);
     Change change = operation.change(read.version(), stamp);
     quorums.store(
-        new Storing.Item(
+        new StoreRound.Item(
             operation, change, true, () -> operation.acknowledge(change, read.live())));
   }
 
   private Head greatest(int index) {
     Head greatest = Head.absent(keys.get(index));
-    for (Surveyed reply : replies.values()) {
+    for (VersionsRead reply : replies.values()) {
       Head head = reply.heads().get(index);
       if (head.version().isAbove(greatest.version())) {
         greatest = head;
@@ -240,7 +244,7 @@ final class Surveying {
   /** A reported version that outlasts the greatest, which an override had left out. */
   private @Nullable Head outlasting(int index) {
     Version greatest = greatest(index).version();
-    for (Surveyed reply : replies.values()) {
+    for (VersionsRead reply : replies.values()) {
       if (reply.heads().get(index).version().outlasts(greatest)) {
         return reply.heads().get(index);
       }

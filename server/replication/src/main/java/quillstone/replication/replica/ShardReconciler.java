@@ -7,11 +7,11 @@ import quillstone.control.shards.Seat;
 import quillstone.control.shards.ShardCommand;
 import quillstone.model.cluster.ShardSet;
 import quillstone.replication.Retry;
-import quillstone.replication.log.Knowledge;
+import quillstone.replication.log.CopyClaims;
 
 /** Creates the shards that this node should hold and drops the others, one step at a time. */
-final class Shelving {
-  private final Local local;
+final class ShardReconciler {
+  private final ReplicaContext local;
   private final Runnable onChange;
   private ShardSet lastHeld;
 
@@ -20,7 +20,7 @@ final class Shelving {
 
   private boolean busy;
 
-  Shelving(Local local, Runnable onChange) {
+  ShardReconciler(ReplicaContext local, Runnable onChange) {
     this.local = local;
     this.onChange = onChange;
     this.lastHeld = local.holdings.held();
@@ -28,18 +28,18 @@ final class Shelving {
 
   void reconcile() {
     ShardSet held = local.holdings.held();
-    Knowledge ofLost = local.holdings.takeLost();
+    CopyClaims ofLost = local.holdings.takeLost();
     if (!held.containsAll(lastHeld)) {
       revisionAtLoss = local.placement.groups().revision();
       // A mark may name a removal that overtook the end. A lost copy still takes what the log has,
       // and is held again only after a later frame has finished.
       local.lostCopies.note(
-          lastHeld.minus(held).intersect(Seating.reliedOn(local.placement.groups(), local.self)),
+          lastHeld.minus(held).intersect(NodeSeats.reliedOn(local.placement.groups(), local.self)),
           ofLost.vouchedAt(local.self, local.intake.durable()));
       local.intake.recordKnowledge(() -> {});
     }
     lastHeld = held;
-    Seating seating = local.seating();
+    NodeSeats seating = local.seating();
     local.lostCopies.forgetAllBut(seating.answerable().minus(local.serving()));
     if (busy || seating.superseded()) {
       return;

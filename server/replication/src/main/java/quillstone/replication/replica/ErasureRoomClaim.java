@@ -18,7 +18,7 @@ import quillstone.replication.storage.Watermark.Allowance;
  * takedowns stays on the disk, and nothing gives it back. So a recovery gets any only if that would
  * let it finish, and all of it only if the shards have long lacked a majority.
  */
-final class Overdraft {
+final class ErasureRoomClaim {
   /** Time for a peer, or the whole cluster, to restart. */
   private static final long NEEDED_AFTER_NANOS = SECONDS.toNanos(30);
 
@@ -27,7 +27,7 @@ final class Overdraft {
 
   private record Refusal(Allowance wanted, long restUntilNanos) {}
 
-  private final Local local;
+  private final ReplicaContext local;
   private final Scope scope;
 
   /** By source, since another may have less that is missing here. */
@@ -36,7 +36,7 @@ final class Overdraft {
   private Allowance granted = Allowance.NONE;
   private OptionalLong shortSinceNanos = OptionalLong.empty();
 
-  Overdraft(Local local, Scope scope) {
+  ErasureRoomClaim(ReplicaContext local, Scope scope) {
     this.local = local;
     this.scope = scope;
   }
@@ -48,7 +48,7 @@ final class Overdraft {
   }
 
   /** Judges anew, since the recovery waits for room. */
-  void review(Conversation talk, Runnable then) {
+  void review(PullSteps talk, Runnable then) {
     release();
     // The seat of a node that has died still says that it serves.
     servingPeers().forEach(peer -> local.sourceProbes.suspect(peer, scope));

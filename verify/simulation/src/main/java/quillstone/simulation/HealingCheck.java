@@ -20,7 +20,7 @@ import quillstone.simulation.cluster.SimCluster;
 import quillstone.simulation.cluster.SimNode;
 
 /** What a cluster must reach once nothing is wrong any more. */
-public record Convalescence(SimCluster cluster) {
+public record HealingCheck(SimCluster cluster) {
   private static final long PATIENCE_NANOS = 30 * SECONDS;
   private static final long POLL_NANOS = 10 * MILLIS;
 

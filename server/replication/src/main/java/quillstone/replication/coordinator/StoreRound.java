@@ -29,7 +29,7 @@ import quillstone.replication.message.Request;
  * marked. Only then may anyone be told, because from then on no replica can prove itself fresh
  * without them.
  */
-final class Storing implements Exchanges.Listener {
+final class StoreRound implements Exchanges.Listener {
   /** Later than this share of its time, refusing a write is kinder than risking an unknown. */
   private static final double SEND_BY = 0.75;
 
@@ -82,7 +82,7 @@ final class Storing implements Exchanges.Listener {
   private boolean marking;
   private boolean ended;
 
-  Storing(Quorums quorums, Kind kind, Batch<Item> batch) {
+  StoreRound(Quorums quorums, Kind kind, Batch<Item> batch) {
     this.longGraceNanos = kind == Kind.BULK_PUTS ? BULK_GRACE_NANOS : 0;
     this.quorums = quorums;
     this.kind = kind;
@@ -118,7 +118,7 @@ final class Storing implements Exchanges.Listener {
   /** One long document is no load. At a load's priority it would hold up all writes behind it. */
   private boolean isOfALoad() {
     return kind == Kind.BULK_PUTS
-        && batch.items().stream().anyMatch(item -> item.operation.errand().hasManyItems());
+        && batch.items().stream().anyMatch(item -> item.operation.documentCall().hasManyItems());
   }
 
   @Override
@@ -179,7 +179,7 @@ final class Storing implements Exchanges.Listener {
   }
 
   private void startAgain(List<Item> items) {
-    new Storing(quorums, kind, new Batch<>(batch.group(), batch.scope(), items)).start();
+    new StoreRound(quorums, kind, new Batch<>(batch.group(), batch.scope(), items)).start();
   }
 
   /** It takes fresh word from a majority to show progress: one replica can settle nothing. */

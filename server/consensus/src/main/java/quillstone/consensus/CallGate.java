@@ -25,7 +25,7 @@ import quillstone.control.log.Position;
  * Takes other controllers' calls to one Ratis server. It lets in those that the floor allows, and
  * answers none before what it changed is durable. Runs on the thread of {@link Calls}.
  */
-final class Doorkeeper implements Calls.Handler {
+final class CallGate implements Calls.Handler {
   private record Consent(long era, long lastIndex) {}
 
   private static final byte[] NOTHING = new byte[0];
@@ -35,7 +35,7 @@ final class Doorkeeper implements Calls.Handler {
   private final RaftServer server;
   private final RatisMachine machine;
   private final LogFolder folder;
-  private final Vetting vetting;
+  private final FloorRefusals vetting;
   private final Progress progress;
   private final ElectionPace pace;
   private VoteFile.Vote kept = new VoteFile.Vote(-1, "");
@@ -47,11 +47,11 @@ final class Doorkeeper implements Calls.Handler {
   private volatile boolean superseded;
   private volatile boolean closed;
 
-  Doorkeeper(
+  CallGate(
       RaftServer.Division division,
       RatisMachine machine,
       LogFolder folder,
-      Vetting vetting,
+      FloorRefusals vetting,
       Progress progress,
       ElectionPace pace,
       long era) {

@@ -16,12 +16,12 @@ import quillstone.model.wire.Added;
  *     none. They are shown to nobody until their shards have recovered
  * @param lost null if there are no such copies
  */
-public record Knowledge(
+public record CopyClaims(
     Cursors cursors,
     ShardSet recovered,
     @Added(1) @Nullable Cursors doubted,
     @Added(2) @Nullable Lost lost) {
-  public static final Knowledge NONE = new Knowledge(Cursors.NONE, ShardSet.EMPTY, null, null);
+  public static final CopyClaims NONE = new CopyClaims(Cursors.NONE, ShardSet.EMPTY, null, null);
 
   /**
    * The copies that damage took from seats which relied on them, and that do not serve again yet.
@@ -43,7 +43,7 @@ public record Knowledge(
   public record Unread(
       ShardSet shards, ShardSet reliedOn, List<String> files, Pieces.Found found) {}
 
-  public Knowledge {
+  public CopyClaims {
     doubted = Cursors.NONE.equals(doubted) ? null : doubted;
     lost = Lost.NONE.equals(lost) ? null : lost;
   }
@@ -58,12 +58,12 @@ public record Knowledge(
     return cursors.raised(self, recovered, logEnd);
   }
 
-  public Knowledge with(Cursors newCursors) {
-    return new Knowledge(newCursors, recovered, doubted, lost);
+  public CopyClaims with(Cursors newCursors) {
+    return new CopyClaims(newCursors, recovered, doubted, lost);
   }
 
-  public Knowledge with(Lost newLost) {
-    return new Knowledge(cursors, recovered, doubted, newLost);
+  public CopyClaims with(Lost newLost) {
+    return new CopyClaims(cursors, recovered, doubted, newLost);
   }
 
   public Lost losses() {
@@ -74,21 +74,21 @@ public record Knowledge(
     return doubted == null ? Cursors.NONE : doubted;
   }
 
-  public Knowledge doubting(Cursors more) {
-    return new Knowledge(cursors, recovered, inDoubt().merged(more), lost);
+  public CopyClaims doubting(Cursors more) {
+    return new CopyClaims(cursors, recovered, inDoubt().merged(more), lost);
   }
 
   /** A recovery has made up for whatever was lost, so it ends the doubt. */
-  public Knowledge withRecovered(ShardSet shards) {
-    return new Knowledge(
+  public CopyClaims withRecovered(ShardSet shards) {
+    return new CopyClaims(
         cursors.merged(inDoubt().about(shards)),
         recovered.union(shards),
         inDoubt().without(shards, _ -> true),
         lost);
   }
 
-  public Knowledge without(ShardSet shards) {
-    return new Knowledge(
+  public CopyClaims without(ShardSet shards) {
+    return new CopyClaims(
         cursors.without(shards, _ -> true),
         recovered.minus(shards),
         inDoubt().without(shards, _ -> true),
