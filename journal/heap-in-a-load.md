@@ -55,4 +55,4 @@ The HTTP server and the coordinator count the same bytes of a write, so they hav
 ## Not bounded
 
 Most limits let one last item pass. Requests of up to 16 KiB are bounded only by the connections, and what a node has received is not counted until its loop takes it up.
-A merge's pairs of common words are estimated from those of its sources, and a merge that finds too many [keeps fewer](bug-a-merge-can-find-more-pairs-than-fit-the-heap.md).
+A merge's pairs of common words are estimated from those of its sources, and a merge that finds too many [keeps fewer](bugs/a-merge-can-find-more-pairs-than-fit-the-heap.md).

@@ -1,0 +1,136 @@
+# The journal
+
+One file for each decision: the problem, every option with its numbers, and the wrong guesses.
+[bugs](bugs) has one for each bug. An entry names classes and paths as they were when it was written,
+and [the layout](layout.md) lists those that have changed since.
+
+## Writes and replication
+
+- [Writes without a leader](leaderless-writes.md)
+- [Why there are no leases](leases.md)
+- [Marks against the proof by a peer](marks-against-peer-proof.md)
+- [Telling an old disk](old-disks.md)
+- [Which cursors a damaged log may keep](damaged-logs.md)
+- [What a client is told when a write's fate is unknown](unknown-outcomes.md)
+- [Keeping the reserve for takedowns](full-disks.md)
+- [What a single write costs](cost-of-a-write.md)
+- [Where a write's time went](write-latency.md)
+- [What writes cost on a wide cluster](wide-writes.md)
+- [Where a bulk load waits](bulk-loads.md)
+- [One derived codec for every message and record](wire-format.md)
+
+## Controllers and membership
+
+- [Ratis over our own network, and what its source showed](ratis.md)
+- [A restarted controller votes as if it remembered](controllers-old-disks.md)
+- [Read the marks by asking a majority, not through the leader](linearizable-read.md)
+- [Reading the marks past a lost leader's last entry](unapplied-marks.md)
+- [A restart should cost only its own groups their proof](views-in-evidence.md)
+- [Place shards in three rows, and plan moves from the ledger alone](placement.md)
+- [Keeping clusters, and processes, apart](cluster-identity.md)
+- [Room for collections, and for upgrades](collections-and-feature-version.md)
+- [Why five controllers formed no cluster of 975 nodes](thousand-nodes.md)
+- [When a node starts to search, and how it stops](starting-and-stopping.md)
+
+## The query path
+
+- [The query path on ticks](ticks.md)
+- [Pace batches by the cost of messages](batches-and-relays.md)
+- [Hedge a shard against its own query, and keep rerouting apart](hedging.md)
+- [What slow shards cost one machine](slow-shards.md)
+- [Hedging in the client](client-hedging.md)
+- [Guess a floor from a twentieth of the shards](pilot.md)
+- [Guess how many hits a node holds, not the score floor](guessing-hits.md)
+- [A table of common words](common-words.md)
+- [Statistics of live documents only](live-statistics.md)
+- [Titles and snippets](fetching-text.md)
+- [Text only for the hits that win](text-for-winners.md)
+- [What a query costs its coordinator](cost-of-a-request.md)
+- [Where a whole query's time goes](end-to-end-speed.md)
+- [Why more machines gave less goodput](wide-clusters.md)
+
+## Overload
+
+- [Admit by a window, with a place to wait](admission-window.md)
+- [Shed by Little's law, once a queue stands](shedding.md)
+- [Refuse a flood of costly searches at the leaves](costly-searches.md)
+- [Why refusals came late](late-refusals.md)
+- [Leads on lateness and health that were no bugs](leads-on-lateness-and-health.md)
+- [Which thread serves a request, and what bounds its memory](http-threads-and-memory.md)
+- [Large responses](large-responses.md)
+
+## Ranking and result pages
+
+- [One index across a node's shards, where postings nominate and rows score](one-index-across-shards.md)
+- [One matcher tree for general queries, rather than Lucene over the same documents](general-queries.md)
+- [One matcher tree over windows of bits](matching-in-windows.md)
+- [Ranking in passes from the shortest lists](ranking-in-passes.md)
+- [Long disjunctions](long-disjunctions.md)
+- [Phrases without positions](phrases-without-positions.md)
+- [Ranking waits for memory, so overlap the misses](overlapping-cache-misses.md)
+- [What an ordinary ranked search costs](cost-of-a-search.md)
+- [What a search costs between the dispatcher and the ranker](leaf-overhead.md)
+- [Hunting for the worst queries](query-hunt.md)
+- [Split a long search only on a quiet node](splitting-long-searches.md)
+- [Counting and sending facets](counting-facets.md)
+- [Choose the snippets first, and cut only those](choosing-snippets.md)
+
+## Storage and memory
+
+- [What a segment stores for search](segment-format.md)
+- [Lists and positions in the code of Elias and Fano](compact-postings.md)
+- [One kind of segment file, one mask and one commit](segments-and-commits.md)
+- [How large the derived segments are](segment-sizes.md)
+- [Folds, merges and the files that they write](folds-and-files.md)
+- [Recent changes instead of a refresh](recent-changes.md)
+- [Saving the derived index's rows](saved-rows.md)
+- [Short sources share compressed blocks](source-blocks.md)
+- [Short sources have a dictionary of their segment](source-dictionaries.md)
+- [What a bulk load costs](load-speed.md)
+- [What a load may keep in the heap](heap-in-a-load.md)
+- [Searching with less memory than the files take](memory-cap.md)
+- [What a stalled disk does to a mapped search](stalled-mapped-reads.md)
+- [Forty million tombstones in a shard](years-of-tombstones.md)
+- [Leads in the storage engine that were ruled out](storage-leads-ruled-out.md)
+
+## Takedowns, backups and security
+
+- [A receipt is the body of its takedown, and a repeat settles the first](receipts.md)
+- [Each node erases alone, and a receipt waits for those that held its shard](erasure.md)
+- [Erasure rewrites segments, and old edits go within a day](rewriting-for-erasure.md)
+- [Lists of ids to take down](takedown-lists.md)
+- [Back up writes, not files](backup.md)
+- [One authority for each cluster, and API keys by hash](security.md)
+- [Users' text in logs](text-in-logs.md)
+
+## The API
+
+- [Answering as OpenSearch does](opensearch-compatibility.md)
+- [Search defaults, and fields that the mapping lacks](search-defaults-and-unmapped-fields.md)
+- [Paging by score while the statistics move](paging-by-score.md)
+
+## The JVM
+
+- [What the compiler costs](compiling.md)
+- [Warming up](warming-up.md)
+- [A compiler crash that took every replica at once](jit-crash.md)
+- [What we assume of libraries and of the heap, and what was wrong](library-assumptions.md)
+
+## Testing
+
+- [Finding protocol bugs with a simulation](simulation.md)
+- [An independent check of the promises](independent-checker.md)
+- [The checker fails disks, hangs up and replays commands](checker-disk-errors-and-late-requests.md)
+- [Checking for the exact top 20 while writes stream in](auditing-answers.md)
+- [Fault tests on busy machines](tests-on-busy-machines.md)
+- [A layout that shows the design](layout.md)
+
+## Workloads and runs
+
+- [The standard workload](standard-workload.md)
+- [The wide workload](wide-workload.md)
+- [The baseline](baseline.md)
+- [Service while nodes fail](availability-of-the-first-index.md)
+- [Search features beside OpenSearch](features-of-the-first-index.md)
+- [Long runs and backups with the first index](figures-of-the-first-index.md)
+- [The new index and ticks on real machines](real-machines.md)
