@@ -8,7 +8,7 @@ import java.util.stream.Stream;
  */
 public final class FeatureVersion {
   /** This build's. Members that the first release registered have 0. */
-  public static final int LATEST = 3;
+  public static final int LATEST = 4;
 
   /** From here on operators' commands carry preconditions, and a node can report an old disk. */
   public static final int GUARDED_COMMANDS = 2;

@@ -15,7 +15,7 @@ import quillstone.model.wire.WireReader;
  */
 record Hello(Introduction from, NodeId to, @Nullable Lane lane) {
   /** The version of everything that nodes send each other. It comes first, in every version. */
-  static final int WIRE_VERSION = 5;
+  static final int WIRE_VERSION = 6;
 
   private static final Codec<Hello> CODEC = Codec.of(Hello.class);
 
