@@ -96,7 +96,7 @@ final class Follower {
             part,
             peer,
             purpose,
-            /* overdraft= */ null,
+            /* roomClaim= */ null,
             result -> pulled(latestQuery, result));
     pull.start(caughtUp);
   }
