@@ -71,9 +71,7 @@ final class LeafAskers {
     this.askers = askers;
     shards = ShardSet.range(0, shardCount);
     tickNanos = MILLISECONDS.toNanos(tickMillis);
-    var map =
-        new ShardMap(
-            1, shardCount, List.of(), List.of(new ShardMap.Copyset(List.of(LEAF), shards)));
+    var map = new ShardMap(1, List.of(), List.of(new ShardMap.Copyset(List.of(LEAF), shards)));
     var settings = new ScatterSettings(tickNanos, 1, 1);
     var sockets = new SocketThreads("sockets", 1);
     for (int i = 0; i < askers; i++) {

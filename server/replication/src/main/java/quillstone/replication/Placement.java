@@ -2,14 +2,13 @@ package quillstone.replication;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import java.util.Arrays;
 import java.util.List;
 import quillstone.control.Controllers;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.Groups;
+import quillstone.model.cluster.ShardIndex;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Loop;
-import quillstone.model.schema.CollectionSpec;
 
 /** The groups as this node last heard of them. Owned by the loop. */
 public final class Placement {
@@ -17,16 +16,16 @@ public final class Placement {
 
   private final Loop loop;
   private final Controllers controllers;
-  private final int[] indexByShard;
+
   private Groups groups = new Groups(0, List.of());
+  private ShardIndex index = new ShardIndex(groups.list(), Group::shards);
   private Runnable onChange = () -> {};
   private boolean reading;
 
   public Placement(Loop loop, Controllers controllers) {
     this.loop = loop;
     this.controllers = controllers;
-    CollectionSpec collection = controllers.state().collection();
-    this.indexByShard = new int[collection.firstShard() + collection.shardCount()];
+
     refresh();
   }
 
@@ -40,18 +39,19 @@ public final class Placement {
     return groups;
   }
 
-  /** The place of the shard's group in {@link #groups}. A coordinator knows every shard's. */
+  /** The place of the shard's group in {@link #groups}, or -1 if its collection is gone. */
   public int indexOf(int shard) {
-    return indexByShard[shard];
+    return index.placeOf(shard);
   }
 
   /** Whether every one of the shards is in this view. */
   public boolean isCurrent(long view, ShardSet shards) {
     for (int shard = shards.next(0); shard >= 0; ) {
-      if (shard >= indexByShard.length || indexByShard[shard] < 0) {
+      int place = indexOf(shard);
+      if (place < 0) {
         return false;
       }
-      Group group = groups.list().get(indexByShard[shard]);
+      Group group = groups.list().get(place);
       if (group.view() != view) {
         return false;
       }
@@ -76,13 +76,7 @@ public final class Placement {
       return;
     }
     groups = latest;
-    Arrays.fill(indexByShard, -1);
-    for (int i = 0; i < groups.list().size(); i++) {
-      ShardSet shards = groups.list().get(i).shards();
-      for (int start = shards.next(0); start >= 0; start = shards.next(shards.nextAbsent(start))) {
-        Arrays.fill(indexByShard, start, shards.nextAbsent(start), i);
-      }
-    }
+    index = new ShardIndex(groups.list(), Group::shards);
     onChange.run();
   }
 

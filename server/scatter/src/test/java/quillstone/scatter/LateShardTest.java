@@ -88,7 +88,7 @@ class LateShardTest {
 
   /** Asks so many times, makes the largest copyset late, and asks again with no survey. */
   private static void assertSoundShardsAnswer(SearchCluster cluster, Fetch fetch, int timesBefore) {
-    List<Change> documents = filings(cluster.map.shardCount());
+    List<Change> documents = filings(cluster.map.allShards().size());
     cluster.write(documents);
     Search search =
         Search.top(WRIT, 20, fetch).scoredOn(cluster.bruteForce.statistics(WRIT, documents));

@@ -23,7 +23,7 @@ public final class Maps {
     List<Member> data = members("n", nodes, racks, roles);
     var all = new ArrayList<>(data);
     all.addAll(members("c", coordinators, racks, List.of(Role.COORDINATOR)));
-    return new ShardMap(1, shards, all, Layout.place(shards, data, copysetsEach));
+    return new ShardMap(1, all, Layout.place(shards, data, copysetsEach));
   }
 
   public static List<Role> dataRoles(boolean relayed) {

@@ -38,9 +38,7 @@ public record FormerHolders(long serial, List<Departure> departures) {
 
   /** The shards of which some former holder may still have text. */
   public ShardSet shards() {
-    return isKnown()
-        ? ShardSet.unionOf(departures, Departure::shards)
-        : ShardSet.range(0, ShardSet.MAX_SHARDS);
+    return isKnown() ? ShardSet.unionOf(departures, Departure::shards) : ShardSet.ALL;
   }
 
   /** In order of name. */

@@ -41,7 +41,6 @@ import quillstone.model.freshness.Mark;
 
 /** The application of one command: the controllers' rules. */
 final class Transition {
-  private static final ShardSet ALL = ShardSet.range(0, ShardSet.MAX_SHARDS);
 
   private ShardLedger ledger;
 
@@ -93,7 +92,7 @@ final class Transition {
     Predicate<Group> seated = group -> group.seatOf(node) != null;
     edit(intact, seated, g -> g.inView(nextView).withSeat(node, s -> s.booted(nextView, true)));
     edit(
-        ALL.minus(intact),
+        ShardSet.ALL.minus(intact),
         seated,
         g -> g.inView(nextView).withSeat(node, s -> s.booted(nextView, false)));
     ledger = ledger.with(node, new NodeLog(nextView, log.reported(), log.purged(), log.declared()));

@@ -137,9 +137,7 @@ public final class ClusterState {
   /** The same instance until its revision or members change. */
   public ShardMap shardMap() {
     if (shardMap.get() == null) {
-      shardMap.compareAndSet(
-          null,
-          new ShardMap(groups.revision(), collection.shardCount(), members, groups.copysets()));
+      shardMap.compareAndSet(null, new ShardMap(groups.revision(), members, groups.copysets()));
     }
     return requireNonNull(shardMap.get());
   }

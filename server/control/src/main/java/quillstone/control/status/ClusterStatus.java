@@ -1,6 +1,7 @@
 package quillstone.control.status;
 
-import java.util.BitSet;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -41,12 +42,16 @@ public record ClusterStatus(
 
   /** The shards that at least so many live nodes serve: 1 to search, 2 to write, 3 when whole. */
   public ShardSet servedBy(int replicas) {
-    int[] counts = new int[ShardSet.MAX_SHARDS];
-    var enough = new BitSet();
-    nodes.stream()
-        .filter(NodeStatus::alive)
-        .flatMapToInt(node -> node.replicas().serving().stream())
-        .forEach(shard -> enough.set(shard, ++counts[shard] >= replicas));
-    return ShardSet.copyOf(enough);
+    // At each place, the shards that at least so many of the nodes so far serve.
+    var served = new ArrayList<>(Collections.nCopies(replicas + 1, ShardSet.EMPTY));
+    served.set(0, ShardSet.ALL);
+    for (NodeStatus node : nodes) {
+      for (int count = node.alive() ? replicas : 0; count > 0; count--) {
+        served.set(
+            count,
+            served.get(count).union(served.get(count - 1).intersect(node.replicas().serving())));
+      }
+    }
+    return served.getLast();
   }
 }

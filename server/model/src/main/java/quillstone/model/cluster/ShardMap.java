@@ -7,12 +7,11 @@ import java.util.List;
  *
  * @param revision rises with every change of members or views, and not with marks
  */
-public record ShardMap(
-    long revision, int shardCount, List<Member> members, List<Copyset> copysets) {
+public record ShardMap(long revision, List<Member> members, List<Copyset> copysets) {
   /** The shards that live on the same three nodes. */
   public record Copyset(List<NodeId> nodes, ShardSet shards) {}
 
   public ShardSet allShards() {
-    return ShardSet.range(0, shardCount);
+    return ShardSet.unionOf(copysets, Copyset::shards);
   }
 }

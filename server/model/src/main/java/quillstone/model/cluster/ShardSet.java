@@ -2,8 +2,10 @@ package quillstone.model.cluster;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -13,59 +15,90 @@ import quillstone.model.wire.Codec;
 import quillstone.model.wire.WireReader;
 import quillstone.model.wire.WireWriter;
 
-/** An immutable set of shard numbers. */
+/** An immutable set of shard numbers. Its cost grows with its runs, and not with its numbers. */
 public final class ShardSet implements Iterable<Integer> {
+  /** The most that one collection may have. */
   public static final int MAX_SHARDS = 16_384;
-  public static final ShardSet EMPTY = new ShardSet(new long[0]);
+
+  /** Every number is below it. A new collection of one shard each second gets there in 68 years. */
+  public static final int END = Integer.MAX_VALUE - 1;
+
+  public static final ShardSet EMPTY = new ShardSet(new int[0]);
+  public static final ShardSet ALL = range(0, END);
 
   /** Runs of neighbours, so that a copyset's shards take a few bytes. */
   public static final Codec<ShardSet> CODEC = Codec.of(ShardSet::write, ShardSet::read);
 
-  /** A bit for each shard. The last word is never zero. */
-  private final long[] words;
+  /** Where each run starts, and the number after its last. They rise strictly. */
+  private final int[] edges;
 
-  // The query path asks for these for each query and copyset.
-  private final int first;
   private final int size;
 
-  private ShardSet(long[] bits) {
-    int length = bits.length;
-    while (length > 0 && bits[length - 1] == 0) {
-      length--;
+  /** Takes runs in order, and joins those that touch. */
+  private static final class Builder {
+    private int[] edges = new int[4];
+    private int count;
+
+    void add(int from, int to) {
+      if (count > 0 && edges[count - 1] >= from) {
+        edges[count - 1] = to;
+      } else {
+        edges = count < edges.length ? edges : Arrays.copyOf(edges, 2 * count);
+        edges[count++] = from;
+        edges[count++] = to;
+      }
     }
-    words = length == bits.length ? bits : Arrays.copyOf(bits, length);
-    first = search(0, 0);
+
+    ShardSet build() {
+      return count == 0 ? EMPTY : new ShardSet(Arrays.copyOf(edges, count));
+    }
+  }
+
+  private ShardSet(int[] edges) {
+    if (edges.length > 0 && (edges[0] < 0 || edges[edges.length - 1] - 1 >= END)) {
+      throw new IndexOutOfBoundsException("a shard's number must be from 0 to " + (END - 1));
+    }
     int count = 0;
-    for (int i = firstWord(); i < length; i++) {
-      count += Long.bitCount(bits[i]);
+    for (int i = 0; i < edges.length; i += 2) {
+      count += edges[i + 1] - edges[i];
     }
-    size = count;
+    this.edges = edges;
+    this.size = count;
   }
 
   public static ShardSet of(int... shards) {
-    var bits = new BitSet();
-    for (int shard : shards) {
-      bits.set(shard);
+    int[] sorted = shards.clone();
+    Arrays.sort(sorted);
+    var runs = new Builder();
+    for (int shard : sorted) {
+      runs.add(shard, shard + 1);
     }
-    return copyOf(bits);
+    return runs.build();
   }
 
   /** The shard of each item. */
-  public static <T> ShardSet of(Iterable<T> items, ToIntFunction<T> shard) {
-    var bits = new BitSet();
-    items.forEach(item -> bits.set(shard.applyAsInt(item)));
-    return copyOf(bits);
+  public static <T> ShardSet of(Collection<T> items, ToIntFunction<T> shard) {
+    int[] shards = new int[items.size()];
+    int count = 0;
+    for (T item : items) {
+      shards[count++] = shard.applyAsInt(item);
+    }
+    return of(shards);
   }
 
   public static ShardSet copyOf(BitSet shards) {
-    return new ShardSet(shards.toLongArray());
+    var runs = new Builder();
+    for (int from = shards.nextSetBit(0), to; from >= 0; from = shards.nextSetBit(to)) {
+      to = shards.nextClearBit(from);
+      runs.add(from, to);
+    }
+    return runs.build();
   }
 
   /** The shards from {@code from} up to, but not including, {@code to}. */
   public static ShardSet range(int from, int to) {
-    var bits = new BitSet(to);
-    bits.set(from, to);
-    return copyOf(bits);
+    Objects.checkFromToIndex(from, to, END);
+    return from == to ? EMPTY : new ShardSet(new int[] {from, to});
   }
 
   public static <T> ShardSet unionOf(Iterable<T> items, Function<T, ShardSet> shards) {
@@ -77,32 +110,34 @@ public final class ShardSet implements Iterable<Integer> {
   }
 
   public boolean contains(int shard) {
-    int word = shard >> 6;
-    return word < words.length && (words[word] >>> shard & 1) != 0;
+    // Searches of write buffers ask for each document, and mostly of one run.
+    return edges.length == 2
+        ? Integer.compareUnsigned(shard - edges[0], size) < 0
+        : (edgesUpTo(shard) & 1) == 1;
   }
 
   @SuppressWarnings("ReferenceEquality") // Most items of a message share one set.
   public boolean containsAll(ShardSet other) {
-    if (other == this) {
-      return true;
+    if (other == this || other.size > size) {
+      return other == this;
     }
-    if (other.size > size || other.words.length > words.length) {
-      return false;
-    }
-    for (int i = other.firstWord(); i < other.words.length; i++) {
-      if ((other.words[i] & ~words[i]) != 0) {
+    for (int shard = other.next(0); shard >= 0; ) {
+      int absent = nextAbsent(shard);
+      if (absent == shard) {
         return false;
       }
+      shard = other.next(absent);
     }
     return true;
   }
 
   public boolean intersects(ShardSet other) {
-    int end = Math.min(words.length, other.words.length);
-    for (int i = Math.max(firstWord(), other.firstWord()); i < end; i++) {
-      if ((words[i] & other.words[i]) != 0) {
-        return true;
+    for (int theirs = other.next(0); theirs >= 0; ) {
+      int ours = next(theirs);
+      if (ours < 0 || ours == theirs) {
+        return ours >= 0;
       }
+      theirs = other.next(ours);
     }
     return false;
   }
@@ -117,55 +152,50 @@ public final class ShardSet implements Iterable<Integer> {
 
   /** The first shard at or after {@code from}, or -1. */
   public int next(int from) {
-    return from == 0 ? first : search(from, 0);
+    int passed = edgesUpTo(from);
+    if ((passed & 1) == 1) {
+      return from;
+    }
+    return passed < edges.length ? edges[passed] : -1;
   }
 
   /** The first number at or after {@code from} that is not in the set. */
   public int nextAbsent(int from) {
-    int absent = search(from, -1);
-    return absent >= 0 ? absent : Math.max(from, words.length * Long.SIZE);
+    int passed = edgesUpTo(from);
+    return (passed & 1) == 1 ? edges[passed] : from;
   }
 
   public ShardSet union(ShardSet other) {
     if (containsAll(other)) {
       return this;
     }
-    if (isEmpty()) {
-      return other;
-    }
-    long[] both = Arrays.copyOf(words, Math.max(words.length, other.words.length));
-    for (int i = other.firstWord(); i < other.words.length; i++) {
-      both[i] |= other.words[i];
-    }
-    return new ShardSet(both);
+    return isEmpty() ? other : combine(other, 0b1110);
   }
 
   public ShardSet intersect(ShardSet other) {
     if (other.containsAll(this)) {
       return this;
     }
-    if (containsAll(other)) {
-      return other;
-    }
-    long[] common = new long[Math.min(words.length, other.words.length)];
-    for (int i = 0; i < common.length; i++) {
-      common[i] = words[i] & other.words[i];
-    }
-    return new ShardSet(common);
+    return containsAll(other) ? other : combine(other, 0b1000);
   }
 
   public ShardSet minus(ShardSet other) {
     if (other.containsAll(this)) {
       return EMPTY;
     }
-    if (!intersects(other)) {
+    return intersects(other) ? combine(other, 0b0010) : this;
+  }
+
+  /** The set with this added to each number. */
+  public ShardSet shifted(int by) {
+    if (by == 0 || isEmpty()) {
       return this;
     }
-    long[] rest = words.clone();
-    for (int i = other.firstWord(); i < Math.min(rest.length, other.words.length); i++) {
-      rest[i] &= ~other.words[i];
+    int[] moved = new int[edges.length];
+    for (int i = 0; i < moved.length; i++) {
+      moved[i] = Math.addExact(edges[i], by);
     }
-    return new ShardSet(rest);
+    return new ShardSet(moved);
   }
 
   /** Cuts it into this many runs of about equal size, or fewer if it has fewer shards. */
@@ -182,19 +212,21 @@ public final class ShardSet implements Iterable<Integer> {
   }
 
   public ShardSet filter(IntPredicate keep) {
-    long[] kept = new long[words.length];
-    for (int i = firstWord(); i < words.length; i++) {
-      for (long left = words[i]; left != 0; left &= left - 1) {
-        if (keep.test(i * Long.SIZE + Long.numberOfTrailingZeros(left))) {
-          kept[i] |= Long.lowestOneBit(left);
+    var kept = new Builder();
+    for (int i = 0; i < edges.length; i += 2) {
+      for (int shard = edges[i]; shard < edges[i + 1]; shard++) {
+        if (keep.test(shard)) {
+          kept.add(shard, shard + 1);
         }
       }
     }
-    return new ShardSet(kept);
+    return kept.build();
   }
 
   public IntStream stream() {
-    return BitSet.valueOf(words).stream();
+    return edges.length == 2
+        ? IntStream.range(edges[0], edges[1])
+        : IntStream.iterate(next(0), shard -> shard >= 0, shard -> next(shard + 1));
   }
 
   @Override
@@ -204,62 +236,71 @@ public final class ShardSet implements Iterable<Integer> {
 
   @Override
   public boolean equals(Object other) {
-    return this == other || (other instanceof ShardSet set && size == set.size && containsAll(set));
+    return this == other
+        || (other instanceof ShardSet set && size == set.size && Arrays.equals(edges, set.edges));
   }
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(words);
+    return Arrays.hashCode(edges);
   }
 
   /** The form that coverage uses, such as {@code 0-411,413}. Empty for the empty set. */
   @Override
   public String toString() {
     var text = new StringJoiner(",");
-    for (int start = next(0); start >= 0; start = next(nextAbsent(start))) {
-      int last = nextAbsent(start) - 1;
-      text.add(last == start ? Integer.toString(start) : start + "-" + last);
+    for (int i = 0; i < edges.length; i += 2) {
+      int last = edges[i + 1] - 1;
+      text.add(last == edges[i] ? Integer.toString(last) : edges[i] + "-" + last);
     }
     return text.toString();
   }
 
-  /** All words before it are zero. */
-  private int firstWord() {
-    return Math.max(0, first) >> 6;
+  /** How many edges are at or below the number. That is odd inside a run. */
+  private int edgesUpTo(int number) {
+    int found = Arrays.binarySearch(edges, number);
+    return found >= 0 ? found + 1 : -found - 1;
   }
 
-  /** The first bit from there on that differs from those of {@code skipped}, or -1. */
-  private int search(int from, long skipped) {
-    long wanted = -1L << from;
-    for (int i = from >> 6; i < words.length; i++) {
-      long found = (words[i] ^ skipped) & wanted;
-      if (found != 0) {
-        return i * Long.SIZE + Long.numberOfTrailingZeros(found);
+  /**
+   * @param kept a bit for each kind of number, from the lowest: in neither set, only in this one,
+   *     only in the other, and in both
+   */
+  private ShardSet combine(ShardSet other, int kept) {
+    var runs = new Builder();
+    int ours = 0;
+    int theirs = 0;
+    for (int from = 0; ours < edges.length || theirs < other.edges.length; ) {
+      int ourEdge = ours < edges.length ? edges[ours] : Integer.MAX_VALUE;
+      int theirEdge = theirs < other.edges.length ? other.edges[theirs] : Integer.MAX_VALUE;
+      int to = Math.min(ourEdge, theirEdge);
+      int kind = (ours & 1) | (theirs & 1) << 1;
+      if ((kept >> kind & 1) == 1) {
+        runs.add(from, to);
       }
-      wanted = -1;
+      ours += ourEdge == to ? 1 : 0;
+      theirs += theirEdge == to ? 1 : 0;
+      from = to;
     }
-    return -1;
+    return runs.build();
   }
 
   private static void write(WireWriter out, ShardSet set) {
-    int end = 0;
-    for (int start = set.next(0); start >= 0; start = set.next(end)) {
-      int gap = start - end;
-      end = set.nextAbsent(start);
-      out.number(end - start);
-      out.number(gap);
+    for (int i = 0; i < set.edges.length; i += 2) {
+      out.number(set.edges[i + 1] - set.edges[i]);
+      out.number(set.edges[i] - (i == 0 ? 0 : set.edges[i - 1]));
     }
     out.number(0);
   }
 
   private static ShardSet read(WireReader in) {
-    var bits = new BitSet();
+    var runs = new Builder();
     int end = 0;
     int length;
-    while ((length = in.below(MAX_SHARDS - end + 1)) > 0) {
-      end += length + in.below(MAX_SHARDS - end - length + 1);
-      bits.set(end - length, end);
+    while ((length = in.below(END - end + 1)) > 0) {
+      end += length + in.below(END - end - length + 1);
+      runs.add(end - length, end);
     }
-    return copyOf(bits);
+    return runs.build();
   }
 }

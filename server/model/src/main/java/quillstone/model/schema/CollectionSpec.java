@@ -5,7 +5,7 @@ import quillstone.model.document.Key;
 import quillstone.model.wire.Added;
 
 /**
- * A collection. A cluster serves one, which is fixed when the cluster is created.
+ * A collection's name, shards and fields.
  *
  * <p>Shards are numbered across the cluster, and a collection owns a run of those numbers for good.
  * So a shard's number names its collection, in every {@link Key}, {@link ShardSet} and message.
@@ -13,19 +13,23 @@ import quillstone.model.wire.Added;
 public record CollectionSpec(
     String name, int shardCount, Mapping mapping, @Added(9) int firstShard) {
   public CollectionSpec {
-    if (firstShard < 0) {
+    if (firstShard < 0 || firstShard > ShardSet.END - ShardSet.MAX_SHARDS) {
       throw new IllegalArgumentException("a shard's number cannot be " + firstShard);
     }
-    int room = ShardSet.MAX_SHARDS - firstShard;
-    if (shardCount < 1 || shardCount > room) {
+    if (shardCount < 1 || shardCount > ShardSet.MAX_SHARDS) {
       throw new IllegalArgumentException(
-          "the shard count must be from 1 to " + room + ", not " + shardCount);
+          "the shard count must be from 1 to " + ShardSet.MAX_SHARDS + ", not " + shardCount);
     }
   }
 
   /** A cluster's first collection. */
   public CollectionSpec(String name, int shardCount, Mapping mapping) {
     this(name, shardCount, mapping, 0);
+  }
+
+  /** The same collection on other numbers. */
+  public CollectionSpec startingAt(int first) {
+    return new CollectionSpec(name, shardCount, mapping, first);
   }
 
   public ShardSet shards() {

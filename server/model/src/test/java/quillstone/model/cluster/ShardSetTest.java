@@ -31,6 +31,25 @@ class ShardSetTest {
   }
 
   @Test
+  void theHighestNumbersCostWhatTheLowestDo() {
+    ShardSet late = ShardSet.range(0, 3).shifted(ShardSet.END - 3);
+    ShardSet both = late.union(ShardSet.of(1));
+
+    assertThat(ShardSet.CODEC.encode(both)).hasSizeLessThan(10);
+    assertThat(ShardSet.CODEC.decode(ShardSet.CODEC.encode(both))).isEqualTo(both);
+    assertThat(ShardSet.ALL.minus(both).size()).isEqualTo(ShardSet.END - 4);
+    assertThat(both.minus(ShardSet.of(1)).shifted(3 - ShardSet.END)).hasToString("0-2");
+  }
+
+  @Test
+  void anIndexFindsTheSetOfEachShard() {
+    var index = new ShardIndex(List.of(ShardSet.of(5, 6, 1 << 30), ShardSet.of(1, 7)), set -> set);
+
+    assertThat(IntStream.of(0, 1, 2, 5, 6, 7, 8, 1 << 30, ShardSet.END).map(index::placeOf))
+        .containsExactly(-1, 1, -1, 0, 0, 1, -1, 0, -1);
+  }
+
+  @Test
   void aRunOfShardsTakesAFewBytes() {
     assertThat(ShardSet.CODEC.encode(ShardSet.range(500, 1000))).hasSize(5);
   }

@@ -40,8 +40,7 @@ class CollectionSpecTest {
 
   @Test
   void aCollectionMustFitTheNumbersThatAreLeft() {
-    assertThatThrownBy(
-            () -> new CollectionSpec("late", 5, Mapping.DEFAULT, ShardSet.MAX_SHARDS - 4))
-        .hasMessageContaining("from 1 to 4, not 5");
+    assertThatThrownBy(() -> new CollectionSpec("late", 5, Mapping.DEFAULT, ShardSet.END - 4))
+        .hasMessageContaining("number cannot be");
   }
 }

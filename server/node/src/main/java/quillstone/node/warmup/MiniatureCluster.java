@@ -71,7 +71,7 @@ final class MiniatureCluster implements Searches {
     if (relayed) {
       members.add(member(relay, Role.RELAY));
     }
-    var map = new ShardMap(1, SHARDS, members, copysets());
+    var map = new ShardMap(1, members, copysets());
     SearchRelay.start(loop, network.seenFrom(relay), () -> map, SETTINGS, meters);
     coordinator =
         SearchCoordinator.start(

@@ -35,9 +35,6 @@ public final class Eraser {
   private static final long TICK_NANOS = SECONDS.toNanos(1);
   private static final long RETRY_NANOS = SECONDS.toNanos(30);
 
-  /** Those that are no longer held count too. */
-  private static final ShardSet EVERY_SHARD = ShardSet.range(0, ShardSet.MAX_SHARDS);
-
   /** Some 20 MB of heap. What is past it waits for further passes, which rewrite nothing. */
   private static final int KEYS_PER_NODE = 200_000;
 
@@ -137,7 +134,7 @@ public final class Eraser {
     boolean recovered = !serving.containsAll(caughtUp.get());
     serving = caughtUp.get();
     if (recovered || loop.nanos() - dueNanos >= 0) {
-      pass(EVERY_SHARD);
+      pass(ShardSet.ALL);
     } else if (!passing && loop.nanos() - retryNanos >= 0) {
       pass(failed);
     }
@@ -153,7 +150,7 @@ public final class Eraser {
     long beganNanos = loop.nanos();
     wanted = ShardSet.EMPTY;
     passing = true;
-    if (chosen.equals(EVERY_SHARD)) {
+    if (chosen.equals(ShardSet.ALL)) {
       dueNanos = beganNanos + periodNanos;
     }
     // Lists first and erases afterwards: a pass covers only the takedowns that came before it.
@@ -165,7 +162,7 @@ public final class Eraser {
           found.keySet().removeIf(left::contains);
           erased.keySet().removeIf(chosen.minus(left)::contains);
           erased.putAll(found);
-          if (chosen.equals(EVERY_SHARD)) {
+          if (chosen.equals(ShardSet.ALL)) {
             coveredNanos = beganNanos;
           }
           ended(chosen, left);

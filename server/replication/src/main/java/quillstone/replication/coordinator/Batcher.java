@@ -1,7 +1,6 @@
 package quillstone.replication.coordinator;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -65,15 +64,15 @@ final class Batcher<T> {
 
   private void start(Group group, List<T> items) {
     for (int from = 0, to = 0; from < items.size(); from = to) {
-      var shards = new BitSet();
+
       long bytes = 0;
       while (to < items.size() && to - from < settings.pageSize() && bytes < step.batchBytes) {
         T item = items.get(to++);
         bytes += step.bytes.applyAsInt(item);
-        shards.set(step.operation.apply(item).key().shard());
       }
-      var scope = new Scope(group.view(), ShardSet.copyOf(shards));
-      step.start.accept(new Batch<>(group, scope, List.copyOf(items.subList(from, to))));
+      List<T> batch = List.copyOf(items.subList(from, to));
+      ShardSet shards = ShardSet.of(batch, item -> step.operation.apply(item).key().shard());
+      step.start.accept(new Batch<>(group, new Scope(group.view(), shards), batch));
     }
   }
 }

@@ -142,7 +142,7 @@ public final class Replica implements Prover {
    */
   public ShardSet inUse() {
     if (!started.isDone()) {
-      return ShardSet.range(0, ShardSet.MAX_SHARDS);
+      return ShardSet.ALL;
     }
     ReplicaContext local = started.join();
     local.placement.refresh();

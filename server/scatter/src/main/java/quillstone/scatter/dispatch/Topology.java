@@ -10,10 +10,10 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
+import quillstone.model.cluster.ShardIndex;
 import quillstone.model.cluster.ShardMap;
 import quillstone.model.cluster.ShardMap.Copyset;
 import quillstone.model.cluster.ShardSet;
@@ -58,17 +58,9 @@ final class Topology {
   private final long tickNanos;
 
   /** Queues that hold each shard at most once. */
-  private static final class Tier {
-    final List<ShardQueue> queues = new ArrayList<>();
-    final @Nullable ShardQueue[] byShard;
-
-    Tier(int shardCount) {
-      byShard = new ShardQueue[shardCount];
-    }
-
-    void add(ShardQueue queue) {
-      queues.add(queue);
-      queue.shards().forEach(shard -> byShard[shard] = queue);
+  private record Tier(List<ShardQueue> queues, ShardIndex index) {
+    Tier(List<ShardQueue> queues) {
+      this(queues, new ShardIndex(queues, ShardQueue::shards));
     }
   }
 
@@ -81,8 +73,7 @@ final class Topology {
       RandomGenerator random) {
     this.map = map;
     allShards = map.allShards();
-    copysets = new Tier(map.shardCount());
-    cells = new Tier(map.shardCount());
+
     List<Copyset> sorted =
         map.copysets().stream()
             .sorted(Comparator.comparingInt(set -> set.shards().next(0)))
@@ -102,12 +93,15 @@ final class Topology {
             ? settings.tickNanos()
             : automaticTickNanos(asked, askedAtOnce, coordinators.size());
 
+    var ofCopysets = new ArrayList<ShardQueue>();
     for (Copyset copyset : sorted) {
       List<Peer> replicas = copyset.nodes().stream().map(n -> peers.apply(n, Level.LEAF)).toList();
-      copysets.add(
+      ofCopysets.add(
           new ShardQueue(copyset.shards(), replicas, random.nextInt(replicas.size()), tickNanos));
     }
-    sampler = new ShardSampler(copysets.queues, map.shardCount(), random);
+    copysets = new Tier(ofCopysets);
+    sampler = new ShardSampler(copysets.queues, allShards.size(), random);
+    var ofCells = new ArrayList<ShardQueue>();
     for (int cell = 0; cell < count; cell++) {
       var offered = new ArrayList<>(share(relays, cell, count));
       Collections.rotate(offered, -coordinators.indexOf(self) * RELAYS_PER_COORDINATOR);
@@ -117,8 +111,9 @@ final class Topology {
               .map(relay -> peers.apply(relay, Level.RELAY))
               .toList();
       ShardSet shards = ShardSet.unionOf(share(sorted, cell, count), Copyset::shards);
-      cells.add(new ShardQueue(shards, own, random.nextInt(own.size()), tickNanos));
+      ofCells.add(new ShardQueue(shards, own, random.nextInt(own.size()), tickNanos));
     }
+    cells = new Tier(ofCells);
     queues.addAll(cells.queues);
     queues.addAll(copysets.queues);
   }
@@ -168,8 +163,9 @@ final class Topology {
     }
     ShardSet left = shards;
     for (int shard = left.next(0); shard >= 0; shard = left.next(shard + 1)) {
-      ShardQueue queue = shard < tier.byShard.length ? tier.byShard[shard] : null;
-      if (queue != null) {
+      int place = tier.index.placeOf(shard);
+      if (place >= 0) {
+        ShardQueue queue = tier.queues.get(place);
         ShardSet held = queue.shards();
         action.accept(queue, left.containsAll(held) ? held : held.intersect(left));
         left = left.minus(held);

@@ -1,0 +1,112 @@
+# Collections, lineages and aliases
+
+A cluster served one collection, so no archive's own code could start: it begins with `PUT /index`.
+This entry is the whole design. [What is built](#what-is-built) says how far it has got.
+
+Two promises come with it:
+
+1. No ordinary procedure brings a taken-down id back: not deleting and recreating an index, reindexing,
+   restoring, or moving an alias to a freshly loaded index.
+2. A takedown never removes another collection's document that merely has the same id.
+
+## Shard numbers
+
+A collection owns a run of cluster-wide numbers, from `CollectionSpec.firstShard`, and no number is used twice. So keys,
+marks, views, cursors, log frames and messages need no collection, and replication does not know that there are several.
+
+`ShardSet` was a bit for each number up to 16,384. A base offset would not do: a group holds shards of the first collection
+and of the latest, and would take 125 KB once a million numbers had been used. It is now a sorted list of runs, as its
+bytes always were. Numbers go up to 2^31. `ShardIndex` replaces the arrays that were indexed by shard.
+
+Two places count a collection's shards from 0, and translate at their edge:
+
+| where | who translates | why |
+| --- | --- | --- |
+| Inside a `SegmentStore` | `CollectionIndex` | Its tables, its salvage and its checksums stay as they are, and a file does not depend on where its run begins. |
+| Above `Searches` and `Listings` | the coordinator's view of one collection | Users see shards 0 to n-1, as in OpenSearch. |
+
+Health's sentences and the logs of replication use the cluster's numbers. `_cat/indices` shows each collection's run.
+
+## The catalog
+
+`CollectionCatalog` is part of the ledger (an added component; without it the founding collection is the only one, so old
+logs and snapshots replay as before). It travels whole in a `Delta` when it changes, in the same delta as the groups. So **a
+node that knows a view knows the catalog as of that view.** Everything below rests on that.
+
+| of an entry | meaning |
+| --- | --- |
+| `spec` | Name, shards and mapping. Its first shard is its identity. |
+| `phase` | `OPENING`: takes takedowns only. `OPEN`. `CLOSING`: deleted as far as users can tell, and not yet dropped. |
+| `lineage` | The first shard of the lineage's first member. |
+| `revision` | The view that its shards were moved to at its last change. |
+
+The catalog also has the lineages that are *unsettled*, the lineage of each name that is no longer in use, and the numbers that
+have been dropped.
+
+## Lineages
+
+Every member of a lineage holds every takedown of it, as an ordinary takedown in its own shards. So puts, reads and searches
+look nowhere else, and a lineage of one member costs what a collection did.
+
+**A takedown** is written to the collection that it names, and then to each other member that is not closing. The coordinator then looks
+at its own copy of the catalog, and goes on until it has missed no member. It reads no controller.
+
+**A change of members** (create, delete, join) moves the shards of every member to a new view, and makes the lineage unsettled.
+Some coordinator's `LineageSteward` then:
+
+1. *Fences* each member, by a read of each shard in the new view. A majority then knows that view, so none can answer in the old one.
+2. Lists each member's takedowns, and writes them to every other member that is not closing.
+3. Gives `SettleLineage`, which counts only if the lineage has not changed again. Opening members open, and closing ones are dropped.
+
+A takedown that settled in the old view is in the listing. One that settled in the new view had a coordinator that knew of the
+change, and so wrote it to the newcomer itself. Any number of stewards may work at once, and any may die.
+
+**The last member** is dropped at once if it has no takedown, and the lineage is forgotten. Otherwise `SettleLineage` adds a *keeper*: a
+hidden member of one shard, on the same three nodes. It is filled like any newcomer, and closes when the name is used again.
+
+**Receipts.** A receipt says erased only when the text is gone from every member, and from every deleted collection.
+`Registrar` also writes a takedown to the members that an interrupted one did not reach.
+
+### The design that was not taken
+
+The review kept a hidden collection of receipts beside each lineage for good. Every takedown would then need two shards with a
+majority and two writes, existing clusters would need their takedowns copied at the upgrade, and each collection would cost
+twice. A keeper exists only while nobody else can keep the takedowns. The price is that a deletion waits for a majority of
+each shard, and takes time in proportion to the takedowns.
+
+## Stale coordinators
+
+A coordinator resolves a name in its own copy of the catalog. That may be old, and the main job must not read the controllers for it.
+
+| case | what catches it |
+| --- | --- |
+| The name is unknown, or not open yet | It reads the controllers before it refuses. |
+| A write or a read by id, after a deletion or an alias change | The fence makes it learn the new view, and with that the entry's new revision. An operation that has sent nothing is refused as `INDEX_CHANGED`, and the API resolves the name again. |
+| A search | Its read of the marks brings the catalog, so it compares revisions once it has its answer. Without controllers it needs two replicas in one view, and a data node searches no closing collection. |
+
+## Data nodes
+
+`NodeIndex` routes by shard number to one `SegmentStore` for each collection. The first keeps `index/`, and the others have
+`index/collection-FIRSTSHARD/`. They share one log, one set of thread pools, one search scheduler and the heap for write buffers.
+
+## Aliases
+
+An alias is stored in the entries that it points to, and a change raises their revisions, and is fenced before it is acknowledged.
+
+| change | lineages |
+| --- | --- |
+| It is added beside others | Nothing is joined. |
+| It is taken from all its collections, and given to others, in one request or later | They are joined and settled first. |
+| It is added to a second lineage and later taken from the first | That may be a move or not, and a join cannot be undone. It is refused unless the request says which. |
+
+## Order of steps
+
+1. The controllers hold several collections.
+2. Data nodes hold a store for each.
+3. Coordinators name the collection of each write, read and search.
+4. The API, lineages, receipts, backups and the commands.
+5. Searches over several collections, aliases, and keys that are limited to indices.
+
+## What is built
+
+Nothing yet.
