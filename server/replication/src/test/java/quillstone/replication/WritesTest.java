@@ -204,6 +204,51 @@ class WritesTest {
   }
 
   @Test
+  void onlyATakedownPassesAWriteOfItsIdThatWasRefusedForTheMoment() {
+    var trio = new Trio();
+    trio.mustWrite(put("d", "first", 1), put("e", "first", 1), put("f", "first", 1));
+    List.of(A, B, C).forEach(node -> trio.drive(node).fillUp(1 << 20));
+    trio.world.runFor(3 * SECONDS);
+
+    List<Outcome> outcomes =
+        trio.write(
+            List.of(
+                put("d", "second", 2),
+                delete("d"),
+                new Write(Action.DELETE, "d", 3, new byte[0]),
+                put("e", "second"),
+                takedown("e"),
+                delete("e"),
+                delete("f")));
+
+    assertThat(outcomes)
+        .map(WritesTest::describe)
+        .containsExactly(
+            "DISK_FULL",
+            "DISK_FULL",
+            "DISK_FULL",
+            "DISK_FULL",
+            "over a document",
+            "DISK_FULL",
+            "over a document");
+    assertThat(trio.get("d").version().external()).isOne();
+    assertThat(trio.get("d").action()).isEqualTo(Action.PUT);
+    assertThat(trio.get("e").action()).isEqualTo(Action.TAKEDOWN);
+  }
+
+  /** A client may send only those with 429 again, or only those with 503. */
+  @Test
+  void everyLaterWriteOfAnIdIsRefusedForTheSameReason() {
+    var trio = new Trio();
+    trio.machine(B).pause();
+    trio.machine(C).pause();
+
+    assertThat(trio.write(IntStream.rangeClosed(1, 20_000).mapToObj(i -> put("d", "", i)).toList()))
+        .map(WritesTest::describe)
+        .containsOnly("NO_MAJORITY");
+  }
+
+  @Test
   void nearlyFullDisksRefusePutsButTakeDeletesAndTakedowns() {
     var trio = new Trio();
     List.of(A, B, C).forEach(node -> trio.drive(node).fillUp(1 << 20));

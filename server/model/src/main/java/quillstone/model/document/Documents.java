@@ -8,7 +8,10 @@ import java.util.concurrent.CompletableFuture;
  * normally within the timeout, with one outcome for each item, in order.
  */
 public interface Documents {
-  /** Writes of one id apply in the order given. None begins once its requester has gone. */
+  /**
+   * Writes of one id apply in the order given, and only takedowns pass one that {@linkplain
+   * Outcome#refusalOfLaterWrites failed for the moment}. None begins once its requester has gone.
+   */
   CompletableFuture<List<Outcome>> write(List<Write> writes, WriteTerms terms);
 
   /** Writes for the node itself. */

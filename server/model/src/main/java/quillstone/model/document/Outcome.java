@@ -1,5 +1,7 @@
 package quillstone.model.document;
 
+import org.jspecify.annotations.Nullable;
+
 /** What became of a write or a read of one id. */
 public sealed interface Outcome {
   /**
@@ -19,6 +21,20 @@ public sealed interface Outcome {
   /** The write may or may not take effect. */
   record Unknown(String detail) implements Outcome {}
 
+  /**
+   * What the later puts and deletes of this write's id in the same call get, or null if they go on.
+   * A client sends again what failed for the moment, which would undo any of them that was stored.
+   */
+  default @Nullable Refused refusalOfLaterWrites() {
+    String detail = "an earlier action on this id must be sent again first: ";
+    return switch (this) {
+      case Refused(Reason reason, String why) ->
+          reason.isPassing() ? new Refused(reason, detail + why) : null;
+      case Unknown(String why) -> new Refused(Reason.OVERLOADED, detail + why);
+      case Written _, Found _ -> null;
+    };
+  }
+
   /** Why a request was refused. */
   enum Reason {
     VERSION_CONFLICT,
@@ -26,6 +42,14 @@ public sealed interface Outcome {
     NO_MAJORITY,
     OVERLOADED,
     DISK_FULL,
-    RESTORING
+    RESTORING;
+
+    /** Whether the same request may be taken later. */
+    boolean isPassing() {
+      return switch (this) {
+        case VERSION_CONFLICT, TAKEN_DOWN -> false;
+        case NO_MAJORITY, OVERLOADED, DISK_FULL, RESTORING -> true;
+      };
+    }
   }
 }

@@ -2,9 +2,13 @@ package quillstone.records.backup;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import quillstone.control.Controllers;
 import quillstone.control.state.ClusterState;
 import quillstone.model.document.Action;
@@ -62,14 +66,26 @@ public record RestoreGate(Documents documents, Controllers controllers) implemen
 
   private CompletableFuture<List<Outcome>> writeAdmitted(
       ClusterState state, List<Write> writes, WriteTerms terms) {
-    List<Write> admitted = writes.stream().filter(write -> admits(state, write)).toList();
+    var admitted = new ArrayList<Write>();
+    var refused = new BitSet();
+    var refusedIds = new HashSet<String>();
+    for (int i = 0; i < writes.size(); i++) {
+      Write write = writes.get(i);
+      boolean inOrder = write.action() == Action.TAKEDOWN || !refusedIds.contains(write.id());
+      if (inOrder && admits(state, write)) {
+        admitted.add(write);
+      } else {
+        refused.set(i);
+        refusedIds.add(write.id());
+      }
+    }
     CompletableFuture<List<Outcome>> written =
         admitted.isEmpty() ? completedFuture(List.of()) : documents.write(admitted, terms);
     return written.thenApply(
         outcomes -> {
           Iterator<Outcome> next = outcomes.iterator();
-          return writes.stream()
-              .map(write -> admits(state, write) ? next.next() : REFUSED)
+          return IntStream.range(0, writes.size())
+              .mapToObj(i -> refused.get(i) ? REFUSED : next.next())
               .toList();
         });
   }

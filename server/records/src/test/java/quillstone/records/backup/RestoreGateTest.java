@@ -61,6 +61,23 @@ class RestoreGateTest {
   }
 
   @Test
+  void onlyATakedownPassesARefusedWriteOfItsId() {
+    var gate = new RestoreGate(new Echo(), new Told(state(true), SILENCE));
+    List<Write> writes =
+        List.of(
+            new Write(Action.PUT, "d", 1, new byte[0]),
+            new Write(Action.PUT, "d", 0, new byte[0]),
+            new Write(Action.DELETE, "d", 2, new byte[0]),
+            new Write(Action.TAKEDOWN, "d", 0, new byte[0]),
+            new Write(Action.DELETE, "e", 2, new byte[0]));
+
+    assertThat(gate.write(writes, 1_000).join())
+        .map(Outcome.Refused.class::isInstance)
+        .containsExactly(false, true, true, false, false);
+    assertThat(passed).containsExactly("d", "d", "e");
+  }
+
+  @Test
   void theRestoresOwnPutsPassFromTheStart() {
     var gate = new RestoreGate(new Echo(), new Told(state(true, null), SILENCE));
 

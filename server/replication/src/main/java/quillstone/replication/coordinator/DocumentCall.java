@@ -164,8 +164,8 @@ final class DocumentCall {
     outcomes[item] = outcome;
   }
 
-  void finished(@Nullable Operation next) {
-    finished++;
+  void finished(int count, @Nullable Operation next) {
+    finished += count;
     if (next != null) {
       begin.accept(next);
     }

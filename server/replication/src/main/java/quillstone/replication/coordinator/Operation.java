@@ -33,6 +33,10 @@ final class Operation {
   private final Key key;
   private Item last;
   private @Nullable Operation next;
+
+  /** Set once this operation, or an earlier one of its id, has failed for the moment. */
+  private @Nullable Refused refusalOfLater;
+
   private BulkWindows.@Nullable Window window;
   private ReadRepair.@Nullable AwaitedBody awaitedBody;
   private Reason obstacle = Reason.OVERLOADED;
@@ -272,10 +276,17 @@ final class Operation {
 
   void finish(Outcome outcome) {
     if (!done) {
-      for (Item item = last; item != null; item = item.earlier) {
-        documentCall.record(item.index, outcome);
+      recordForEachItem(outcome);
+      if (refusalOfLater == null) {
+        refusalOfLater = outcome.refusalOfLaterWrites();
       }
       end();
+    }
+  }
+
+  private void recordForEachItem(Outcome outcome) {
+    for (Item item = last; item != null; item = item.earlier) {
+      documentCall.record(item.index, outcome);
     }
   }
 
@@ -305,7 +316,22 @@ final class Operation {
     if (window != null) {
       window.ended(this);
     }
-    documentCall.finished(next);
+    int ended = 1;
+    Operation later = next;
+    // A loop, since a bulk may repeat one id 100,000 times.
+    for (; refusalOfLater != null && later != null && !later.isTakedown(); later = later.next) {
+      later.recordForEachItem(refusalOfLater);
+      later.done = true;
+      ended++;
+    }
+    if (later != null) {
+      later.refusalOfLater = refusalOfLater;
+    }
+    documentCall.finished(ended, later);
+  }
+
+  private boolean isTakedown() {
+    return requireNonNull(last.write).action() == Action.TAKEDOWN;
   }
 
   private static boolean isPut(Item item) {
