@@ -9,12 +9,10 @@ With no delay on the shards it did not show.
 **Cause.** The fix for `a-later-page-of-ten-hits-is-refused-as-100-mib-of-text`. A later page reads its text in
 a second round, which a changed hit spoils. Its backup took the same two rounds, and gave up after eight tries.
 
-**Fix.** From the third backup on, the search is also ranked with its text, in one round that no write can spoil.
-If that is refused for its size, the refusal is dropped and the other backups go on.
+**First fix.** From the third backup on, the search was also ranked with all its text, in one round that no write can spoil.
+That read the text of the skipped hits, and left a page partial if those had over 100 MiB.
 
-**Cost.** Such a search reads the text of the hits that it skips, as every later page did in f9b1651.
+**Fix.** A second round that is spoilt knows which hits changed. The next ranking names them (`Fetch.alsoIds`), and they get their
+text with it. So a hit that keeps changing costs one more try, and no skipped text is read.
 
-**Still open.** A page with a hit that keeps changing, behind over 100 MiB of text, can still be partial, though a sound cluster promises complete answers. f9b1651 refused it.
-`ExactAnswersTest.soIsOneBehindMoreTextThanASearchMayCarry` shows it, and is marked `@KnownBug`.
-
-**Test.** `ExactAnswersTest.aLaterPageIsCompleteThoughOneOfItsHitsKeepsChanging`, which failed before the fix.
+**Tests.** `ExactAnswersTest.aLaterPageIsCompleteThoughOneOfItsHitsKeepsChanging` and `soIsOneBehindMoreTextThanASearchMayCarry`.

@@ -8,7 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.Command;
 import quillstone.control.state.Restore;
-import quillstone.model.cluster.FeatureVersion;
 
 /**
  * Keeps the controllers' account of a restore, so that it cannot end before every bundle is
@@ -21,13 +20,8 @@ import quillstone.model.cluster.FeatureVersion;
 public record RestoreProgress(ControlClient client) {
   /** Binds the cluster to one backup for good, and gives what is settled of it. */
   public CompletableFuture<Restore> begin(Command.BeginRestore begin) {
-    // Without the record, the takedowns count as missing until the restore ends.
-    Command known =
-        client.state().featureVersion() >= FeatureVersion.TAKEDOWNS_OF_RESTORE
-            ? begin
-            : new Command.BeginRestore(begin.backup(), begin.parts(), begin.ancestors(), 0, false);
     return client
-        .order(known, PATIENCE_NANOS)
+        .order(begin, PATIENCE_NANOS)
         .thenApply(receipt -> requireNonNull(Operator.accepted(receipt).state().restore()));
   }
 

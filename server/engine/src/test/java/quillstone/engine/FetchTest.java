@@ -69,6 +69,20 @@ class FetchTest {
   }
 
   @Test
+  void aNamedHitGetsItsTextWhereverItStands() {
+    List<Change> filings =
+        List.of("a", "b", "c").stream()
+            .map(id -> changes.putJson(id, "{\"body\":\"seal\"}"))
+            .toList();
+    index.apply(filings);
+
+    var found = index.search(Search.top(SEAL, 3, Fetch.SOURCE.alsoOf(List.of("b")).ofFirst(0)));
+
+    assertThat(found.hits()).extracting(Hit::awaitsText).containsExactly(true, false, true);
+    assertThat(found.hits().get(1).source()).isEqualTo(filings.get(1).body());
+  }
+
+  @Test
   void aSourceWithNoLongMemberComesBackByteForByte() {
     Change filing = changes.putJson("d", " { \"body\" : \"seal\" ,\n \"n\": 1 } ");
     index.apply(List.of(filing));

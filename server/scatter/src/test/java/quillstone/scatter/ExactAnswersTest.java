@@ -36,7 +36,6 @@ import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
 import quillstone.scatter.message.ShardReply;
 import quillstone.scatter.message.ShardRequest;
-import quillstone.testkit.KnownBug;
 import quillstone.testkit.search.Findings;
 import quillstone.testkit.world.Delay;
 import quillstone.testkit.world.Fabric;
@@ -413,7 +412,6 @@ class ExactAnswersTest {
   }
 
   @Test
-  @KnownBug("a-later-page-is-empty-while-one-of-its-hits-is-being-edited")
   void soIsOneBehindMoreTextThanASearchMayCarry() {
     var cluster = new SearchCluster(1, 3, 1);
     List<Change> documents = ofFallingScore(1, 60);

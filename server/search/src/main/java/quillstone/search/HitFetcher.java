@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.Segment;
 import quillstone.model.schema.Mapping;
@@ -30,6 +31,7 @@ final class HitFetcher {
   private final SearchAccount account;
   private final boolean stamped;
   private final int firstHits;
+  private final Set<String> alsoIds;
   private final SourceFilter filter;
   private final @Nullable Summary summaries;
   private final @Nullable Highlighter highlighter;
@@ -60,6 +62,7 @@ final class HitFetcher {
     hits = new ArrayList<>(candidates.size());
     this.stamped = stamped;
     firstHits = fetch.firstHits();
+    alsoIds = fetch.alsoIds().isEmpty() ? Set.of() : Set.copyOf(fetch.alsoIds());
     account.charge(SourceFilter.bytesOf(fetch.includes()) + SourceFilter.bytesOf(fetch.excludes()));
     filter = new SourceFilter(fetch.includes(), fetch.excludes());
     summaries = fetch.source() ? new Summary(filter) : null;
@@ -117,7 +120,8 @@ final class HitFetcher {
   private Hit fetch(Candidate candidate, StoredDocument stored) {
     account.charge(stored.id().length);
     account.chargeText(Value.textBytes(candidate.sortValues()));
-    boolean withText = hits.size() < firstHits;
+    String id = new String(stored.id(), UTF_8);
+    boolean withText = hits.size() < firstHits || alsoIds.contains(id);
     Highlighter marker = withText ? highlighter : null;
     byte[] source = summaries == null || !withText ? NO_SOURCE : summaries.filter(stored.summary());
     readBody = source == null || marker != null;
@@ -128,7 +132,7 @@ final class HitFetcher {
     account.chargeText(source.length);
     return new Hit(
         stored.shard(),
-        new String(stored.id(), UTF_8),
+        id,
         stored.version().number(),
         candidate.score(),
         candidate.sortValues(),

@@ -8,15 +8,18 @@ import java.util.List;
  * @param includes paths of the source to keep, where * is any text; empty keeps all
  * @param firstHits at most so many hits of each list get the text, and the others their stamps
  *     instead. Unless it is below the search's limit, all get it.
+ * @param alsoIds these hits get the text wherever they stand
  */
 public record Fetch(
     boolean source,
     List<String> includes,
     List<String> excludes,
     List<Highlight> highlights,
-    int firstHits) {
+    int firstHits,
+    List<String> alsoIds) {
   public static final Fetch NOTHING = new Fetch(false, List.of(), List.of(), List.of());
-  private static final Fetch NO_TEXT_YET = new Fetch(false, List.of(), List.of(), List.of(), 0);
+  private static final Fetch NO_TEXT_YET =
+      new Fetch(false, List.of(), List.of(), List.of(), 0, List.of());
   public static final Fetch SOURCE = new Fetch(true, List.of(), List.of(), List.of());
 
   /**
@@ -39,11 +42,17 @@ public record Fetch(
   /** The text of all hits. */
   public Fetch(
       boolean source, List<String> includes, List<String> excludes, List<Highlight> highlights) {
-    this(source, includes, excludes, highlights, Integer.MAX_VALUE);
+    this(source, includes, excludes, highlights, Integer.MAX_VALUE, List.of());
   }
 
   public Fetch ofFirst(int hits) {
-    return hits == 0 ? NO_TEXT_YET : new Fetch(source, includes, excludes, highlights, hits);
+    return hits == 0 && alsoIds.isEmpty()
+        ? NO_TEXT_YET
+        : new Fetch(source, includes, excludes, highlights, hits, alsoIds);
+  }
+
+  public Fetch alsoOf(List<String> ids) {
+    return new Fetch(source, includes, excludes, highlights, firstHits, ids);
   }
 
   public static Fetch only(String... paths) {

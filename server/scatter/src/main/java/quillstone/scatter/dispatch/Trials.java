@@ -47,10 +47,7 @@ final class Trials {
     servedId = Math.max(servedId, id);
   }
 
-  /**
-   * Returns whether the reply ends a trial: nothing else has neither results nor activity. So does
-   * any answer to a probe by an earlier release, which cannot be tried.
-   */
+  /** Returns whether the reply ends a trial: nothing else has neither results nor activity. */
   boolean heard(ShardReply reply) {
     boolean passed =
         reply.results().isEmpty() && reply.activity() == null && reply.call() <= lastId;

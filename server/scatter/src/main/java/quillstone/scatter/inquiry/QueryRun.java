@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.Evidence;
@@ -55,9 +56,6 @@ final class QueryRun {
    */
   private static final int MAX_PAGE_BACKUPS = 8;
 
-  /** After so many, some hit keeps changing, and only a ranking with text can outrun that. */
-  private static final int PATIENT_PAGE_BACKUPS = 2;
-
   private final Context context;
   private final Search search;
   private final int hash;
@@ -73,6 +71,9 @@ final class QueryRun {
   // The shards of the latest backups. A round that is late and then fails asks for the same twice.
   private @Nullable ShardSet rankedAgain;
   private @Nullable ShardSet rankedPlainly;
+
+  /** Hits that changed between two rounds. They get their text with the next ranking. */
+  private List<String> edited = List.of();
 
   private int pageBackups;
   private int running;
@@ -146,7 +147,7 @@ final class QueryRun {
     }
     Consumer<Part> use = textLater ? this::fetchText : this::offer;
     scatter(
-        task(textLater ? TextRound.ranking(search, withText) : search, guess.floor()),
+        task(textLater ? TextRound.ranking(search, withText, edited) : search, guess.floor()),
         over,
         late -> {
           if (!late.floorWasTooHigh()) {
@@ -177,15 +178,8 @@ final class QueryRun {
   private void rankPlainly(ShardSet over) {
     if (!Objects.equals(over, rankedPlainly)) {
       rankedPlainly = over;
-      Round round = open(task(search, ScoreFloor.NONE), over, ended -> offerPlain(ended.exact()));
+      Round round = open(task(search, ScoreFloor.NONE), over, ended -> offer(ended.exact()));
       context.dispatcher.submit(round.gather());
-    }
-  }
-
-  /** A later page is not refused for the text of the hits that it skips. */
-  private void offerPlain(Part part) {
-    if (!search.skipsText() || !(part.finding() instanceof Finding.Rejected)) {
-      offer(part);
     }
   }
 
@@ -205,6 +199,7 @@ final class QueryRun {
             offer(whole);
           } else {
             context.outcomes.repeated();
+            edited = Stream.concat(edited.stream(), text.edited(ended.exact()).stream()).toList();
             backUpText(ranked.shards().minus(ended.gather().missing()));
           }
         });
@@ -212,10 +207,9 @@ final class QueryRun {
 
   /** The text of the hits before a later page could be far more than a search may carry. */
   private void backUpText(ShardSet over) {
-    if (!search.skipsText() || pageBackups >= PATIENT_PAGE_BACKUPS) {
+    if (!search.skipsText()) {
       rankPlainly(over);
-    }
-    if (search.skipsText() && pageBackups++ < MAX_PAGE_BACKUPS) {
+    } else if (pageBackups++ < MAX_PAGE_BACKUPS) {
       rankWith(context.floors.none(search), over);
     }
   }

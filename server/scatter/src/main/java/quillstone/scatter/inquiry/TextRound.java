@@ -32,8 +32,11 @@ final class TextRound {
     lacking = ranked.hits().stream().skip(search.from()).filter(Hit::awaitsText).toList();
   }
 
-  /** The search of the first round, in which each leaf sends the text of so many hits. */
-  static Search ranking(Search search, int firstHits) {
+  /**
+   * The search of the first round, in which each leaf sends the text of so many hits, and of those
+   * that are named.
+   */
+  static Search ranking(Search search, int firstHits, List<String> alsoIds) {
     return new Search(
         search.query(),
         search.limit(),
@@ -41,7 +44,7 @@ final class TextRound {
         search.after(),
         search.countUpTo(),
         search.facets(),
-        search.fetch().ofFirst(firstHits));
+        search.fetch().alsoOf(alsoIds).ofFirst(firstHits));
   }
 
   boolean isNeeded() {
@@ -59,6 +62,15 @@ final class TextRound {
     return ShardSet.of(lacking, Hit::shard);
   }
 
+  /** The hits whose text came from another version than the one that was ranked. */
+  List<String> edited(Part fetched) {
+    Map<String, Hit> texts = byId(fetched);
+    return lacking.stream()
+        .filter(hit -> !texts.getOrDefault(hit.id(), hit).isSameVersion(hit))
+        .map(Hit::id)
+        .toList();
+  }
+
   /** The answer, or null if the shards must be ranked again. */
   @Nullable Part join(Part fetched) {
     if (!(ranked.finding() instanceof Finding.Ranked counts
@@ -74,8 +86,7 @@ final class TextRound {
             || ranked.hits().size() == search.limit())) {
       return null;
     }
-    Map<String, Hit> texts = HashMap.newHashMap(fetched.hits().size());
-    fetched.hits().forEach(text -> texts.put(text.id(), text));
+    Map<String, Hit> texts = byId(fetched);
     var hits = new ArrayList<Hit>(ranked.hits().size());
     hits.addAll(ranked.hits().subList(0, search.from()));
     for (Hit hit : ranked.hits().subList(search.from(), ranked.hits().size())) {
@@ -92,5 +103,11 @@ final class TextRound {
         ? new Part(ranked.shards(), counts.withHits(hits))
         : new Part(
             ranked.shards().minus(lost), new Finding.Ranked(hits, hits.size(), false, List.of()));
+  }
+
+  private static Map<String, Hit> byId(Part fetched) {
+    Map<String, Hit> texts = HashMap.newHashMap(fetched.hits().size());
+    fetched.hits().forEach(text -> texts.put(text.id(), text));
+    return texts;
   }
 }

@@ -16,7 +16,7 @@ import quillstone.model.wire.Added;
  * @param shardNanos from a leaf: the processor time that it has lately needed to rank one shard
  * @param parallelism from a leaf: how many jobs it can work on at once
  * @param queueMicros from a relay: how long work waits at its busiest copyset
- * @param activity from a leaf, in its first answer to a probe. An earlier release gives none.
+ * @param activity from a leaf, in its first answer to a probe.
  * @param outlook from a relay, unless it has nothing to say
  */
 public record ShardReply(

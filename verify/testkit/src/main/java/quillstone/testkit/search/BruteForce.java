@@ -142,7 +142,12 @@ public final class BruteForce {
             .toList();
     return new Finding.Ranked(
         IntStream.range(0, best.size())
-            .mapToObj(i -> withTextOrStamp(best.get(i), i < search.fetch().firstHits()))
+            .mapToObj(
+                i ->
+                    withTextOrStamp(
+                        best.get(i),
+                        i < search.fetch().firstHits()
+                            || search.fetch().alsoIds().contains(best.get(i).id())))
             .toList(),
         matches.size(),
         true,
