@@ -1,23 +1,63 @@
 package quillstone.model.document;
 
+import java.util.Comparator;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.wire.Added;
+
 /**
- * Orders the changes of one id. A takedown is above everything else.
+ * Orders the changes of one id, by its components in turn. A takedown is above everything else.
  *
+ * @param epoch 0, or a view at which its shard went on without some copies, so that it is above
+ *     whatever those hold. It has meaning in that shard alone, and a copy into another must drop it
  * @param external the caller's own version number, or 0 if none was ever given
+ * @param ballot orders conditional writes, which keep the stamp of the version that they rest on.
+ *     Any other write has none, and comes first
+ * @param fields how many fields the mapping had that the write was validated against, or 0 for the
+ *     collection's founding mapping. It is no part of the order, or of a version's identity
  */
-public record Version(boolean takenDown, long external, Stamp stamp)
+public record Version(
+    boolean takenDown,
+    @Added(1) long epoch,
+    long external,
+    Stamp stamp,
+    @Added(2) @Nullable Stamp ballot,
+    @Added(3) int fields)
     implements Comparable<Version> {
   /** The version of an id that was never written. */
   public static final Version NONE = new Version(false, 0, new Stamp(0, 0, 0));
+
+  private static final Comparator<@Nullable Stamp> BALLOTS =
+      Comparator.nullsFirst(Stamp::compareTo);
+
+  /** One with no epoch and no ballot, under the founding mapping. */
+  public Version(boolean takenDown, long external, Stamp stamp) {
+    this(takenDown, 0, external, stamp, null, 0);
+  }
 
   @Override
   public int compareTo(Version other) {
     if (takenDown != other.takenDown) {
       return Boolean.compare(takenDown, other.takenDown);
     }
-    return external != other.external
-        ? Long.compare(external, other.external)
-        : stamp.compareTo(other.stamp);
+    if (epoch != other.epoch) {
+      return Long.compare(epoch, other.epoch);
+    }
+    if (external != other.external) {
+      return Long.compare(external, other.external);
+    }
+    int byStamp = stamp.compareTo(other.stamp);
+    return byStamp != 0 ? byStamp : BALLOTS.compare(ballot, other.ballot);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Version version && compareTo(version) == 0;
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(external, stamp, ballot);
   }
 
   /** Whether a restore wrote it, as a backup's put or deletion record. */

@@ -1,5 +1,7 @@
 package quillstone.model.document;
 
+import quillstone.model.wire.Added;
+
 /**
  * A client's write, already validated.
  *
@@ -8,8 +10,15 @@ package quillstone.model.document;
  * @param body as in {@link Change}
  * @param restored whether this is a backup's put or deletion record, which yields to what clients
  *     have written
+ * @param fields see {@link Version#fields}
  */
-public record Write(Action action, String id, long externalVersion, byte[] body, boolean restored) {
+public record Write(
+    Action action,
+    String id,
+    long externalVersion,
+    byte[] body,
+    boolean restored,
+    @Added(1) int fields) {
   public Write {
     if (restored && action == Action.TAKEDOWN) {
       throw new IllegalArgumentException("a takedown yields to nothing");
@@ -17,7 +26,7 @@ public record Write(Action action, String id, long externalVersion, byte[] body,
   }
 
   public Write(Action action, String id, long externalVersion, byte[] body) {
-    this(action, id, externalVersion, body, false);
+    this(action, id, externalVersion, body, false, 0);
   }
 
   /** Whether it is a client's put or delete with no version of its own. */
@@ -26,6 +35,11 @@ public record Write(Action action, String id, long externalVersion, byte[] body,
   }
 
   public Write asRestored() {
-    return new Write(action, id, externalVersion, body, true);
+    return new Write(action, id, externalVersion, body, true, fields);
+  }
+
+  /** This write, as validated against a mapping of so many fields. */
+  public Write withFields(int count) {
+    return new Write(action, id, externalVersion, body, restored, count);
   }
 }

@@ -5,6 +5,7 @@ import java.util.UUID;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Write;
+import quillstone.model.wire.Added;
 import quillstone.model.wire.Codec;
 import quillstone.model.wire.MalformedException;
 import quillstone.model.wire.WireReader;
@@ -23,14 +24,16 @@ public record Bundle(List<Write> writes, boolean last) {
 
   private record Fields(List<Entry> entries, boolean last) {}
 
-  /** What a backup keeps of a write. */
-  private record Entry(Action action, String id, long externalVersion, byte[] body) {
+  /** What a backup keeps of a write. Its epoch, stamp and ballot mean nothing in another shard. */
+  private record Entry(
+      Action action, String id, long externalVersion, byte[] body, @Added(1) int fields) {
     static Entry of(Write write) {
-      return new Entry(write.action(), write.id(), write.externalVersion(), write.body());
+      return new Entry(
+          write.action(), write.id(), write.externalVersion(), write.body(), write.fields());
     }
 
     Write toWrite() {
-      return new Write(action, id, externalVersion, body);
+      return new Write(action, id, externalVersion, body).withFields(fields);
     }
   }
 
@@ -39,8 +42,8 @@ public record Bundle(List<Write> writes, boolean last) {
   }
 
   public static Write writeOf(Change change) {
-    return new Write(
-        change.action(), change.key().id(), change.version().external(), change.body());
+    return new Write(change.action(), change.key().id(), change.version().external(), change.body())
+        .withFields(change.version().fields());
   }
 
   /** Tells what a backup keeps of this write from what it keeps of any other. */

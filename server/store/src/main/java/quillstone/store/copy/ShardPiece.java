@@ -4,13 +4,14 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.lucene.store.ByteArrayDataInput;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Key;
-import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
 import quillstone.store.disk.CheckedBytes;
 import quillstone.store.disk.StoredVersion;
+import quillstone.store.disk.VersionCodec;
 import quillstone.store.disk.VersionKey;
 
 /**
@@ -20,21 +21,23 @@ import quillstone.store.disk.VersionKey;
 record ShardPiece(List<Change> changes, boolean last) {
   static final int FRAME_BYTES = 1 + Integer.BYTES;
 
-  private static final int VERSION_BYTES = 2 * Integer.BYTES + 1 + 4 * Long.BYTES;
+  /** Of an id, a version and a body. */
+  private static final int LENGTHS_BYTES = 3 * Integer.BYTES;
 
   static int bytesOf(StoredVersion version) {
-    return VERSION_BYTES + version.key().id().length + version.content().bodyBytes();
+    return LENGTHS_BYTES
+        + version.key().id().length
+        + VersionCodec.encode(version.version()).length
+        + version.content().bodyBytes();
   }
 
   static byte[] encode(int shard, int number, List<StoredVersion> versions, boolean last) {
     var out =
         ByteBuffer.allocate(versions.stream().mapToInt(ShardPiece::bytesOf).sum() + FRAME_BYTES);
     for (StoredVersion stored : versions) {
-      Version version = stored.version();
+      byte[] version = VersionCodec.encode(stored.version());
       out.putInt(stored.key().id().length).put(stored.key().id());
-      out.put((byte) (version.takenDown() ? 1 : 0)).putLong(version.external());
-      out.putLong(version.stamp().view()).putLong(version.stamp().clock());
-      out.putLong(version.stamp().unique());
+      out.putInt(version.length).put(version);
       out.putInt(stored.content().bodyBytes()).put(stored.body());
     }
     out.put((byte) (last ? 1 : 0));
@@ -50,9 +53,7 @@ record ShardPiece(List<Change> changes, boolean last) {
     var changes = new ArrayList<Change>();
     while (in.remaining() > FRAME_BYTES) {
       Key key = new VersionKey(shard, readBytes(in)).toKey();
-      var version =
-          new Version(
-              in.get() == 1, in.getLong(), new Stamp(in.getLong(), in.getLong(), in.getLong()));
+      Version version = VersionCodec.read(new ByteArrayDataInput(readBytes(in)));
       changes.add(new Change(key, version, readBytes(in)));
     }
     return new ShardPiece(changes, in.get() == 1);

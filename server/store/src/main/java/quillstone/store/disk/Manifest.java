@@ -32,7 +32,10 @@ public record Manifest(
     @Added(1) @Nullable Damage damage,
     @Added(2) List<Head> unindexed) {
   public static final String NAME = "manifest";
-  public static final int VERSION = 4;
+  public static final int VERSION = 5;
+
+  /** It has the same shape, and names only segments that 6880e6d3 can read. */
+  private static final int OLDEST_VERSION = 4;
 
   private static final Codec<Manifest> CODEC = Codec.of(Manifest.class);
 
@@ -112,7 +115,7 @@ public record Manifest(
   }
 
   public static Manifest of(Frame frame) throws IOException {
-    if (frame.version() != VERSION) {
+    if (frame.version() < OLDEST_VERSION || frame.version() > VERSION) {
       throw new UnknownVersionException("the index's manifest", frame.version(), VERSION);
     }
     return CODEC.decode(frame.content());

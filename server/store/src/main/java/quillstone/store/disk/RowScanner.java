@@ -98,14 +98,14 @@ final class RowScanner {
     try {
       var in = new ByteArrayDataInput(bytes);
       return new Row(
-          number, VersionTable.readKey(in), VersionTable.readVersion(in), BodyPlace.read(in), end);
+          number, VersionTable.readKey(in), VersionCodec.read(in), BodyPlace.read(in), end);
     } catch (RuntimeException _) {
       // The checksum matched by chance.
       return null;
     }
   }
 
-  /** Spares nearly all bytes a checksum: a shard, an id, and whether that is taken down. */
+  /** Spares nearly all bytes a checksum: a shard, an id, and the flags of a version. */
   private boolean beginsLikeARow(long start, int length) {
     // No number of a key takes over three bytes.
     if (!isShortNumber(start)) {
@@ -117,7 +117,9 @@ final class RowScanner {
     }
     int idBytes = in.readVInt();
     in.skip(idBytes);
-    return idBytes > 0 && in.position() < start + length && in.readByte() <= 1;
+    return idBytes > 0
+        && in.position() < start + length
+        && VersionCodec.mayBeginWith(in.readByte());
   }
 
   private boolean isShortNumber(long at) {

@@ -26,7 +26,10 @@ import quillstone.model.schema.Mapping;
  * #verify} does.
  */
 public final class SegmentFile implements VersionSource {
-  static final int VERSION = 4;
+  static final int VERSION = 5;
+
+  /** It differs only in that no row has the later flags of {@link VersionCodec}. */
+  static final int OLDEST_VERSION = 4;
 
   private final Path path;
   private final String name;

@@ -31,7 +31,7 @@ record VersionDirectory(
   static VersionDirectory read(String name, Section versions, SectionInput in, boolean hasDocuments)
       throws UnknownVersionException {
     int version = in.readVInt();
-    if (version != SegmentFile.VERSION) {
+    if (version < SegmentFile.OLDEST_VERSION || version > SegmentFile.VERSION) {
       throw new UnknownVersionException(name, version, SegmentFile.VERSION);
     }
     long identity = in.readVLong();

@@ -1,7 +1,6 @@
 package quillstone.store.disk;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +17,6 @@ import quillstone.index.io.Prefetcher;
 import quillstone.index.io.Section;
 import quillstone.index.io.SectionInput;
 import quillstone.index.io.SectionOutput;
-import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
 import quillstone.store.SummaryPacker;
 
@@ -227,15 +225,10 @@ final class VersionTable {
   }
 
   private static void encodeHead(StoredVersion stored, DataOutput out) throws IOException {
-    Version version = stored.version();
     out.writeVInt(stored.key().shard());
     out.writeVInt(stored.key().id().length);
     out.writeBytes(stored.key().id(), stored.key().id().length);
-    out.writeVInt(version.takenDown() ? 1 : 0);
-    out.writeZLong(version.external());
-    out.writeZLong(version.stamp().view());
-    out.writeZLong(version.stamp().clock());
-    out.writeLong(version.stamp().unique());
+    VersionCodec.write(stored.version(), out);
   }
 
   private StoredVersion decode(long offset, int number) {
@@ -245,7 +238,7 @@ final class VersionTable {
   private StoredVersion decode(byte[] row, int number) {
     var in = new ByteArrayDataInput(row);
     VersionKey key = readKey(in);
-    Version version = readVersion(in);
+    Version version = VersionCodec.read(in);
     var content = new InFile(this, BodyPlace.read(in), row, in.getPosition());
     return new StoredVersion(
         key, version, hasDocuments ? number : StoredVersion.TOMBSTONE, content);
@@ -264,17 +257,6 @@ final class VersionTable {
 
   private int lengthAt(long offset) {
     return section.getInt(offset) & MAX_ROW_BYTES;
-  }
-
-  static Version readVersion(ByteArrayDataInput in) {
-    try {
-      return new Version(
-          in.readVInt() == 1,
-          in.readZLong(),
-          new Stamp(in.readZLong(), in.readZLong(), in.readLong()));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   static VersionKey readKey(ByteArrayDataInput in) {

@@ -1,0 +1,88 @@
+package quillstone.store.disk;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import org.apache.lucene.store.ByteArrayDataInput;
+import org.apache.lucene.store.ByteArrayDataOutput;
+import org.apache.lucene.store.DataOutput;
+import quillstone.model.document.Stamp;
+import quillstone.model.document.Version;
+
+/**
+ * A version in a row: a byte of flags, the external number, the stamp, and then whichever of the
+ * epoch, the ballot and the count of fields the flags name. Format 4 knew only the first flag, so
+ * its rows read alike.
+ */
+public final class VersionCodec {
+  private static final int TAKEN_DOWN = 1;
+  private static final int HAS_EPOCH = 2;
+  private static final int HAS_BALLOT = 4;
+  private static final int HAS_FIELDS = 8;
+  private static final int ALL_FLAGS = TAKEN_DOWN | HAS_EPOCH | HAS_BALLOT | HAS_FIELDS;
+
+  /** Ten numbers, of at most ten bytes each. */
+  private static final int MAX_BYTES = 100;
+
+  private VersionCodec() {}
+
+  public static byte[] encode(Version version) {
+    byte[] bytes = new byte[MAX_BYTES];
+    var out = new ByteArrayDataOutput(bytes);
+    try {
+      write(version, out);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return Arrays.copyOf(bytes, out.getPosition());
+  }
+
+  static void write(Version version, DataOutput out) throws IOException {
+    Stamp ballot = version.ballot();
+    out.writeVInt(
+        (version.takenDown() ? TAKEN_DOWN : 0)
+            | (version.epoch() != 0 ? HAS_EPOCH : 0)
+            | (ballot != null ? HAS_BALLOT : 0)
+            | (version.fields() != 0 ? HAS_FIELDS : 0));
+    out.writeZLong(version.external());
+    writeStamp(version.stamp(), out);
+    if (version.epoch() != 0) {
+      // An epoch is an earlier view, so the distance is short even where views are large.
+      out.writeZLong(version.stamp().view() - version.epoch());
+    }
+    if (ballot != null) {
+      writeStamp(ballot, out);
+    }
+    if (version.fields() != 0) {
+      out.writeVInt(version.fields());
+    }
+  }
+
+  public static Version read(ByteArrayDataInput in) {
+    try {
+      int flags = in.readVInt();
+      long external = in.readZLong();
+      Stamp stamp = readStamp(in);
+      long epoch = (flags & HAS_EPOCH) == 0 ? 0 : stamp.view() - in.readZLong();
+      Stamp ballot = (flags & HAS_BALLOT) == 0 ? null : readStamp(in);
+      int fields = (flags & HAS_FIELDS) == 0 ? 0 : in.readVInt();
+      return new Version((flags & TAKEN_DOWN) != 0, epoch, external, stamp, ballot, fields);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static boolean mayBeginWith(int firstByte) {
+    return (firstByte & ~ALL_FLAGS) == 0;
+  }
+
+  private static void writeStamp(Stamp stamp, DataOutput out) throws IOException {
+    out.writeZLong(stamp.view());
+    out.writeZLong(stamp.clock());
+    out.writeLong(stamp.unique());
+  }
+
+  private static Stamp readStamp(ByteArrayDataInput in) throws IOException {
+    return new Stamp(in.readZLong(), in.readZLong(), in.readLong());
+  }
+}
