@@ -9,9 +9,9 @@ import java.util.stream.IntStream;
 
 /** Blocks of free loopback ports, below those that the kernel gives to outgoing connections. */
 public final class FreePorts {
-  private static final int FIRST = 17_000;
+  private static final int FIRST = 20_000;
   private static final int BLOCK = 100;
-  private static final int BLOCKS = 150;
+  private static final int BLOCKS = 120;
 
   /**
    * The last port of each block that was given out. It stays bound until this process ends, so that
