@@ -12,6 +12,6 @@ A lead of an earlier fixer, a model. Another showed it on real nodes.
 **Cost.** A coordinator that is cut off from the leader takes no override. Any other does.
 
 **What we did not choose.** Counting a node as up if any controller hears it would also cover a leader that alone is cut off from two replicas. But a follower notices a death a little later, and an override sent just as the status asks for it would then do nothing.
-Such a leader's status calls those nodes away, and it is for the operator to know that they are not lost.
+We left that to the operator, and [later took it back](an-override-goes-by-one-controllers-view.md).
 
 **Test.** `InspectionsTest`. Its cases need the new method, so only the real nodes were seen to fail first.

@@ -11,7 +11,7 @@ Cases: `second-upgrade-after-a-rollback-drops-every-log` and `old-build-joins-an
 A node with a folder that this release never opened could still join during that replay, and then ignored the controllers' objection. So a controller now gives no node its first state
 until it has applied its whole log, once after each start or snapshot. Nodes that have joined are served as before.
 
-**Not tried.** A follower that is cut off from the leader, and whose log ends before the upgrade's last entry, would still let such a node in.
+**Not tried.** A follower that is cut off from the leader, and whose log ends before the upgrade's last entry, would still let such a node in. [It now stops](an-override-goes-by-one-controllers-view.md) when it hears the objection.
 
 **Cost.** The way back to f9b1651 is the backup that the upgrade begins with. A node that starts with the controllers waits for their replay.
 

@@ -70,7 +70,7 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
     this.loop = loop;
     this.self = network.self();
     this.controllers = List.copyOf(controllers);
-    this.readmission = new Readmission(loop, network, controllers);
+    this.readmission = new Readmission(loop, network, controllers, () -> leader() != null);
     this.calls = new Calls(network, wire, folder::cluster);
   }
 
@@ -135,8 +135,8 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   }
 
   @Override
-  public void witness(Memory memory) {
-    readmission.witness(memory);
+  public void witness(NodeId node, Memory memory) {
+    readmission.witness(node, memory);
   }
 
   @Override
@@ -152,12 +152,13 @@ public final class RatisConsensus implements Consensus, AutoCloseable {
   }
 
   @Override
-  public void acceptLoss() {
+  public boolean acceptLoss() {
     Readmission.Log log = opened == null ? null : opened.sample();
     if (opened != null && log != null) {
       opened.callGate().consentToNextEra(log);
       readmission.acceptLoss();
     }
+    return readmission.hasAcceptedLoss();
   }
 
   @Override

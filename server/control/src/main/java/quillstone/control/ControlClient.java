@@ -31,7 +31,6 @@ import quillstone.control.wire.Order;
 import quillstone.control.wire.Reply;
 import quillstone.control.wire.Request;
 import quillstone.model.cluster.ClusterIds;
-import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
@@ -90,7 +89,7 @@ public final class ControlClient implements Controllers {
     copy = new LocalCopy(self);
     reads = new Reads(loop, link, copy, settings);
     submissions = new Submissions(loop, link, copy, settings);
-    inspections = new Inspections(loop, link, settings.retryNanos());
+    inspections = new Inspections(loop, link, settings);
     readTimes = meters.timer("quillstone.control.reads");
     submitTimes = meters.timer("quillstone.control.commands");
     meters.gauge("quillstone.control.marks", copy, LocalCopy::markCount);
@@ -191,9 +190,8 @@ public final class ControlClient implements Controllers {
     return onLoop(result -> inspections.begin(result, timeoutNanos));
   }
 
-  /** The {@link #status} for an override. It names a leader only on that leader's own word. */
-  CompletableFuture<ClusterStatus> leadersStatus(long timeoutNanos) {
-    return onLoop(result -> inspections.beginWithLeader(result, timeoutNanos));
+  CompletableFuture<Inspections.Grounds> groundsForOverride(long timeoutNanos) {
+    return onLoop(result -> inspections.beginForOverride(result, timeoutNanos));
   }
 
   /**
@@ -204,8 +202,11 @@ public final class ControlClient implements Controllers {
     return onLoop(result -> inspections.beginOrShare(result, timeoutNanos));
   }
 
-  /** Tells the controllers that wait for lost entries to go on without them. */
-  public CompletableFuture<ClusterStatus> acceptLoss(Requester requester, long timeoutNanos) {
+  /**
+   * Tells the controllers that wait for lost entries to go on without them, and gives whether any
+   * does.
+   */
+  public CompletableFuture<Boolean> acceptLoss(Requester requester, long timeoutNanos) {
     return onLoop(result -> inspections.acceptLoss(requester, result, timeoutNanos));
   }
 
@@ -216,10 +217,6 @@ public final class ControlClient implements Controllers {
    */
   public void reportLeftovers() {
     Runnable later = () -> loop.schedule(settings.silenceNanos(), this::reportLeftovers);
-    if (state().featureVersion() < FeatureVersion.GUARDED_COMMANDS) {
-      loop.execute(later);
-      return;
-    }
     var suspect = new Command.OnShards(new ShardCommand.Suspect(self.id()));
     loop.when(
         orderOnce(suspect, Requester.INSIDE, Operator.PATIENCE_NANOS), _ -> {}, _ -> later.run());
@@ -249,10 +246,9 @@ public final class ControlClient implements Controllers {
         .thenCompose(state -> Presence.confirm(requester, state))
         .thenCompose(
             state -> {
-              boolean guarded = state.featureVersion() >= FeatureVersion.GUARDED_COMMANDS;
               long leftNanos = deadlineNanos - loop.nanos();
               return leftNanos > 0
-                  ? order(command, guarded ? state.position() : null, leftNanos)
+                  ? order(command, state.position(), leftNanos)
                   : failedFuture(new TimeoutException("the controllers did not answer in time"));
             })
         .thenCompose(
@@ -340,6 +336,12 @@ public final class ControlClient implements Controllers {
       case Reply.Misconfigured(String why) ->
           // Settings never change in a process, so once it has joined this is about an earlier one.
           joined.completeExceptionally(new IllegalStateException(why));
+      case Reply.Outdated(int featureVersion, String why) -> {
+        // Even once it has joined: a follower that was behind may have let it in.
+        if (featureVersion == self.featureVersion()) {
+          stop(why);
+        }
+      }
     }
     reads.finishThoseReached();
   }
@@ -350,7 +352,7 @@ public final class ControlClient implements Controllers {
           case Reply.Update update -> update.delta();
           case Reply.Reading reading -> reading.delta();
           case Reply.Outcome outcome -> outcome.delta();
-          case Reply.Inspection _, Reply.Foreign _, Reply.Misconfigured _ -> null;
+          case Reply.Inspection _, Reply.Foreign _, Reply.Misconfigured _, Reply.Outdated _ -> null;
         };
     return delta != null && copy.isVoidedBy(delta);
   }

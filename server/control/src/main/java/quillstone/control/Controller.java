@@ -20,7 +20,6 @@ import quillstone.control.server.Proposals;
 import quillstone.control.server.Publisher;
 import quillstone.control.server.StatusReport;
 import quillstone.control.state.Ledger;
-import quillstone.control.status.ClusterStatus;
 import quillstone.control.status.PackedStatus;
 import quillstone.control.wire.Reply;
 import quillstone.control.wire.Request;
@@ -130,22 +129,23 @@ public final class Controller {
           submitted(from, submit);
         }
       }
-      case Request.Inspect(long number, boolean mayReuse) -> answer(from, number, mayReuse);
+      case Request.Inspect(long number, boolean mayReuse) ->
+          answer(from, number, mayReuse, /* lossAccepted= */ false);
       case Request.AcceptLoss(long number, long stampNanos) -> {
         if (stampNanos == 0 || loop.nanos() - stampNanos < Operator.PATIENCE_NANOS) {
-          consensus.acceptLoss();
-          answer(from, number, /* mayReuse= */ false);
+          answer(from, number, /* mayReuse= */ false, consensus.acceptLoss());
         }
       }
     }
   }
 
-  private void answer(NodeId from, long number, boolean mayReuse) {
-    replies.send(from, new Reply.Inspection(number, packedStatus(mayReuse), loop.nanos()));
+  private void answer(NodeId from, long number, boolean mayReuse, boolean lossAccepted) {
+    replies.send(
+        from, new Reply.Inspection(number, packedStatus(mayReuse), loop.nanos(), lossAccepted));
   }
 
   private void heard(NodeId from, Request.Heartbeat heartbeat) {
-    consensus.witness(heartbeat.memory());
+    consensus.witness(from, heartbeat.memory());
     watchReplay();
     boolean leading = leads();
     Ledger ledger = publisher.ledger();
@@ -160,9 +160,6 @@ public final class Controller {
       return;
     }
     String objection = group.objectionTo(heartbeat);
-    if (objection == null && ledger != null) {
-      objection = ledger.objectionTo(heartbeat.member());
-    }
     if (objection != null) {
       // Until a cluster exists, this controller may be the one that was told wrongly.
       if (ledger == null) {
@@ -170,6 +167,11 @@ public final class Controller {
       } else {
         replies.send(from, new Reply.Misconfigured(objection));
       }
+      return;
+    }
+    String outdated = ledger == null ? null : ledger.objectionTo(heartbeat.member());
+    if (outdated != null) {
+      replies.send(from, new Reply.Outdated(heartbeat.member().featureVersion(), outdated));
       return;
     }
     attendance.heard(heartbeat, publisher.position());
@@ -246,12 +248,12 @@ public final class Controller {
   }
 
   private PackedStatus packedStatus(boolean mayReuse) {
-    PackedStatus packed = mayReuse && reusable != null ? reusable : PackedStatus.of(status());
+    PackedStatus packed = mayReuse && reusable != null ? reusable : status();
     reusable = PackedStatus.isWorthReuse(packed.nodeCount()) ? packed : null;
     return packed;
   }
 
-  private ClusterStatus status() {
+  private PackedStatus status() {
     NodeId leader = leads() ? self : consensus.leader();
     Ledger ledger = publisher.ledger();
     var waits = new ArrayList<>(consensus.waits());

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import quillstone.control.Controllers.Receipt;
+import quillstone.control.client.Inspections.Grounds;
 import quillstone.control.client.Presence;
 import quillstone.control.shards.FormerHolders;
 import quillstone.control.shards.Group;
@@ -85,20 +86,29 @@ public record Operator(ControlClient client, Requester requester) {
    * those shards. Acknowledged writes that it lacks may be lost.
    */
   public CompletableFuture<ShardSet> trust(NodeId node) {
-    return statusForOverride()
+    return groundsForOverride()
         .thenCompose(
-            status -> {
-              if (!status.alive().contains(node)) {
+            grounds -> {
+              ClusterStatus status = grounds.status();
+              Set<NodeId> up = status.alive();
+              if (!up.contains(node)) {
                 throw new IllegalArgumentException(node + " is not a node that is up");
               }
               Set<NodeId> alive =
                   client.state().members().stream()
                       .filter(member -> member.has(Role.DATA))
                       .map(Member::id)
-                      .filter(status.alive()::contains)
+                      .filter(up::contains)
                       .collect(toSet());
               ShardSet stuck =
                   client.state().shardMap().allShards().minus(status.servedBy(Group.MAJORITY));
+              for (Group group : client.state().groups().list()) {
+                if (group.shards().intersects(stuck) && group.seatOf(node) != null) {
+                  requireAway(
+                      grounds,
+                      group.members().stream().filter(member -> !up.contains(member)).toList());
+                }
+              }
               return Presence.confirm(requester, client.state())
                   .thenCompose(state -> trust(node, stuck, alive, state));
             });
@@ -109,13 +119,14 @@ public record Operator(ControlClient client, Requester requester) {
    * shards whose receipts were waiting for it.
    */
   public CompletableFuture<ShardSet> declareWiped(NodeId node) {
-    return statusForOverride()
+    return groundsForOverride()
         .thenCompose(
-            status -> {
+            grounds -> {
               ClusterState state = client.state();
-              if (status.alive().contains(node)) {
+              if (grounds.status().alive().contains(node)) {
                 throw new IllegalArgumentException(node + " is up, and clears its own disk");
               }
+              requireAway(grounds, List.of(node));
               if (!held(state, node).isEmpty()) {
                 throw new IllegalArgumentException(node + " still has replicas: drain it first");
               }
@@ -127,17 +138,27 @@ public record Operator(ControlClient client, Requester requester) {
             });
   }
 
-  private CompletableFuture<ClusterStatus> statusForOverride() {
+  private static void requireAway(Grounds grounds, List<NodeId> nodes) {
+    grounds
+        .absences()
+        .doubtAbout(nodes)
+        .ifPresent(
+            doubt -> {
+              throw new IllegalArgumentException("nothing was overridden: " + doubt);
+            });
+  }
+
+  private CompletableFuture<Grounds> groundsForOverride() {
     return client
         .read(PATIENCE_NANOS)
-        .thenCompose(_ -> client.leadersStatus(PATIENCE_NANOS))
+        .thenCompose(_ -> client.groundsForOverride(PATIENCE_NANOS))
         .thenApply(
-            status -> {
-              if (status.leader() == null) {
+            grounds -> {
+              if (grounds.status().leader() == null) {
                 throw new IllegalArgumentException(
                     "the controllers cannot tell yet which nodes are up, or their leader does not answer this node, so nothing was overridden: look at the status, and run it again if it still asks for that");
               }
-              return status;
+              return grounds;
             });
   }
 
@@ -165,10 +186,8 @@ public record Operator(ControlClient client, Requester requester) {
     if (own.isEmpty()) {
       return completedFuture(own);
     }
-    boolean guarded = state.featureVersion() >= FeatureVersion.GUARDED_COMMANDS;
     boolean remembered = state.featureVersion() >= FeatureVersion.REMEMBERED_OVERRIDES;
-    var trust =
-        new ShardCommand.Trust(own, node, guarded ? state.groups().revision() : 0, remembered);
+    var trust = new ShardCommand.Trust(own, node, state.groups().revision(), remembered);
     return client
         .orderOnce(new Command.OnShards(trust), requester, PATIENCE_NANOS)
         .thenApply(receipt -> trusted(trust, accepted(receipt)));

@@ -101,6 +101,18 @@ class ControllerTest extends SoloCluster {
   }
 
   @Test
+  void anOlderBuildThatAFollowerLetInStopsOnceItHearsAnObjection() {
+    found(3, 12);
+    var replies = world.machine(CONTROLLER).boot().network().port(Reply.PROTOCOL);
+
+    replies.send(FRONT.id(), new Reply.Outdated(FRONT.featureVersion() - 1, "an earlier process"));
+    world.runFor(SECOND);
+    replies.send(FRONT.id(), new Reply.Outdated(FRONT.featureVersion(), "upgrade it"));
+
+    assertThatThrownBy(() -> world.runFor(SECOND)).hasStackTraceContaining("upgrade it");
+  }
+
+  @Test
   void anOlderBuildIsNotLetInWhileTheControllerReplaysItsLog() {
     found(3, 12);
     byte[] beforeUpgrade = log.snapshot();

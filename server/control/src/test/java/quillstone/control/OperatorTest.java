@@ -16,7 +16,6 @@ import quillstone.control.state.ClusterState;
 import quillstone.control.status.ClusterStatus.NodeStatus;
 import quillstone.control.wire.Reply;
 import quillstone.control.wire.Request;
-import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
@@ -140,24 +139,6 @@ class OperatorTest extends SoloCluster {
     all.forEach(world::await);
 
     assertThat(read().settings()).hasSize(50);
-  }
-
-  @Test
-  void aCommandIsUnguardedOnlyWhileANodeWouldSkipTheGuard() {
-    var former = new OperatorTest();
-    former.startController(3, 12);
-    former.start(speaking(member(1, 1, Role.DATA), FeatureVersion.GUARDED_COMMANDS - 1));
-    List.of(member(2, 2, Role.DATA), member(3, 3, Role.DATA), FRONT).forEach(former::start);
-    former.world.await(former.client(0).joined());
-    former.world.fabric().watch(sent::add);
-
-    former.world.await(new Operator(former.client(0)).configure(Map.of("a", "b"), List.of()));
-
-    assertThat(sent)
-        .extracting(Envelope::message)
-        .filteredOn(Request.Submit.class::isInstance)
-        .isNotEmpty()
-        .allMatch(submit -> ((Request.Submit) submit).order().basis() == null);
   }
 
   @Test

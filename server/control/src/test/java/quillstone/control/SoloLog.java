@@ -59,8 +59,9 @@ final class SoloLog implements Consensus {
   }
 
   @Override
-  public void acceptLoss() {
+  public boolean acceptLoss() {
     lossesAccepted++;
+    return true;
   }
 
   @Override

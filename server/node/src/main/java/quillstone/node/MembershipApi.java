@@ -32,7 +32,14 @@ final class MembershipApi {
     Route.Handler acceptLoss =
         asked ->
             answer(
-                control.acceptLoss(requester(asked), PATIENCE_NANOS), _ -> Response.acknowledged());
+                control.acceptLoss(requester(asked), PATIENCE_NANOS),
+                accepted ->
+                    Response.json(
+                        200,
+                        json -> {
+                          json.writeBooleanField("acknowledged", true);
+                          json.writeBooleanField("accepted", accepted);
+                        }));
     return List.of(
         Route.of("POST", "/_cluster/override/accept-loss", Access.ADMIN, acceptLoss)
             .evenBeforeReady());

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOUtils;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import quillstone.system.harness.Http;
 import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
 
@@ -129,6 +131,7 @@ class ControllersTest {
     List.of("n1", "n2").forEach(cluster::kill);
     cluster.launch("n2");
     awaitStatus("n2 cannot tell whether its disk is old");
+    awaitStatus("override accept-loss");
 
     quillstone("override", "accept-loss", "--dir", cluster.folder()).expectSuccess();
 
@@ -157,6 +160,43 @@ class ControllersTest {
     cluster.awaitGreen("n1");
     clerk.stopAndCheck(cluster.http("n1"));
     assertThat(cluster.http("n1").put("later", "later").status()).isEqualTo(201);
+  }
+
+  @Test
+  void noOverrideGoesByOneControllerThatIsCutOff() {
+    clerk.close();
+    Http front = cluster.http("n4");
+    String leader = leader();
+    cut(leader, "n5", "n6");
+    awaitStatus("hears n5, so it is up");
+
+    assertThat(status()).doesNotContain("override");
+    assertThat(front.post("/_cluster/override/trust/n4", "").status()).isEqualTo(400);
+
+    cluster.http(leader).send("DELETE", "/_faults", "");
+    String follower = leader.equals("n1") ? "n2" : "n1";
+    cluster.kill(follower);
+    Stream.of("n1", "n2", "n3")
+        .filter(node -> !node.equals(follower))
+        .forEach(node -> cut(node, follower));
+    cluster.launch(follower);
+    awaitStatus("reaches no majority of the controllers");
+
+    assertThat(status()).doesNotContain("accept-loss");
+    for (String asked : List.of("n4", follower)) {
+      var answer = cluster.http(asked).post("/_cluster/override/accept-loss", "").json();
+      assertThat(answer.required("accepted").asBoolean()).isFalse();
+    }
+    cluster.names().forEach(node -> cluster.http(node).send("DELETE", "/_faults", ""));
+    cluster.awaitGreen("n4");
+    clerk.stopAndCheck(front);
+  }
+
+  private void cut(String node, String... peers) {
+    var fault = Map.of("kind", "cut", "direction", "both", "peers", peers);
+    assertThat(
+            cluster.http(node).post("/_faults", Http.JSON.valueToTree(fault).toString()).status())
+        .isEqualTo(200);
   }
 
   private void awaitServing(String node) {

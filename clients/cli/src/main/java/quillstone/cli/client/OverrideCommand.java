@@ -20,9 +20,10 @@ public final class OverrideCommand {
           "Lets waiting controllers go on from the best log that they have. Every node that had"
               + " joined then stops, and must be started again.")
   void acceptLoss(@Mixin Connection connection) throws IOException {
-    post(connection, "accept-loss");
     System.out.println(
-        "The controllers have been told. Start any node that stops, then see status.");
+        post(connection, "accept-loss").path("accepted").asBoolean()
+            ? "The controllers go on without what was lost. Start any node that stops, then see status."
+            : "No controller waits for anything that is lost, as far as they can tell, so nothing was changed. See status.");
   }
 
   @Command(

@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.log.Memory;
@@ -27,6 +29,10 @@ import quillstone.model.runtime.Network;
  * an entry that the two committed. For the same reason an answer binds even once its giver has
  * gone.
  *
+ * <p>A controller that is only cut off sees just what one sees whose peers are lost. So it advises
+ * and accepts a loss only with a majority at hand, of which none has a leader or hears the rest.
+ * That withholds no remedy, since a minority could not go on in any case.
+ *
  * <p>Owned by the controller's loop. Any thread may call {@link #floor}, {@link #admitted} and
  * {@link #othersHold}.
  */
@@ -38,7 +44,8 @@ public final class Readmission {
    */
   public record Log(long cluster, long term, Position end) {}
 
-  private record Heard(Position end, boolean admitted, List<NodeId> writtenOff, long round) {}
+  /** The lowest end that a controller has named since the restart, and its latest answer. */
+  private record Heard(Position end, ReadmissionMessage.Answer latest, long round) {}
 
   private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -58,6 +65,10 @@ public final class Readmission {
   private final List<NodeId> others;
   private final Network.Port<ReadmissionMessage> port;
   private final Map<NodeId, Heard> heard = new HashMap<>();
+  private final BooleanSupplier led;
+
+  /** When each of the others last sent anything, even with its log closed. */
+  private final Map<NodeId, Long> contactNanos = new HashMap<>();
 
   /**
    * Those that were absent when the operator accepted a loss here, and have been silent since. They
@@ -83,7 +94,9 @@ public final class Readmission {
   private volatile @Nullable Floor floor;
   private volatile boolean admitted;
 
-  public Readmission(Loop loop, Network network, List<NodeId> controllers) {
+  /** {@code led} tells whether this controller follows a leader or is one. */
+  public Readmission(Loop loop, Network network, List<NodeId> controllers, BooleanSupplier led) {
+    this.led = led;
     this.loop = loop;
     this.self = network.self();
     this.others = controllers.stream().filter(node -> !node.equals(self)).toList();
@@ -152,7 +165,10 @@ public final class Readmission {
     return admitted;
   }
 
-  public void witness(Memory memory) {
+  public void witness(NodeId node, Memory memory) {
+    if (others.contains(node)) {
+      contactNanos.put(node, loop.nanos());
+    }
     if (!admitted && memory.cluster() != 0 && remembered.size() < MAX_CLUSTERS) {
       remembered.merge(memory.cluster(), memory.position(), Position::max);
     }
@@ -161,7 +177,7 @@ public final class Readmission {
   /** Goes on from the best log among those that answer, in a new era. It needs one such log. */
   public void acceptLoss() {
     Log own = log.get();
-    if (own == null || admitted || lossAccepted || bestEndAtHand(own).equals(Position.START)) {
+    if (own == null || admitted || lossAccepted || !isStranded(own) || doubtOfLoss() != null) {
       return;
     }
     lossAccepted = true;
@@ -169,6 +185,10 @@ public final class Readmission {
     long term = Math.max(Math.max(othersTerm, own.term()), rememberedEnd(own).term());
     floor = new Floor(Position.nextEra(term), bestEndAtHand(own));
     reconsider();
+  }
+
+  public boolean hasAcceptedLoss() {
+    return lossAccepted;
   }
 
   /** Checks whether the log has caught up. */
@@ -198,24 +218,85 @@ public final class Readmission {
   private String whyWaiting(Log own) {
     Position atHand = bestEndAtHand(own);
     Position needed = rememberedEnd(own);
-    if (!lossAccepted && !atHand.reaches(needed)) {
-      String remedy =
-          atHand.equals(Position.START)
-              ? "restore the folder of one of them"
-              : "bring back one that has it, or run `override accept-loss`";
-      return " does not vote: nodes remember %s, which no controller that answers has: %s"
-          .formatted(needed, remedy);
+    List<NodeId> awaited = awaited(atHand);
+    if (atHand.equals(Position.START) && !atHand.reaches(needed)) {
+      return describeLack(needed) + ": restore the folder of one of them";
     }
-    List<NodeId> awaited = others.stream().filter(other -> isAwaited(other, atHand)).toList();
-    if (lossAccepted || awaited.isEmpty()) {
-      return " is catching up";
-    }
-    if (atHand.equals(Position.START)) {
+    if (atHand.equals(Position.START) && !awaited.isEmpty()) {
       return " waits to hear from " + awaited;
     }
-    return " %s, and does not vote until it hears from %s: start them. If one is lost for good, replace it with an empty folder, or run `override accept-loss`"
-        .formatted(
-            isEmpty(own) ? "has an empty disk" : "cannot tell whether its disk is old", awaited);
+    if (lossAccepted || !isStranded(own) || (awaited.isEmpty() && majorityWorks())) {
+      return " is catching up";
+    }
+    String doubt = doubtOfLoss();
+    String silence =
+        " %s, and does not vote until it hears from %s"
+            .formatted(
+                isEmpty(own) ? "has an empty disk" : "cannot tell whether its disk is old",
+                awaited);
+    if (doubt != null) {
+      return (awaited.isEmpty() ? describeLack(needed) : silence) + ": " + doubt;
+    }
+    return atHand.reaches(needed)
+        ? silence
+            + ": start them. If one is lost for good, replace it with an empty folder, or run `override accept-loss`"
+        : describeLack(needed) + ": bring back one that has it, or run `override accept-loss`";
+  }
+
+  private static String describeLack(Position needed) {
+    return " does not vote: nodes remember %s, which no controller that answers it has"
+        .formatted(needed);
+  }
+
+  /** Whether there is a log to go on from, and something that the logs at hand cannot give. */
+  private boolean isStranded(Log own) {
+    Position atHand = bestEndAtHand(own);
+    return !atHand.equals(Position.START)
+        && !(atHand.reaches(rememberedEnd(own)) && awaited(atHand).isEmpty());
+  }
+
+  /**
+   * Why what this controller waits for may not be lost at all, and what to do. Null if it may be.
+   */
+  private @Nullable String doubtOfLoss() {
+    var up = new TreeSet<>(inContact());
+    answersAtHand().forEach(answer -> up.addAll(answer.hears()));
+    up.removeIf(node -> node.equals(self) || isAtHand(heard.get(node)));
+    if (!up.isEmpty()) {
+      return up + " can be heard, and must answer it: mend the link or the disk";
+    }
+    if (majorityWorks()) {
+      return "the other controllers work, so mend its links to them";
+    }
+    if (answersAtHand().size() + 1 < majority()) {
+      return "it reaches no majority of the controllers, so start them or mend its links to them. If one is lost for good, replace it with an empty folder";
+    }
+    return round > ROUNDS_FOR_NODES ? null : "it has only just started";
+  }
+
+  private boolean majorityWorks() {
+    List<ReadmissionMessage.Answer> answers = answersAtHand();
+    return answers.stream().anyMatch(ReadmissionMessage.Answer::led)
+        || answers.stream().filter(ReadmissionMessage.Answer::admitted).count() >= majority();
+  }
+
+  private int majority() {
+    return (others.size() + 1) / 2 + 1;
+  }
+
+  private List<ReadmissionMessage.Answer> answersAtHand() {
+    return heard.values().stream().filter(this::isAtHand).map(Heard::latest).toList();
+  }
+
+  private List<NodeId> inContact() {
+    long sinceNanos = loop.nanos() - ROUNDS_OF_SILENCE * ROUND_NANOS;
+    return others.stream()
+        .filter(other -> contactNanos.getOrDefault(other, sinceNanos) - sinceNanos > 0)
+        .toList();
+  }
+
+  private List<NodeId> awaited(Position atHand) {
+    return others.stream().filter(other -> isAwaited(other, atHand)).toList();
   }
 
   /** Whether its answer is still needed, or entries that it had and no log at hand has. */
@@ -241,6 +322,7 @@ public final class Readmission {
     if (!others.contains(from)) {
       return;
     }
+    contactNanos.put(from, loop.nanos());
     if (own == null) {
       if (message instanceof ReadmissionMessage.Answer answer && answer.nonce() == nonce) {
         holders.compute(from, (_, _) -> answer.cluster() == 0 ? null : answer.cluster());
@@ -255,7 +337,14 @@ public final class Readmission {
         port.send(
             from,
             new ReadmissionMessage.Answer(
-                asked, own.cluster(), term, own.end(), admitted, List.copyOf(writtenOff)));
+                asked,
+                own.cluster(),
+                term,
+                own.end(),
+                admitted,
+                List.copyOf(writtenOff),
+                inContact(),
+                led.getAsBoolean()));
       }
       case ReadmissionMessage.Answer answer -> {
         if (answer.nonce() == nonce && Memory.areOfOneCluster(own.cluster(), answer.cluster())) {
@@ -270,14 +359,15 @@ public final class Readmission {
     Heard earlier = heard.get(from);
     Position end =
         earlier != null && answer.end().reaches(earlier.end) ? earlier.end : answer.end();
-    heard.put(from, new Heard(end, answer.admitted(), answer.writtenOff(), round));
+    heard.put(from, new Heard(end, answer, round));
     othersTerm = Math.max(othersTerm, answer.term());
     othersCluster = answer.cluster() != 0 ? answer.cluster() : othersCluster;
     reconsider();
   }
 
   private boolean hasHeardEnough() {
-    if (heard.values().stream().filter(Heard::admitted).count() >= witnessesNeeded()) {
+    if (heard.values().stream().filter(answer -> answer.latest.admitted()).count()
+        >= witnessesNeeded()) {
       return true;
     }
     // The others may have old disks too, but one member of each such majority does not.
@@ -291,7 +381,7 @@ public final class Readmission {
 
   private boolean isAccountedFor(NodeId other) {
     return heard.containsKey(other)
-        || heard.values().stream().anyMatch(answer -> answer.writtenOff.contains(other));
+        || heard.values().stream().anyMatch(answer -> answer.latest.writtenOff().contains(other));
   }
 
   private boolean isAtHand(@Nullable Heard answer) {

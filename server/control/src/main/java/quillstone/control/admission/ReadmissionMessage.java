@@ -21,9 +21,18 @@ sealed interface ReadmissionMessage {
    *
    * @param writtenOff those that an operator told it were lost, and that it has not heard from
    *     since
+   * @param hears the other controllers that it has heard from lately
+   * @param led whether it follows a leader or is one
    */
   @Tag(2)
   record Answer(
-      long nonce, long cluster, long term, Position end, boolean admitted, List<NodeId> writtenOff)
+      long nonce,
+      long cluster,
+      long term,
+      Position end,
+      boolean admitted,
+      List<NodeId> writtenOff,
+      List<NodeId> hears,
+      boolean led)
       implements ReadmissionMessage {}
 }

@@ -10,6 +10,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import quillstone.control.ControlSettings;
+import quillstone.control.status.Absences;
 import quillstone.control.status.ClusterStatus;
 import quillstone.control.status.PackedStatus;
 import quillstone.control.wire.Reply;
@@ -26,7 +28,6 @@ public final class Inspections {
     NOBODY(1),
     /** A silent controller may be one that does not vote, so its silence is no good news. */
     ALL_IF_ALL_SEEMS_WELL(3),
-    LEADER(4),
     ALL(4);
 
     /** Each is twice as long as the last, so by default they end after 100, 700 and 1,500 ms. */
@@ -37,6 +38,13 @@ public final class Inspections {
     }
   }
 
+  /**
+   * What an override goes by.
+   *
+   * @param status names a leader only if it is that leader's own picture
+   */
+  public record Grounds(ClusterStatus status, Absences absences) {}
+
   private record Pending(
       long number,
       Map<NodeId, Request> questions,
@@ -45,6 +53,12 @@ public final class Inspections {
       CompletableFuture<ClusterStatus> result) {
     List<NodeId> silent() {
       return questions.keySet().stream().filter(node -> !answers.containsKey(node)).toList();
+    }
+
+    SortedMap<NodeId, PackedStatus> statuses() {
+      var statuses = new TreeMap<NodeId, PackedStatus>();
+      answers.forEach((node, answer) -> statuses.put(node, answer.status()));
+      return statuses;
     }
 
     boolean hasLeadersAnswer() {
@@ -59,33 +73,35 @@ public final class Inspections {
 
   private final Loop loop;
   private final Link link;
-  private final long retryNanos;
+  private final ControlSettings settings;
   private final Map<Long, Pending> pending = new HashMap<>();
   private @Nullable CompletableFuture<ClusterStatus> shared;
   private long sharedNanos;
   private boolean large;
 
-  public Inspections(Loop loop, Link link, long retryNanos) {
+  public Inspections(Loop loop, Link link, ControlSettings settings) {
     this.loop = loop;
     this.link = link;
-    this.retryNanos = retryNanos;
+    this.settings = settings;
   }
 
   public void begin(CompletableFuture<ClusterStatus> result, long timeoutNanos) {
     var _ = inspect(/* mayReuse= */ false, Awaited.NOBODY, result, timeoutNanos);
   }
 
-  /** Gives the leader's own picture, or else one that names no leader. */
-  public void beginWithLeader(CompletableFuture<ClusterStatus> result, long timeoutNanos) {
+  public void beginForOverride(CompletableFuture<Grounds> result, long timeoutNanos) {
     var looked = new CompletableFuture<ClusterStatus>();
-    Pending look = inspect(/* mayReuse= */ false, Awaited.LEADER, looked, timeoutNanos);
+    Pending look = inspect(/* mayReuse= */ false, Awaited.ALL, looked, timeoutNanos);
     loop.when(
         looked,
         status ->
             result.complete(
-                look.hasLeadersAnswer()
-                    ? status
-                    : new ClusterStatus(null, status.nodes(), status.waits(), status.problems())),
+                new Grounds(
+                    look.hasLeadersAnswer()
+                        ? status
+                        : new ClusterStatus(
+                            null, status.nodes(), status.waits(), status.problems()),
+                    absences(look))),
         result::completeExceptionally);
   }
 
@@ -100,9 +116,12 @@ public final class Inspections {
     }
   }
 
-  /** Goes only to the controllers that answer now, and is void if one reads it much later. */
+  /**
+   * Goes only to the controllers that answer now, and is void if one reads it much later. Gives
+   * whether any goes on without what it waited for.
+   */
   public void acceptLoss(
-      Requester requester, CompletableFuture<ClusterStatus> result, long timeoutNanos) {
+      Requester requester, CompletableFuture<Boolean> result, long timeoutNanos) {
     var looked = new CompletableFuture<ClusterStatus>();
     Pending look = inspect(/* mayReuse= */ false, Awaited.ALL, looked, timeoutNanos);
     loop.when(
@@ -113,7 +132,15 @@ public final class Inspections {
           look.answers.forEach(
               (node, answer) ->
                   orders.put(node, new Request.AcceptLoss(number, answer.stampNanos())));
-          start(new Pending(number, orders, Awaited.NOBODY, new TreeMap<>(), result), timeoutNanos);
+          var order =
+              new Pending(number, orders, Awaited.ALL, new TreeMap<>(), new CompletableFuture<>());
+          loop.when(
+              order.result,
+              _ ->
+                  result.complete(
+                      order.answers.values().stream().anyMatch(Reply.Inspection::lossAccepted)),
+              result::completeExceptionally);
+          start(order, timeoutNanos);
         },
         result::completeExceptionally);
   }
@@ -154,8 +181,7 @@ public final class Inspections {
     if (!inspection.answers.isEmpty()) {
       ClusterStatus status = join(inspection);
       boolean forHealth = inspection.awaited == Awaited.ALL_IF_ALL_SEEMS_WELL;
-      if ((forHealth && !status.problems().isEmpty())
-          || (inspection.awaited == Awaited.LEADER && inspection.hasLeadersAnswer())) {
+      if (forHealth && !status.problems().isEmpty()) {
         finish(inspection, status);
         return;
       }
@@ -170,7 +196,7 @@ public final class Inspections {
             link.to(node, question);
           }
         });
-    loop.schedule(retryNanos << roundsOver, () -> ask(inspection, roundsOver + 1));
+    loop.schedule(settings.retryNanos() << roundsOver, () -> ask(inspection, roundsOver + 1));
   }
 
   private void finish(Pending inspection, ClusterStatus status) {
@@ -188,10 +214,13 @@ public final class Inspections {
     return new ClusterStatus(status.leader(), status.nodes(), status.waits(), problems);
   }
 
+  private Absences absences(Pending inspection) {
+    return new Absences(inspection.statuses(), link.controllers().size(), settings);
+  }
+
   /** The leader's picture is the best. Failing that, a follower's, or the one with most nodes. */
-  private static ClusterStatus join(Pending inspection) {
-    var answers = new TreeMap<NodeId, PackedStatus>();
-    inspection.answers.forEach((node, answer) -> answers.put(node, answer.status()));
+  private ClusterStatus join(Pending inspection) {
+    SortedMap<NodeId, PackedStatus> answers = inspection.statuses();
     PackedStatus best =
         answers.entrySet().stream()
             .max(
@@ -207,8 +236,16 @@ public final class Inspections {
             .filter(status -> status.leader() == null)
             .flatMap(status -> status.waits().stream())
             .toList();
+    // Only advice is worth decoding every controller's list of nodes for.
+    List<String> advice =
+        best.advice().isEmpty()
+            ? List.of()
+            : best.advice().stream().map(absences(inspection)::word).toList();
     var waits =
-        Stream.concat(ofUnsure.stream(), best.summary().waits().stream()).distinct().toList();
+        Stream.of(ofUnsure, advice, best.summary().waits())
+            .flatMap(List::stream)
+            .distinct()
+            .toList();
     // A controller that is up, yet follows no leader, is no more help than one that is away.
     var problems =
         Stream.concat(

@@ -39,14 +39,19 @@ public interface Consensus {
   /** Names the cluster that the log turned out to be of. */
   default void belongTo(long cluster) {}
 
-  /** Tells what a node remembers, which exposes an old disk. */
-  default void witness(Memory memory) {}
+  /** Tells that a node is up, and what it remembers, which exposes an old disk. */
+  default void witness(NodeId node, Memory memory) {}
 
   /** Why this controller holds back from voting, in sentences for an operator. */
   default List<String> waits() {
     return List.of();
   }
 
-  /** Takes the operator's word that what this controller waits for is lost for good. */
-  default void acceptLoss() {}
+  /**
+   * Takes the operator's word that what this controller waits for is lost for good, unless it can
+   * see that nothing is. Gives whether it goes on without that.
+   */
+  default boolean acceptLoss() {
+    return false;
+  }
 }

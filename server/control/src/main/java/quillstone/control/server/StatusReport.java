@@ -16,9 +16,11 @@ import quillstone.control.shards.Seat;
 import quillstone.control.state.Ledger;
 import quillstone.control.state.Ledger.Enrolment;
 import quillstone.control.state.Restore;
+import quillstone.control.status.Advice;
 import quillstone.control.status.ClusterStatus;
 import quillstone.control.status.ClusterStatus.NodeStatus;
 import quillstone.control.status.Fitness;
+import quillstone.control.status.PackedStatus;
 import quillstone.control.status.ReplicaReport;
 import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.HealthProblem;
@@ -36,7 +38,7 @@ public final class StatusReport {
     this.attendance = attendance;
   }
 
-  public ClusterStatus of(
+  public PackedStatus of(
       @Nullable NodeId leader,
       @Nullable Ledger ledger,
       List<String> waits,
@@ -57,7 +59,7 @@ public final class StatusReport {
           attendance.alive().stream()
               .map(member -> describe(new Enrolment(member, false), ReplicaReport.NONE))
               .toList();
-      return new ClusterStatus(leader, heard, waits, problems);
+      return PackedStatus.of(new ClusterStatus(leader, heard, waits, problems), List.of());
     }
     Map<NodeId, ReplicaReport> replicas = replicas(ledger);
     List<NodeStatus> nodes =
@@ -65,12 +67,13 @@ public final class StatusReport {
             .map(e -> describe(e, replicas.getOrDefault(e.member().id(), ReplicaReport.NONE)))
             .toList();
     var all = new ArrayList<>(waits);
+    var advice = new ArrayList<Advice>();
     // Without a leader this ledger may be an old snapshot.
     if (leader != null) {
       ledger.groups().list().stream()
           .filter(this::lacksMajority)
           .limit(MAX_OF_A_KIND)
-          .forEach(group -> all.add(describeWait(group)));
+          .forEach(group -> advice.add(describeWait(group)));
       attendance.alive().stream()
           .flatMap(member -> waitsOf(member.id()))
           .limit(MAX_OF_A_KIND)
@@ -79,9 +82,9 @@ public final class StatusReport {
       ledger.shards().formerHolders().byNode().keySet().stream()
           .filter(node -> !attendance.isAlive(node))
           .limit(MAX_OF_A_KIND)
-          .forEach(node -> all.add(describeAbsence(node, ledger)));
+          .forEach(node -> advice.add(describeAbsence(node, ledger)));
     }
-    return new ClusterStatus(leader, nodes, all, problems);
+    return PackedStatus.of(new ClusterStatus(leader, nodes, all, problems), advice);
   }
 
   /** The worst come first, so that the limit cannot change the colour. */
@@ -206,13 +209,16 @@ public final class StatusReport {
                         .formatted(member.id(), spoken)));
   }
 
-  private static String describeAbsence(NodeId node, Ledger ledger) {
+  private static Advice describeAbsence(NodeId node, Ledger ledger) {
     String remedy =
         ledger.shards().mayHaveLeftOut(node)
             ? "start it with the data role, since an override may have left out writes that only it has. To give those up,"
             : "start it, or";
-    return "%1$s is away, and new receipts of shards that it once held do not say erased while its disk may have the text: %2$s wipe its disk and run `quillstone override wiped %1$s`"
-        .formatted(node, remedy);
+    return new Advice(
+        node
+            + " is away, and new receipts of shards that it once held do not say erased while its disk may have the text",
+        ": %s wipe its disk and run `quillstone override wiped %s`".formatted(remedy, node),
+        List.of(node));
   }
 
   private Stream<String> waitsOf(NodeId node) {
@@ -274,16 +280,15 @@ public final class StatusReport {
     return group.seats().stream().filter(this::isPresent).count() < Group.MAJORITY;
   }
 
-  private String describeWait(Group group) {
+  private Advice describeWait(Group group) {
     List<String> seats =
         group.seats().stream().map(seat -> seat.node() + " " + describeSeat(seat)).toList();
     boolean mayBeLost =
         group.seats().stream().filter(this::isAwayOrIncomplete).count() >= Group.MAJORITY;
-    return "shards %s have no majority: %s%s"
-        .formatted(
-            group.shards(),
-            String.join(", ", seats),
-            mayBeLost ? "; if the others are lost for good, run `override trust NODE`" : "");
+    return new Advice(
+        "shards %s have no majority: %s".formatted(group.shards(), String.join(", ", seats)),
+        mayBeLost ? "; if the others are lost for good, run `override trust NODE`" : "",
+        group.members().stream().filter(node -> !attendance.isAlive(node)).toList());
   }
 
   private boolean isAwayOrIncomplete(Seat seat) {

@@ -10,7 +10,8 @@ import quillstone.model.wire.Codec;
  *
  * @param summary lists no nodes
  */
-public record PackedStatus(ClusterStatus summary, int nodeCount, byte[] encodedNodes) {
+public record PackedStatus(
+    ClusterStatus summary, List<Advice> advice, int nodeCount, byte[] encodedNodes) {
   /** From this many nodes up, a status is dear enough to be used more than once. */
   private static final int NODES_WORTH_REUSE = 100;
 
@@ -18,9 +19,10 @@ public record PackedStatus(ClusterStatus summary, int nodeCount, byte[] encodedN
 
   private static final Codec<Nodes> NODES = Codec.of(Nodes.class);
 
-  public static PackedStatus of(ClusterStatus status) {
+  public static PackedStatus of(ClusterStatus status, List<Advice> advice) {
     return new PackedStatus(
         new ClusterStatus(status.leader(), List.of(), status.waits(), status.problems()),
+        advice,
         status.nodes().size(),
         NODES.encode(new Nodes(status.nodes())));
   }

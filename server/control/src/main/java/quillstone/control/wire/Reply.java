@@ -32,15 +32,22 @@ public sealed interface Reply {
    * Answers an inspection.
    *
    * @param stampNanos the controller's own clock, for {@link Request.AcceptLoss}
+   * @param lossAccepted whether this answers such a request, and the controller has taken it
    */
   @Tag(4)
-  record Inspection(long number, PackedStatus status, @Added(1) long stampNanos) implements Reply {}
+  record Inspection(
+      long number, PackedStatus status, @Added(1) long stampNanos, @Added(2) boolean lossAccepted)
+      implements Reply {}
 
   /** The leader's word that the node's disk is from another cluster. */
   @Tag(5)
   record Foreign(long cluster) implements Reply {}
 
-  /** The node's settings or its build do not fit the cluster, so it may not join. */
+  /** The node's settings do not fit the cluster, so it may not join. */
   @Tag(6)
   record Misconfigured(String why) implements Reply {}
+
+  /** The cluster has moved on from that feature version, which the node's heartbeat named. */
+  @Tag(7)
+  record Outdated(int featureVersion, String why) implements Reply {}
 }

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static quillstone.control.Fleet.node;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import quillstone.control.Fleet;
@@ -26,6 +28,7 @@ class ReadmissionTest {
 
   private final World world = new World(1);
   private final Map<Integer, Log> logs = new HashMap<>();
+  private final Set<Integer> led = new HashSet<>();
   private List<NodeId> controllers = List.of(node(1), node(2), node(3));
 
   @Test
@@ -172,7 +175,7 @@ class ReadmissionTest {
   void aNodesMemoryExposesThreeOldDisks() {
     List<Readmission> all = List.of(start(1, OLD), start(2, OLD), start(3, OLD));
     world.runFor(SECONDS.toNanos(1) / 4);
-    all.forEach(admission -> admission.witness(new Memory(CLUSTER, CURRENT.end())));
+    all.forEach(admission -> admission.witness(node(9), new Memory(CLUSTER, CURRENT.end())));
     settle();
 
     assertThat(all).noneMatch(admission -> admission.floor().allowsVote(9, OLD.end()));
@@ -184,7 +187,7 @@ class ReadmissionTest {
     start(3, new Log(8, 99, new Position(99, 999)));
     start(2, OLD);
     Readmission own = start(1, OLD);
-    own.witness(new Memory(8, new Position(99, 999)));
+    own.witness(node(9), new Memory(8, new Position(99, 999)));
     settle();
     assertThat(own.floor()).isNull();
 
@@ -197,7 +200,7 @@ class ReadmissionTest {
   @Test
   void thereIsNoOverrideWhenEveryLogIsLost() {
     List<Readmission> all = List.of(start(1, EMPTY), start(2, EMPTY), start(3, EMPTY));
-    all.forEach(admission -> admission.witness(new Memory(CLUSTER, CURRENT.end())));
+    all.forEach(admission -> admission.witness(node(9), new Memory(CLUSTER, CURRENT.end())));
     settle();
     all.forEach(Readmission::acceptLoss);
 
@@ -221,6 +224,82 @@ class ReadmissionTest {
     assertThat(own.floor()).isNull();
   }
 
+  @Test
+  void aControllerThatIsCutOffFromTheOthersNeitherAdvisesNorAcceptsALoss() {
+    List.of(1, 2, 3).forEach(number -> start(number, CURRENT));
+    settle();
+    logs.put(3, OLD);
+    var cut = world.fabric().isolate(node(3));
+    Readmission alone = restart(3);
+    alone.witness(node(9), new Memory(CLUSTER, CURRENT.end()));
+
+    assertRefusesLoss(alone, "reaches no majority");
+
+    cut.lift();
+    settle();
+    assertThat(alone.floor()).isEqualTo(new Floor(4, CURRENT.end()));
+  }
+
+  @Test
+  void norDoesOneThatIsCutOffFromAControllerThatAnotherHears() {
+    start(1, CURRENT);
+    Readmission between = start(2, CURRENT);
+    start(3, CURRENT);
+    settle();
+    var _ =
+        world
+            .fabric()
+            .drop(envelope -> envelope.from().equals(node(1)) && envelope.to().equals(node(3)));
+    Readmission restarted = restart(3);
+
+    between.witness(node(1), new Memory(CLUSTER, CURRENT.end()));
+    world.runFor(SECONDS.toNanos(1));
+    assertRefusesLoss(restarted, "[n1] can be heard");
+
+    world.machine(node(1)).crash();
+    settle();
+    assertThat(restarted.waits()).singleElement().asString().contains("accept-loss");
+  }
+
+  @Test
+  void norOneThatNodesAreAheadOfWhileTheOthersHaveALeader() {
+    List.of(1, 2).forEach(number -> start(number, CURRENT));
+    Readmission behind = start(3, OLD);
+    settle();
+    world.machine(node(1)).crash();
+    led.add(2);
+    settle();
+
+    behind.witness(node(9), new Memory(CLUSTER, new Position(4, 21)));
+
+    assertRefusesLoss(behind, "is catching up");
+  }
+
+  @Test
+  void norOneThatOnlyHasToCatchUp() {
+    List.of(1, 2).forEach(number -> start(number, CURRENT));
+    Readmission behind = start(3, OLD);
+    settle();
+    world.machine(node(1)).crash();
+    settle();
+
+    assertRefusesLoss(behind, "is catching up");
+  }
+
+  private static void assertRefusesLoss(Readmission admission, String why) {
+    Floor before = admission.floor();
+    assertThat(admission.waits())
+        .singleElement()
+        .asString()
+        .contains(why)
+        .doesNotContain("accept-loss");
+
+    admission.acceptLoss();
+
+    assertThat(admission.hasAcceptedLoss()).isFalse();
+    assertThat(admission.floor()).isEqualTo(before);
+  }
+
   private void reopen(Readmission admission, Log found) {
     world
         .machine(node(1))
@@ -237,7 +316,8 @@ class ReadmissionTest {
   private Readmission start(int number, Log log) {
     logs.put(number, log);
     Boot boot = world.machine(node(number)).start();
-    var admission = new Readmission(boot.loop(), boot.network(), controllers);
+    var admission =
+        new Readmission(boot.loop(), boot.network(), controllers, () -> led.contains(number));
     boot.loop()
         .execute(
             () -> {
