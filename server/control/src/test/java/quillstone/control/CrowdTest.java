@@ -152,7 +152,7 @@ class CrowdTest {
   }
 
   private static boolean isWholeState(Object message) {
-    return message instanceof Reply.Update update && update.delta().collection() != null;
+    return message instanceof Reply.Update update && update.delta().founding() != null;
   }
 
   private ControlClient start(Member member) {

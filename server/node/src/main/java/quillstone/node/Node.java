@@ -65,7 +65,7 @@ public final class Node {
     var warmUp = warmUp(config.self(), machine.cores());
     ClusterState joined = Membership.awaitJoined(control, machine);
     http.belongTo(Origin.uuidOf(joined.cluster()));
-    CollectionSpec collection = joined.collection();
+    CollectionSpec collection = joined.founding();
 
     if (config.self().has(Role.DATA)) {
       DataRole.start(machine, control, collection, config.eraseWithin(), warmUp);

@@ -13,6 +13,7 @@ import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.schema.CollectionSpec;
+import quillstone.store.Snapshot;
 
 /**
  * Puts what the controllers know into the terms of the status endpoints.
@@ -25,7 +26,7 @@ record StatusView(ControlClient control, CollectionSpec configured) implements C
   @Override
   public CompletableFuture<Snapshot> snapshot() {
     boolean joined = control.joined().state() == Future.State.SUCCESS;
-    CollectionSpec collection = joined ? control.state().collection() : configured;
+    CollectionSpec collection = joined ? control.state().founding() : configured;
     // From the groups, and not from the nodes' reports: a silent node's replicas count as missing.
     Map<NodeId, ShardSet> placed = joined ? control.state().groups().shardsByNode() : Map.of();
     return control

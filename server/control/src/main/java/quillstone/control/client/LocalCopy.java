@@ -64,12 +64,13 @@ public final class LocalCopy {
   /** Applies the delta if it fits. One that leaves a gap is made up for at the next heartbeat. */
   public void take(Delta delta) {
     ClusterState before = state;
-    if (before == null ? delta.collection() == null : !fits(before, delta)) {
+    if (before == null ? delta.founding() == null : !fits(before, delta)) {
       return;
     }
     state = before == null ? ClusterState.of(delta) : before.with(delta);
     memory = new Memory(delta.cluster(), delta.position());
     if (before == null
+        || delta.catalog() != null
         || !delta.groups().isEmpty()
         || !delta.members().isEmpty()
         || delta.revision() != before.groups().revision()) {

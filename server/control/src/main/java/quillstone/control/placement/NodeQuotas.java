@@ -44,7 +44,7 @@ final class NodeQuotas {
     shares =
         holders.size() < REPLICAS
             ? Map.of()
-            : Layout.shares(ledger.collection().shardCount(), holders);
+            : Layout.shares(ledger.catalog().shards().size(), holders);
     targets = holders.stream().map(Member::id).filter(this::isAlive).toList();
     racks = countRacks(targets);
   }

@@ -22,6 +22,7 @@ import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.CollectionEntry;
 
 /**
  * Chooses the next moves. It keeps nothing between rounds, so any leader carries on from the ledger
@@ -250,11 +251,27 @@ public final class Planner {
 
   private void begin(Group group, NodeId from, NodeId to, int wanted) {
     int count = Math.min(wanted, settings.shardsPerMove());
-    var shards = ShardSet.of(group.shards().stream().limit(count).toArray());
+    ShardSet shards = inProportion(group.shards(), count);
     var move = new BeginMove(shards, from, to);
     taken.add(group.shards().next(0));
     picture.begin(group.members(), move);
     plan.commands.add(new Command.OnShards(move));
+  }
+
+  /**
+   * So many of the shards, with each collection's in proportion. Loads count shards, whose sizes
+   * differ between collections, so the lowest numbers alone would shift only the oldest one's.
+   */
+  private ShardSet inProportion(ShardSet shards, int count) {
+    ShardSet chosen = ShardSet.EMPTY;
+    int passed = 0;
+    for (CollectionEntry collection : ledger.catalog().entries()) {
+      ShardSet own = shards.intersect(collection.shards());
+      passed += own.size();
+      long due = (long) passed * count / shards.size() - chosen.size();
+      chosen = chosen.union(ShardSet.of(own.stream().limit(due).toArray()));
+    }
+    return chosen;
   }
 
   private boolean mayWeigh(int candidates) {

@@ -11,10 +11,12 @@ import org.jspecify.annotations.Nullable;
 import quillstone.control.log.Position;
 import quillstone.control.shards.FormerHolders;
 import quillstone.control.shards.Groups;
+import quillstone.control.shards.ShardLifecycle;
 import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardMap;
+import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionSpec;
 
 /**
@@ -26,7 +28,8 @@ import quillstone.model.schema.CollectionSpec;
 public final class ClusterState {
   private final long cluster;
   private final Position position;
-  private final CollectionSpec collection;
+  private final CollectionSpec founding;
+  private final CollectionCatalog catalog;
   private final boolean restoring;
   private final @Nullable Restore restore;
   private final FormerHolders formerHolders;
@@ -40,13 +43,14 @@ public final class ClusterState {
   /** A state of which nothing else is known. */
   public ClusterState(
       Position position,
-      CollectionSpec collection,
+      CollectionSpec founding,
       boolean restoring,
       List<Member> members,
       Groups groups) {
     this.cluster = 0;
     this.position = position;
-    this.collection = collection;
+    this.founding = founding;
+    this.catalog = CollectionCatalog.of(founding);
     this.restoring = restoring;
     this.restore = null;
     this.formerHolders = FormerHolders.UNKNOWN;
@@ -61,7 +65,8 @@ public final class ClusterState {
     boolean sameRevision = delta.revision() == before.groups.revision();
     this.cluster = delta.cluster();
     this.position = delta.position();
-    this.collection = before.collection;
+    this.founding = before.founding;
+    this.catalog = requireNonNullElse(delta.catalog(), before.catalog);
     this.restoring = delta.restoring();
     this.restore = delta.restore() == null ? before.restore : delta.restore();
     this.formerHolders = requireNonNullElse(delta.formerHolders(), before.formerHolders);
@@ -69,15 +74,16 @@ public final class ClusterState {
     this.groups =
         sameRevision && delta.groups().isEmpty()
             ? before.groups
-            : before.groups.with(delta.revision(), delta.groups());
+            : ShardLifecycle.without(
+                before.groups.with(delta.revision(), delta.groups()), catalog.dropped());
     this.settings = delta.settings();
     this.shardMap = sameMembers && sameRevision ? before.shardMap : new AtomicReference<>();
   }
 
   /** The state that a delta from the start describes. */
   public static ClusterState of(Delta whole) {
-    CollectionSpec collection = requireNonNull(whole.collection());
-    return new ClusterState(Position.START, collection, false, List.of(), new Groups(0, List.of()))
+    CollectionSpec founding = requireNonNull(whole.founding());
+    return new ClusterState(Position.START, founding, false, List.of(), new Groups(0, List.of()))
         .with(whole);
   }
 
@@ -90,8 +96,14 @@ public final class ClusterState {
     return position;
   }
 
-  public CollectionSpec collection() {
-    return collection;
+  /** The collection that the cluster was created with, which may be gone. */
+  public CollectionSpec founding() {
+    return founding;
+  }
+
+  /** The same instance until the controllers send another. */
+  public CollectionCatalog catalog() {
+    return catalog;
   }
 
   /** As in {@link Ledger}. An old copy can be wrong only by saying yes. */

@@ -62,4 +62,8 @@ public sealed interface Command {
   /** Changes views, marks or moves. */
   @Tag(-7463)
   record OnShards(ShardCommand command) implements Command {}
+
+  /** Creates, deletes or joins collections. */
+  @Tag(50)
+  record OnCollections(CollectionCommand command) implements Command {}
 }

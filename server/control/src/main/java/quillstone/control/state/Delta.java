@@ -7,6 +7,7 @@ import quillstone.control.log.Position;
 import quillstone.control.shards.FormerHolders;
 import quillstone.control.shards.Group;
 import quillstone.model.cluster.Member;
+import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.wire.Added;
 
@@ -14,7 +15,8 @@ import quillstone.model.wire.Added;
  * The present value of what changed between two positions. It brings any state from {@code since}
  * onwards up to {@code position}.
  *
- * @param collection present only in a delta from the start, which holds everything
+ * @param founding present only in a delta from the start, which holds everything
+ * @param catalog null if it has not changed
  * @param restore null if there is none, or it has not changed
  * @param formerHolders null if they have not changed. Only the node's own part, unless complete
  * @param complete whether it has every changed group, as a coordinator needs
@@ -25,7 +27,8 @@ public record Delta(
     long cluster,
     Position since,
     Position position,
-    @Nullable CollectionSpec collection,
+    @Nullable CollectionSpec founding,
+    @Nullable CollectionCatalog catalog,
     boolean restoring,
     @Nullable Restore restore,
     @Nullable FormerHolders formerHolders,

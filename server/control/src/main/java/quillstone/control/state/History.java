@@ -1,5 +1,7 @@
 package quillstone.control.state;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -32,7 +34,7 @@ public final class History {
   private Ledger ledger;
 
   /** By shard. */
-  private final Dated[] groupOf;
+  private final Map<Integer, Dated> groupOf = new HashMap<>();
 
   /**
    * Every group by its first shard, the latest changed last, so that a delta costs what it holds.
@@ -42,6 +44,7 @@ public final class History {
   private final Map<NodeId, Long> enrolledAt = new HashMap<>();
 
   private long rosterChangedAt;
+  private long catalogChangedAt;
   private long restoreChangedAt;
   private long formerHoldersChangedAt;
 
@@ -52,8 +55,9 @@ public final class History {
   public History(Position position, Ledger ledger) {
     this.position = position;
     this.ledger = ledger;
-    groupOf = new Dated[ledger.collection().shardCount()];
+
     ledger.groups().list().forEach(group -> date(group, position.index()));
+    catalogChangedAt = position.index();
     rosterCutAt = position.index();
     restoreChangedAt = position.index();
     formerHoldersChangedAt = position.index();
@@ -74,6 +78,7 @@ public final class History {
     ledger = after;
     var affected = new TreeSet<NodeId>();
     noteRoster(before.roster(), affected);
+    noteCatalog(before, affected);
     after.groups().list().forEach(group -> noteGroup(group, affected));
     if (!Objects.equals(before.restore(), after.restore())) {
       restoreChangedAt = position.index();
@@ -94,7 +99,8 @@ public final class History {
         ledger.cluster(),
         whole ? Position.START : known,
         position,
-        whole ? ledger.collection() : null,
+        whole ? ledger.founding() : null,
+        catalogChangedAt > seen ? ledger.catalog() : null,
         ledger.restoring(),
         restoreChangedAt > seen ? ledger.restore() : null,
         formerHoldersChangedAt > seen ? (complete ? former : former.about(node.id())) : null,
@@ -150,9 +156,26 @@ public final class History {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality") // An untouched catalog is the same instance.
+  private void noteCatalog(Ledger before, Set<NodeId> affected) {
+    if (ledger.changedCatalog() == before.changedCatalog()) {
+      return;
+    }
+    catalogChangedAt = position.index();
+    ledger.roster().values().stream()
+        .map(Enrolment::member)
+        .filter(member -> member.has(Role.COORDINATOR))
+        .forEach(member -> affected.add(member.id()));
+    for (int shard : ledger.catalog().dropped().intersect(before.catalog().shards())) {
+      affected.addAll(requireNonNull(groupOf.remove(shard)).group.involved());
+      byAge.remove(shard);
+    }
+  }
+
   @SuppressWarnings("ReferenceEquality") // An untouched group is the same instance.
   private void noteGroup(Group group, Set<NodeId> affected) {
-    if (groupOf[group.shards().next(0)].group == group) {
+    Dated known = groupOf.get(group.shards().next(0));
+    if (known != null && known.group == group) {
       return;
     }
     List<NodeId> concerned = group.involved();
@@ -160,8 +183,11 @@ public final class History {
     long movedAt = -1;
     Dated former = null;
     for (int shard : group.shards()) {
-      if (groupOf[shard] != former) {
-        former = groupOf[shard];
+      Dated held = groupOf.get(shard);
+      if (held == null) {
+        movedAt = position.index();
+      } else if (held != former) {
+        former = held;
         byAge.remove(shard);
         List<NodeId> formerly = former.group.involved();
         affected.addAll(formerly);
@@ -173,7 +199,7 @@ public final class History {
 
   private void date(Group group, long movedAt) {
     var dated = new Dated(group, position.index(), movedAt);
-    group.shards().forEach(shard -> groupOf[shard] = dated);
+    group.shards().forEach(shard -> groupOf.put(shard, dated));
     byAge.putLast(group.shards().next(0), dated);
   }
 }

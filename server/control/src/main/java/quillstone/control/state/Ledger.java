@@ -17,25 +17,29 @@ import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.CollectionCatalog;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.wire.Added;
 
 /**
  * All that the controllers have agreed about a cluster. Immutable.
  *
+ * @param founding the collection that it was created with, which may be gone
  * @param restoring whether it was created for a restore that has not ended
  * @param restore null unless one has begun. It stays after its end, to say where the data is from
  * @param roster in order of name
  * @param settings those that an operator has set, in order of name
+ * @param changedCatalog null while it is that of the founding collection alone
  */
 public record Ledger(
     long cluster,
-    CollectionSpec collection,
+    CollectionSpec founding,
     boolean restoring,
     @Added(1) @Nullable Restore restore,
     Map<NodeId, Enrolment> roster,
     ShardLedger shards,
-    @Added(40) Map<String, String> settings) {
+    @Added(40) Map<String, String> settings,
+    @Added(41) @Nullable CollectionCatalog changedCatalog) {
   /** The outcome of a command that succeeds and touches no shard. */
   public static final ShardOutcome DONE = new ShardOutcome.Changed(ShardSet.EMPTY);
 
@@ -66,9 +70,14 @@ public record Ledger(
             null,
             Map.of(),
             ShardLedger.initial(found.copysets()),
-            Map.of());
+            Map.of(),
+            null);
     return empty.withRoster(
         roster -> found.members().forEach(m -> roster.put(m.id(), new Enrolment(m, false))));
+  }
+
+  public CollectionCatalog catalog() {
+    return changedCatalog == null ? CollectionCatalog.of(founding) : changedCatalog;
   }
 
   public Groups groups() {
@@ -82,7 +91,7 @@ public record Ledger(
     if (known != null && member.featureVersion() >= known.member().featureVersion()) {
       return null;
     }
-    int needed = FeatureVersion.of(roster.values().stream().map(Enrolment::member));
+    int needed = featureVersion();
     return member.featureVersion() >= needed
         ? null
         : "%s speaks feature version %d, and the cluster has moved on to %d: upgrade it"
@@ -97,12 +106,16 @@ public record Ledger(
           restore == null ? rejected("no restore has begun") : progress(restore.after(settled));
       case Command.EndRestore _ ->
           new Applied(
-              new Ledger(cluster, collection, false, restore, roster, shards, settings), DONE);
+              new Ledger(
+                  cluster, founding, false, restore, roster, shards, settings, changedCatalog),
+              DONE);
       case Command.Configure change -> configure(change);
       case Command.Register(Member member) -> register(member);
       case Command.Drain(NodeId node, boolean draining) -> drain(node, draining);
       case Command.Forget(NodeId node) -> forget(node);
       case Command.OnShards(ShardCommand onShards) -> applyToShards(onShards);
+      case Command.OnCollections(CollectionCommand change) ->
+          new CatalogTransition(this).apply(change);
     };
   }
 
@@ -111,6 +124,20 @@ public record Ledger(
     long view = era << VIEWS_PER_ERA_SHIFT;
     List<Group> renewed = groups().list().stream().map(g -> g.inView(view)).toList();
     return with(shards.afterLostEntries(new Groups(view, renewed)));
+  }
+
+  int featureVersion() {
+    return FeatureVersion.of(roster.values().stream().map(Enrolment::member));
+  }
+
+  /** How many losses of entries have been accepted. */
+  long era() {
+    return groups().revision() >> VIEWS_PER_ERA_SHIFT;
+  }
+
+  Ledger with(ShardLedger changedShards, CollectionCatalog catalog) {
+    return new Ledger(
+        cluster, founding, restoring, restore, roster, changedShards, settings, catalog);
   }
 
   private Applied beginRestore(Command.BeginRestore begin) {
@@ -133,7 +160,8 @@ public record Ledger(
 
   private Applied progress(Restore latest) {
     return new Applied(
-        new Ledger(cluster, collection, restoring, latest, roster, shards, settings), DONE);
+        new Ledger(cluster, founding, restoring, latest, roster, shards, settings, changedCatalog),
+        DONE);
   }
 
   private Applied configure(Command.Configure change) {
@@ -143,12 +171,13 @@ public record Ledger(
     return new Applied(
         new Ledger(
             cluster,
-            collection,
+            founding,
             restoring,
             restore,
             roster,
             shards,
-            Collections.unmodifiableMap(edited)),
+            Collections.unmodifiableMap(edited),
+            changedCatalog),
         DONE);
   }
 
@@ -202,7 +231,8 @@ public record Ledger(
   }
 
   private Ledger with(ShardLedger changed) {
-    return new Ledger(cluster, collection, restoring, restore, roster, changed, settings);
+    return new Ledger(
+        cluster, founding, restoring, restore, roster, changed, settings, changedCatalog);
   }
 
   private Ledger withRoster(Consumer<Map<NodeId, Enrolment>> edit) {
@@ -210,11 +240,12 @@ public record Ledger(
     edit.accept(edited);
     return new Ledger(
         cluster,
-        collection,
+        founding,
         restoring,
         restore,
         Collections.unmodifiableMap(edited),
         shards,
-        settings);
+        settings,
+        changedCatalog);
   }
 }

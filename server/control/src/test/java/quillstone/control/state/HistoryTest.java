@@ -23,6 +23,8 @@ import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.LogPosition;
 import quillstone.model.freshness.Mark;
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionEntry;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.schema.Mapping;
 
@@ -70,6 +72,8 @@ class HistoryTest {
   private static void check(ClusterState copy, Ledger ledger, Member member) {
     assertThat(copy.shardMap().members())
         .isEqualTo(ledger.roster().values().stream().map(Ledger.Enrolment::member).toList());
+    assertThat(copy.catalog()).isEqualTo(ledger.catalog());
+    assertThat(copy.shardMap().allShards()).isEqualTo(ledger.catalog().shards());
     assertThat(copy.shardMap().revision()).isEqualTo(ledger.groups().revision());
     assertThat(copy.shardMap().copysets()).isEqualTo(ledger.groups().copysets());
     assertThat(needed(copy.groups().list(), member))
@@ -84,6 +88,9 @@ class HistoryTest {
 
   private static Command anyCommand(Ledger ledger, SplittableRandom random, int index) {
     List<Group> groups = ledger.groups().list();
+    if (groups.isEmpty() || random.nextInt(8) == 0) {
+      return new Command.OnCollections(anyChange(ledger.catalog(), random));
+    }
     Group group = groups.get(random.nextInt(groups.size()));
     ShardSet some = group.shards().filter(shard -> shard % 3 != index % 4);
     List<NodeId> seated = group.members();
@@ -113,6 +120,20 @@ class HistoryTest {
       default ->
           on(new ShardCommand.Recovered(member, group.view(), group.shards(), LogPosition.START));
     };
+  }
+
+  private static CollectionCommand anyChange(CollectionCatalog catalog, SplittableRandom random) {
+    if (catalog.entries().isEmpty() || random.nextInt(4) == 0) {
+      var spec =
+          new CollectionSpec("c" + random.nextInt(3), 1 + random.nextInt(9), Mapping.DEFAULT);
+      return new CollectionCommand.Create(
+          spec, Layout.place(spec.shardCount(), dataNodes(NODES, 3), 1), 0);
+    }
+    CollectionEntry entry = catalog.entries().get(random.nextInt(catalog.entries().size()));
+    return random.nextInt(3) == 0
+        ? new CollectionCommand.Delete(List.of(entry.id()))
+        : new CollectionCommand.Settle(
+            entry.lineage(), catalog.revisionOf(entry.lineage()), random.nextBoolean());
   }
 
   private static Command on(ShardCommand command) {

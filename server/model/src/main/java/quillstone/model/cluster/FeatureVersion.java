@@ -19,6 +19,9 @@ public final class FeatureVersion {
   /** From here on the controllers remember whose copies an override has left out. */
   public static final int REMEMBERED_OVERRIDES = 3;
 
+  /** From here on collections can be created and deleted. */
+  public static final int COLLECTIONS = 4;
+
   private FeatureVersion() {}
 
   /**

@@ -72,7 +72,7 @@ public final class Coordinator implements Documents {
     var coordinator =
         new Coordinator(
             loop,
-            controllers.state().collection(),
+            controllers.state().founding(),
             settings,
             pacer -> new Quorums(loop, network, controllers, settings, pacer, meters));
     meters.gauge("quillstone.coordinator.held.bytes", coordinator, Coordinator::heldBytes);

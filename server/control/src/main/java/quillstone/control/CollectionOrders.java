@@ -1,0 +1,71 @@
+package quillstone.control;
+
+import static quillstone.control.Operator.PATIENCE_NANOS;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import quillstone.control.placement.CollectionPlacer;
+import quillstone.control.shards.ShardOutcome;
+import quillstone.control.state.ClusterState;
+import quillstone.control.state.CollectionCommand;
+import quillstone.control.state.Command;
+import quillstone.control.status.ClusterStatus;
+import quillstone.model.cluster.Member;
+import quillstone.model.cluster.Role;
+import quillstone.model.cluster.ShardMap.Copyset;
+import quillstone.model.document.Requester;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.CollectionSpec;
+
+/**
+ * Has the controllers change the collections. Any thread may call it. A call fails with an {@link
+ * IllegalArgumentException} if its change cannot be made.
+ *
+ * @param requester no command is given once it has gone
+ */
+public record CollectionOrders(ControlClient client, Requester requester) {
+  /** Adds a collection, which opens once its lineage is settled, and gives its entry. */
+  public CompletableFuture<CollectionEntry> create(CollectionSpec spec, long nowMillis) {
+    return client
+        .status(PATIENCE_NANOS)
+        .thenCompose(
+            status -> order(new CollectionCommand.Create(spec, place(spec, status), nowMillis)))
+        .thenApply(
+            receipt -> {
+              int id = ((ShardOutcome.Changed) receipt.outcome()).shards().next(0);
+              CollectionEntry created = receipt.state().catalog().ownerOf(id);
+              if (created == null) {
+                throw new IllegalArgumentException("the index was created, and deleted at once");
+              }
+              return created;
+            });
+  }
+
+  /** For any command but a creation. */
+  public CompletableFuture<ClusterState> give(CollectionCommand command) {
+    return order(command).thenApply(Controllers.Receipt::state);
+  }
+
+  /** It needs no guard, and so never makes another command start again. */
+  public CompletableFuture<ClusterState> settle(CollectionCommand.Settle settle) {
+    return client
+        .order(new Command.OnCollections(settle), PATIENCE_NANOS)
+        .thenApply(receipt -> Operator.accepted(receipt).state());
+  }
+
+  private CompletableFuture<Controllers.Receipt> order(CollectionCommand command) {
+    return client
+        .orderOnce(new Command.OnCollections(command), requester, PATIENCE_NANOS)
+        .thenApply(Operator::accepted);
+  }
+
+  private List<Copyset> place(CollectionSpec spec, ClusterStatus status) {
+    List<Member> wanted =
+        status.nodes().stream()
+            .filter(node -> node.member().has(Role.DATA) && !node.draining())
+            .map(ClusterStatus.NodeStatus::member)
+            .toList();
+    return CollectionPlacer.place(
+        spec.shardCount(), client.state().groups().copysets(), wanted, status.alive());
+  }
+}

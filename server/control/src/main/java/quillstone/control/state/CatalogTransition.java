@@ -1,0 +1,254 @@
+package quillstone.control.state;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import quillstone.control.shards.Group;
+import quillstone.control.shards.ShardLedger;
+import quillstone.control.shards.ShardLifecycle;
+import quillstone.control.shards.ShardOutcome;
+import quillstone.control.state.CollectionCommand.Create;
+import quillstone.control.state.CollectionCommand.Delete;
+import quillstone.control.state.CollectionCommand.Join;
+import quillstone.control.state.CollectionCommand.Settle;
+import quillstone.model.cluster.FeatureVersion;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardMap.Copyset;
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.CollectionEntry.Phase;
+import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Mapping;
+
+/**
+ * The application of one {@link CollectionCommand}.
+ *
+ * <p>Invariant: a change of a lineage's members moves all their shards to a new view. A takedown
+ * that settles in that view has a coordinator which knows of the change, and one that settled
+ * earlier is found by whoever settles the lineage.
+ */
+final class CatalogTransition {
+  /** Entries that an accepted loss gave up may have given out numbers, which nodes still know. */
+  private static final int SKIPPED_PER_ERA = 1 << 22;
+
+  /**
+   * Spelled out, since every release must replay the log alike, whatever its default fields are.
+   */
+  private static final Mapping KEEPER_MAPPING =
+      new Mapping(List.of(Mapping.Field.of("kind", Mapping.Type.KEYWORD)), 1.2f, 0.75f);
+
+  private final Ledger before;
+  private final TreeMap<Integer, CollectionEntry> entries = new TreeMap<>();
+  private final TreeSet<Integer> unsettled;
+  private final TreeMap<String, Integer> formerNames;
+  private ShardLedger shards;
+  private ShardSet dropped;
+  private int nextShard;
+  private long era;
+
+  CatalogTransition(Ledger before) {
+    CollectionCatalog catalog = before.catalog();
+    this.before = before;
+    catalog.entries().forEach(this::put);
+    unsettled = new TreeSet<>(catalog.unsettled());
+    formerNames = new TreeMap<>(catalog.formerNames());
+    shards = before.shards();
+    dropped = catalog.dropped();
+    nextShard = catalog.nextShard();
+    era = catalog.era();
+  }
+
+  Ledger.Applied apply(CollectionCommand command) {
+    String objection = objectionTo(command);
+    if (objection != null) {
+      return new Ledger.Applied(before, new ShardOutcome.Rejected(objection));
+    }
+    ShardSet changed =
+        switch (command) {
+          case Create create -> create(create);
+          case Delete(List<Integer> ids) -> delete(ids);
+          case Join(List<Integer> ids) -> join(ids);
+          case Settle settle -> settle(settle);
+        };
+    Ledger after = changed.isEmpty() ? before : before.with(shards, catalog());
+    requireEachShardSeatedOnce(after);
+    return new Ledger.Applied(after, new ShardOutcome.Changed(changed));
+  }
+
+  private static void requireEachShardSeatedOnce(Ledger ledger) {
+    List<Group> groups = ledger.groups().list();
+    ShardSet live = ledger.catalog().shards();
+    if (!ShardSet.unionOf(groups, Group::shards).equals(live)
+        || groups.stream().mapToInt(group -> group.shards().size()).sum() != live.size()
+        || live.intersects(ledger.catalog().dropped())) {
+      throw new IllegalStateException("the groups must hold each shard of the collections once");
+    }
+  }
+
+  private @Nullable String objectionTo(CollectionCommand command) {
+    if (before.featureVersion() < FeatureVersion.COLLECTIONS) {
+      return "a listed node last ran an older release: start it with this one, or drain it";
+    }
+    if (before.restoring()) {
+      return "this cluster was created with --restoring, and its indices cannot change until that restore has ended";
+    }
+    return switch (command) {
+      case Create create -> objectionTo(create);
+      case Delete(List<Integer> ids) -> objectionTo(ids);
+      case Join(List<Integer> ids) -> objectionTo(ids);
+      case Settle _ -> null;
+    };
+  }
+
+  private @Nullable String objectionTo(List<Integer> ids) {
+    return ids.stream().allMatch(id -> entries.containsKey(id) && entry(id).isListed())
+        ? null
+        : "an index has been deleted meanwhile";
+  }
+
+  private @Nullable String objectionTo(Create create) {
+    CollectionSpec spec = create.spec();
+    if (before.catalog().named(spec.name()) != null) {
+      return "index [%s] already exists".formatted(spec.name());
+    }
+    if (entries.values().stream().filter(CollectionEntry::isListed).count()
+        >= CollectionCatalog.MAX_COLLECTIONS) {
+      return "a cluster may have at most %d indices".formatted(CollectionCatalog.MAX_COLLECTIONS);
+    }
+    if (before.catalog().shards().size() + spec.shardCount() > CollectionCatalog.MAX_LIVE_SHARDS) {
+      return "a cluster's indices may have at most %d shards together"
+          .formatted(CollectionCatalog.MAX_LIVE_SHARDS);
+    }
+    boolean listed =
+        create.copysets().stream()
+            .allMatch(set -> before.roster().keySet().containsAll(set.nodes()));
+    return listed ? null : "a data node has left the cluster meanwhile: try again";
+  }
+
+  private ShardSet create(Create create) {
+    CollectionSpec spec = seat(create.spec(), create.copysets());
+    int lineage = requireNonNullElse(formerNames.remove(spec.name()), spec.firstShard());
+    membersOf(lineage).stream()
+        .filter(CollectionEntry::isKeeper)
+        .forEach(keeper -> put(keeper.in(Phase.CLOSING)));
+    put(new CollectionEntry(spec, Phase.OPENING, lineage, 0, create.createdMillis()));
+    unsettle(lineage);
+    return spec.shards();
+  }
+
+  private ShardSet delete(List<Integer> ids) {
+    for (int id : ids) {
+      CollectionEntry entry = entry(id);
+      put(entry.in(Phase.CLOSING));
+      formerNames.put(entry.name(), entry.lineage());
+      unsettle(entry.lineage());
+    }
+    return ShardSet.unionOf(ids, id -> entry(id).shards());
+  }
+
+  private ShardSet join(List<Integer> ids) {
+    var lineages = new TreeSet<Integer>();
+    ids.forEach(id -> lineages.add(entry(id).lineage()));
+    if (lineages.size() < 2) {
+      return ShardSet.EMPTY;
+    }
+    int joined = lineages.first();
+    entries.replaceAll(
+        (_, each) -> lineages.contains(each.lineage()) ? each.at(joined, each.revision()) : each);
+    formerNames.replaceAll((_, lineage) -> lineages.contains(lineage) ? joined : lineage);
+    unsettled.removeAll(lineages);
+    return unsettle(joined);
+  }
+
+  private ShardSet settle(Settle settle) {
+    int lineage = settle.lineage();
+    if (!unsettled.contains(lineage) || before.catalog().revisionOf(lineage) != settle.revision()) {
+      return ShardSet.EMPTY;
+    }
+    List<CollectionEntry> members = membersOf(lineage);
+    if (members.stream().allMatch(CollectionEntry::isClosing)) {
+      if (settle.anyTakedown()) {
+        return addKeeper(members.getFirst());
+      }
+      formerNames.values().removeIf(each -> each == lineage);
+    }
+    for (CollectionEntry member : members) {
+      if (member.isClosing()) {
+        entries.remove(member.id());
+        dropped = dropped.union(member.shards());
+        shards = ShardLifecycle.drop(shards, member.shards());
+      } else {
+        put(member.in(Phase.OPEN));
+      }
+    }
+    unsettled.remove(lineage);
+    return ShardSet.unionOf(members, CollectionEntry::shards);
+  }
+
+  /** It goes on three nodes of which a majority has just answered. */
+  private ShardSet addKeeper(CollectionEntry last) {
+    List<NodeId> nodes =
+        shards.groups().list().stream()
+            .filter(group -> group.shards().contains(last.id()))
+            .findFirst()
+            .orElseThrow()
+            .members();
+    CollectionSpec spec =
+        seat(
+            new CollectionSpec(CollectionEntry.KEEPER_NAME, 1, KEEPER_MAPPING),
+            List.of(new Copyset(nodes, ShardSet.of(0))));
+    put(new CollectionEntry(spec, Phase.OPENING, last.lineage(), 0, last.createdMillis()));
+    return unsettle(last.lineage());
+  }
+
+  /** Gives the collection its numbers. */
+  private CollectionSpec seat(CollectionSpec unnumbered, List<Copyset> copysets) {
+    int first = Math.toIntExact(nextShard + (before.era() - era) * SKIPPED_PER_ERA);
+    CollectionSpec spec = unnumbered.startingAt(first);
+    era = before.era();
+    nextShard = first + spec.shardCount();
+    shards =
+        ShardLifecycle.add(
+            shards,
+            copysets.stream()
+                .map(set -> new Copyset(set.nodes(), set.shards().shifted(first)))
+                .toList());
+    return spec;
+  }
+
+  private ShardSet unsettle(int lineage) {
+    ShardSet all = ShardSet.unionOf(membersOf(lineage), CollectionEntry::shards);
+    shards = ShardLifecycle.renew(shards, all);
+    membersOf(lineage).forEach(member -> put(member.at(lineage, shards.groups().revision())));
+    unsettled.add(lineage);
+    return all;
+  }
+
+  private List<CollectionEntry> membersOf(int lineage) {
+    return entries.values().stream().filter(each -> each.lineage() == lineage).toList();
+  }
+
+  private CollectionEntry entry(int id) {
+    return requireNonNull(entries.get(id));
+  }
+
+  private void put(CollectionEntry entry) {
+    entries.put(entry.id(), entry);
+  }
+
+  private CollectionCatalog catalog() {
+    return new CollectionCatalog(
+        List.copyOf(entries.values()),
+        List.copyOf(unsettled),
+        Collections.unmodifiableMap(formerNames),
+        dropped,
+        nextShard,
+        era);
+  }
+}

@@ -1,0 +1,36 @@
+package quillstone.control.state;
+
+import java.util.List;
+import quillstone.model.cluster.ShardMap.Copyset;
+import quillstone.model.schema.CollectionSpec;
+import quillstone.model.wire.Tag;
+
+/** A change to the {@link quillstone.model.schema.CollectionCatalog}. */
+public sealed interface CollectionCommand {
+  /**
+   * Adds a collection, which opens once its lineage is settled.
+   *
+   * @param spec counts its shards from 0, as the copysets do
+   */
+  @Tag(1)
+  record Create(CollectionSpec spec, List<Copyset> copysets, long createdMillis)
+      implements CollectionCommand {}
+
+  /** Closes collections, which are dropped once their lineages are settled. */
+  @Tag(2)
+  record Delete(List<Integer> ids) implements CollectionCommand {}
+
+  /** Makes one lineage of those of these collections, for good. */
+  @Tag(3)
+  record Join(List<Integer> ids) implements CollectionCommand {}
+
+  /**
+   * Says that no member answers in a view before the revision, and that every member which is not
+   * closing has the takedowns that any had from before it. It is safe if it is applied late or
+   * twice.
+   *
+   * @param anyTakedown whether there were any
+   */
+  @Tag(4)
+  record Settle(int lineage, long revision, boolean anyTakedown) implements CollectionCommand {}
+}

@@ -1,0 +1,171 @@
+package quillstone.control.state;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static quillstone.control.Fleet.dataNodes;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import quillstone.control.placement.CollectionPlacer;
+import quillstone.control.placement.Layout;
+import quillstone.control.shards.ShardCommand;
+import quillstone.control.shards.ShardOutcome;
+import quillstone.model.cluster.Member;
+import quillstone.model.cluster.NodeId;
+import quillstone.model.schema.CollectionCatalog;
+import quillstone.model.schema.CollectionEntry;
+import quillstone.model.schema.CollectionEntry.Phase;
+import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.Mapping;
+import quillstone.model.wire.Codec;
+
+class CatalogTransitionTest {
+  private static final List<Member> NODES = dataNodes(6, 3);
+  private static final Set<NodeId> ALL_UP =
+      NODES.stream().map(Member::id).collect(Collectors.toSet());
+
+  private Ledger ledger =
+      Ledger.of(
+              new Command.Found(
+                  1,
+                  new CollectionSpec("archive", 4, Mapping.DEFAULT),
+                  false,
+                  NODES,
+                  Layout.place(4, NODES, 1)))
+          .apply(new Command.OnShards(new ShardCommand.TrackHolders()))
+          .ledger();
+
+  @Test
+  void aNewCollectionTakesTheNextNumbersAndOpensOnceItIsSettled() {
+    CollectionEntry dockets = create("dockets", 3);
+    assertThat(dockets.shards()).hasToString("4-6");
+    assertThat(dockets.phase()).isEqualTo(Phase.OPENING);
+    assertThat(dockets.lineage()).isNotEqualTo(named("archive").lineage());
+
+    settle(dockets.lineage(), false);
+
+    assertThat(named("dockets").phase()).isEqualTo(Phase.OPEN);
+    assertThat(ledger.groups().copysets()).hasSize(2);
+    assertThat(apply(creation("dockets", 1))).isInstanceOf(ShardOutcome.Rejected.class);
+  }
+
+  @Test
+  void theLastMemberOfALineageLeavesItsTakedownsToAKeeper() {
+    apply(new CollectionCommand.Delete(List.of(0)));
+    settle(0, true);
+    assertThat(ledger.catalog().entries())
+        .extracting(CollectionEntry::phase)
+        .containsExactly(Phase.CLOSING, Phase.OPENING);
+    settle(0, true);
+    assertThat(ledger.catalog().entries()).singleElement().matches(CollectionEntry::isKeeper);
+    assertThat(ledger.shards().formerHolders().shards()).hasToString("0-3");
+
+    CollectionEntry again = create("archive", 2);
+    settle(0, true);
+
+    assertThat(again.lineage()).isZero();
+    assertThat(ledger.catalog().entries()).containsExactly(again.in(Phase.OPEN));
+    assertThat(ledger.catalog().dropped()).hasToString("0-4");
+  }
+
+  @Test
+  void aLateSettlementDropsNothing() {
+    apply(new CollectionCommand.Delete(List.of(0)));
+    var late = new CollectionCommand.Settle(0, ledger.catalog().revisionOf(0), false);
+    create("archive", 1);
+
+    apply(late);
+
+    assertThat(ledger.catalog().entries())
+        .extracting(CollectionEntry::phase)
+        .containsExactly(Phase.CLOSING, Phase.OPENING);
+  }
+
+  @Test
+  void aJoinMovesBothLineagesToANewViewAndTakesTheirFormerNamesAlong() {
+    CollectionEntry next = create("next", 2);
+    long before = ledger.groups().revision();
+
+    apply(new CollectionCommand.Join(List.of(next.id(), 0)));
+    assertThat(ledger.groups().list()).allMatch(group -> group.view() > before);
+    apply(new CollectionCommand.Delete(List.of(next.id())));
+    settle(0, true);
+
+    assertThat(ledger.catalog().entries()).hasSize(1);
+    assertThat(create("next", 1).lineage()).isZero();
+  }
+
+  @Test
+  void aMillionNumbersLeaveNoTrace() {
+    int bytes = Codec.of(CollectionCatalog.class).encode(ledger.catalog()).length;
+    for (int round = 0; round < 100; round++) {
+      CollectionEntry scratch = create("scratch" + round, 10_000);
+      apply(new CollectionCommand.Delete(List.of(scratch.id())));
+      settle(scratch.lineage(), false);
+    }
+
+    assertThat(create("last", 1).id()).isEqualTo(1_000_004);
+    apply(new CollectionCommand.Delete(List.of(1_000_004)));
+    settle(1_000_004, false);
+    assertThat(Codec.of(CollectionCatalog.class).encode(ledger.catalog()))
+        .hasSizeLessThan(bytes + 10);
+  }
+
+  @Test
+  void numbersThatLostEntriesMayHaveGivenOutAreSkipped() {
+    ledger = ledger.inEra(1);
+
+    assertThat(create("dockets", 1).id()).isGreaterThan(1_000_000);
+  }
+
+  @Test
+  void copysetsThatMissAShardBreakTheInvariant() {
+    var spec = new CollectionSpec("dockets", 3, Mapping.DEFAULT);
+
+    assertThatThrownBy(
+            () -> apply(new CollectionCommand.Create(spec, Layout.place(2, NODES, 1), 0)))
+        .hasMessageContaining("each shard");
+  }
+
+  @Test
+  void smallCollectionsFillEveryNodeAlike() {
+    apply(new CollectionCommand.Delete(List.of(0)));
+    settle(0, false);
+
+    IntStream.range(0, 10).forEach(i -> create("c" + i, 1));
+
+    assertThat(ledger.groups().shardsByNode().values())
+        .hasSize(6)
+        .allMatch(held -> held.size() == 5);
+  }
+
+  private CollectionCommand creation(String name, int shards) {
+    return new CollectionCommand.Create(
+        new CollectionSpec(name, shards, Mapping.DEFAULT),
+        CollectionPlacer.place(shards, ledger.groups().copysets(), NODES, ALL_UP),
+        0);
+  }
+
+  private CollectionEntry create(String name, int shards) {
+    apply(creation(name, shards));
+    return named(name);
+  }
+
+  private CollectionEntry named(String name) {
+    return requireNonNull(ledger.catalog().named(name));
+  }
+
+  private void settle(int lineage, boolean anyTakedown) {
+    apply(new CollectionCommand.Settle(lineage, ledger.catalog().revisionOf(lineage), anyTakedown));
+  }
+
+  private ShardOutcome apply(CollectionCommand command) {
+    Ledger.Applied applied = ledger.apply(new Command.OnCollections(command));
+    ledger = applied.ledger();
+    return applied.outcome();
+  }
+}

@@ -1,0 +1,96 @@
+package quillstone.model.schema;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.ShardSet;
+
+/**
+ * A cluster's collections. A node that knows a view knows the catalog as of that view, since one
+ * message brings both. See journal/collections.md.
+ *
+ * @param entries in order of their shards
+ * @param unsettled the lineages whose members have changed, and may not all have each other's
+ *     takedowns
+ * @param formerNames the lineage that each name had when it went out of use
+ * @param dropped the shards of the collections that are gone
+ * @param nextShard above every number that has been given out
+ * @param era of the controllers when the last number was given out
+ */
+public record CollectionCatalog(
+    List<CollectionEntry> entries,
+    List<Integer> unsettled,
+    Map<String, Integer> formerNames,
+    ShardSet dropped,
+    int nextShard,
+    long era) {
+  /** Every node is sent them all whenever one changes. */
+  public static final int MAX_COLLECTIONS = 1000;
+
+  /** Of all collections together. Health walks every replica. */
+  public static final int MAX_LIVE_SHARDS = 4 * ShardSet.MAX_SHARDS;
+
+  /** That of a cluster which has only the collection that it was created with. */
+  public static CollectionCatalog of(CollectionSpec founding) {
+    int first = founding.firstShard();
+    return new CollectionCatalog(
+        List.of(new CollectionEntry(founding, CollectionEntry.Phase.OPEN, first, 0, 0)),
+        List.of(),
+        Map.of(),
+        ShardSet.EMPTY,
+        first + founding.shardCount(),
+        0);
+  }
+
+  /** The collection that has the shard, unless that is gone or not yet known here. */
+  public @Nullable CollectionEntry ownerOf(int shard) {
+    int low = 0;
+    for (int high = entries.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (entries.get(middle).id() <= shard) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    CollectionEntry below = low == 0 ? null : entries.get(low - 1);
+    return below != null && shard - below.id() < below.spec().shardCount() ? below : null;
+  }
+
+  /** Whether the entry, which may be of an earlier catalog, still holds. */
+  public boolean isCurrent(CollectionEntry entry) {
+    CollectionEntry now = ownerOf(entry.id());
+    return now != null && now.revision() == entry.revision();
+  }
+
+  /** The listed collection of this name. */
+  public @Nullable CollectionEntry named(String name) {
+    return entries.stream()
+        .filter(each -> each.isListed() && each.name().equals(name))
+        .findFirst()
+        .orElse(null);
+  }
+
+  public List<CollectionEntry> membersOf(int lineage) {
+    return entries.stream().filter(each -> each.lineage() == lineage).toList();
+  }
+
+  /** The members that must have every takedown of the lineage. */
+  public List<CollectionEntry> heirsOf(int lineage) {
+    return membersOf(lineage).stream().filter(each -> !each.isClosing()).toList();
+  }
+
+  /** Rises with each change of the lineage's members. */
+  public long revisionOf(int lineage) {
+    return membersOf(lineage).stream().mapToLong(CollectionEntry::revision).max().orElse(0);
+  }
+
+  public ShardSet shards() {
+    return ShardSet.unionOf(entries, CollectionEntry::shards);
+  }
+
+  /** The shards of the collections that have been deleted, and are not yet dropped. */
+  public ShardSet closing() {
+    return ShardSet.unionOf(entries, each -> each.isClosing() ? each.shards() : ShardSet.EMPTY);
+  }
+}

@@ -1,0 +1,68 @@
+package quillstone.model.schema;
+
+import quillstone.model.cluster.ShardSet;
+import quillstone.model.wire.Tag;
+
+/**
+ * What the controllers record of one collection.
+ *
+ * @param lineage shared by the collections in all of which a takedown holds
+ * @param revision the view that its shards were moved to when this entry, or its lineage's members,
+ *     last changed
+ */
+public record CollectionEntry(
+    CollectionSpec spec, Phase phase, int lineage, long revision, long createdMillis) {
+  /** No user's collection has a name that begins with a dot. */
+  public static final String KEEPER_NAME = ".takedowns";
+
+  /** How far it is in its life. */
+  public enum Phase {
+    /** It takes takedowns, and nothing else until it has all of its lineage's. */
+    @Tag(0)
+    OPENING,
+    @Tag(1)
+    OPEN,
+    /** It has been deleted, and stays until the rest of its lineage has its takedowns. */
+    @Tag(2)
+    CLOSING
+  }
+
+  /** Tells it from every other collection that the cluster ever has. */
+  public int id() {
+    return spec.firstShard();
+  }
+
+  public String name() {
+    return spec.name();
+  }
+
+  public ShardSet shards() {
+    return spec.shards();
+  }
+
+  public boolean isOpen() {
+    return phase == Phase.OPEN;
+  }
+
+  public boolean isClosing() {
+    return phase == Phase.CLOSING;
+  }
+
+  /** Whether it only keeps the takedowns of a lineage whose collections have all been deleted. */
+  public boolean isKeeper() {
+    return name().equals(KEEPER_NAME);
+  }
+
+  /** Whether it exists, as far as users can tell. */
+  public boolean isListed() {
+    return !isClosing() && !isKeeper();
+  }
+
+  public CollectionEntry in(Phase next) {
+    return new CollectionEntry(spec, next, lineage, revision, createdMillis);
+  }
+
+  public CollectionEntry at(int newLineage, long newRevision) {
+    return new CollectionEntry(spec, phase, newLineage, newRevision, createdMillis);
+  }
+}
