@@ -82,6 +82,7 @@ class AcceptedLossTest {
             Position.START,
             position,
             new CollectionSpec("archive", 1, Mapping.DEFAULT),
+            null,
             false,
             null,
             null,

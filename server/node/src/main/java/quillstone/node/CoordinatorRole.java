@@ -18,6 +18,7 @@ import quillstone.http.Parameters;
 import quillstone.http.Route;
 import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.document.Documents;
 import quillstone.model.runtime.Loop;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.records.api.BackupApi;
@@ -62,7 +63,9 @@ final class CoordinatorRole {
     var metrics = machine.metrics();
     var settings = ReplicationSettings.forHeap(Runtime.getRuntime().maxMemory());
     Loop writes = machine.newLoop("writes");
-    var documents = Coordinator.start(writes, network, controllers, settings, metrics);
+    var coordinator = Coordinator.start(writes, network, controllers, settings, metrics);
+    Documents documents =
+        coordinator.documentsOf(controllers.state().catalog().entries().getFirst());
     var searches =
         SearchCoordinator.start(
             machine.newLoop("searches"),
@@ -101,7 +104,7 @@ final class CoordinatorRole {
             CollectionApi.routes(
                 collection,
                 new RestoreGate(documents, controllers),
-                new PacingSearches(contact, documents),
+                new PacingSearches(contact, coordinator),
                 () -> SearchDefaults.of(new Parameters(controllers.state().settings()))),
             new SettingsApi(new Operator(controllers)).routes(),
             new ReceiptApi(collection, documents, listings, controllers).routes(),

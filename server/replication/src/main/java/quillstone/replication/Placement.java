@@ -6,9 +6,11 @@ import java.util.List;
 import quillstone.control.Controllers;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.Groups;
+import quillstone.control.state.ClusterState;
 import quillstone.model.cluster.ShardIndex;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.runtime.Loop;
+import quillstone.model.schema.CollectionCatalog;
 
 /** The groups as this node last heard of them. Owned by the loop. */
 public final class Placement {
@@ -19,12 +21,14 @@ public final class Placement {
 
   private Groups groups = new Groups(0, List.of());
   private ShardIndex index = new ShardIndex(groups.list(), Group::shards);
+  private CollectionCatalog catalog;
   private Runnable onChange = () -> {};
   private boolean reading;
 
   public Placement(Loop loop, Controllers controllers) {
     this.loop = loop;
     this.controllers = controllers;
+    this.catalog = controllers.state().catalog();
 
     refresh();
   }
@@ -37,6 +41,11 @@ public final class Placement {
 
   public Groups groups() {
     return groups;
+  }
+
+  /** Of the same moment as the {@link #groups}. */
+  public CollectionCatalog catalog() {
+    return catalog;
   }
 
   /** The place of the shard's group in {@link #groups}, or -1 if its collection is gone. */
@@ -71,7 +80,9 @@ public final class Placement {
 
   /** Adopts the latest state that has reached this node. */
   public void refresh() {
-    Groups latest = controllers.state().groups();
+    ClusterState state = controllers.state();
+    catalog = state.catalog();
+    Groups latest = state.groups();
     if (latest.equals(groups)) {
       return;
     }

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Outcome;
 import quillstone.model.freshness.LogPosition;
-import quillstone.replication.coordinator.Coordinator;
 import quillstone.replication.message.Protocols;
 import quillstone.replication.message.Reply;
 import quillstone.replication.message.Request;
@@ -25,7 +24,7 @@ class BatchTimerTest {
   private static final int WRITES = 800;
 
   private final Trio trio = new Trio();
-  private final List<Coordinator> coordinators = List.of(trio.documents, trio.coordinator("y"));
+  private final List<Trio.Front> coordinators = List.of(trio.documents, trio.coordinator("y"));
   private final Set<LogPosition> frames = new HashSet<>();
   private final List<Long> latencies = new ArrayList<>();
   private int stores;

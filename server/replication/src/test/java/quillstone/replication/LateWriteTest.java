@@ -13,15 +13,15 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Action;
+import quillstone.model.document.Documents;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
 import quillstone.model.document.WriteTerms;
-import quillstone.replication.coordinator.Coordinator;
 
 /** A write whose client has given up must not undo what that client wrote next. */
 class LateWriteTest {
   private final Trio trio = new Trio();
-  private final Coordinator slow = trio.coordinator("slow");
+  private final Documents slow = trio.coordinator("slow");
   private final FakeRequester client = new FakeRequester();
 
   @Test

@@ -21,9 +21,11 @@ import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
+import quillstone.model.document.Documents;
 import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Write;
+import quillstone.model.document.WriteTerms;
 import quillstone.model.freshness.Evidence;
 import quillstone.model.freshness.Prover;
 import quillstone.model.runtime.Disk;
@@ -68,7 +70,7 @@ final class Trio {
   final World world = new World(1);
   final FakeControllers controllers = new FakeControllers(world, List.of(A, B, C), ALL);
 
-  final Coordinator documents;
+  final Front documents;
 
   /** What each node that starts from now on has between it and its disk. */
   UnaryOperator<Disk> disks = disk -> disk;
@@ -79,6 +81,28 @@ final class Trio {
   private final List<MeterRegistry> registries = new ArrayList<>();
   private final ReplicationSettings settings;
   private final Map<NodeId, Replica> replicas = new TreeMap<>();
+
+  /** A coordinator, and its view of the one collection. */
+  record Front(Coordinator coordinator, Documents documents) implements Documents {
+    @Override
+    public CompletableFuture<List<Outcome>> write(List<Write> writes, WriteTerms terms) {
+      return documents.write(writes, terms);
+    }
+
+    @Override
+    public CompletableFuture<List<Outcome>> get(List<String> ids, long timeoutNanos) {
+      return documents.get(ids, timeoutNanos);
+    }
+
+    @Override
+    public CompletableFuture<List<Outcome>> getWithoutSources(List<String> ids, long timeoutNanos) {
+      return documents.getWithoutSources(ids, timeoutNanos);
+    }
+
+    void noteSearch(boolean slow) {
+      coordinator.noteSearch(slow);
+    }
+  }
 
   Trio() {
     this(ReplicationSettings.DEFAULT);
@@ -123,9 +147,12 @@ final class Trio {
     return IntStream.range(0, count).mapToObj(i -> put(prefix + i, "x".repeat(100))).toList();
   }
 
-  Coordinator coordinator(String name) {
+  Front coordinator(String name) {
     Boot boot = world.machine(name).start();
-    return Coordinator.start(boot.loop(), boot.network(), controllers, settings, meters());
+    var coordinator =
+        Coordinator.start(boot.loop(), boot.network(), controllers, settings, meters());
+    return new Front(
+        coordinator, coordinator.documentsOf(controllers.state().catalog().entries().getFirst()));
   }
 
   Machine machine(NodeId node) {

@@ -67,7 +67,8 @@ public sealed interface WriteResult {
             case NO_MAJORITY -> new ApiException(503, "unavailable_shards_exception", detail);
             case OVERLOADED -> ApiException.overloaded(detail);
             case DISK_FULL -> new ApiException(429, "cluster_block_exception", detail);
-            case RESTORING -> new ApiException(503, "cluster_block_exception", detail);
+            case RESTORING, INDEX_CHANGED ->
+                new ApiException(503, "cluster_block_exception", detail);
           };
       case Outcome.Unknown(String detail) ->
           new ApiException(500, "write_outcome_unknown_exception", detail);

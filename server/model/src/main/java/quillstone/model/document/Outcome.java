@@ -42,13 +42,18 @@ public sealed interface Outcome {
     NO_MAJORITY,
     OVERLOADED,
     DISK_FULL,
-    RESTORING;
+    RESTORING,
+
+    /**
+     * The collection has changed or gone since its name was looked up, which must be done again.
+     */
+    INDEX_CHANGED;
 
     /** Whether the same request may be taken later. */
     boolean isPassing() {
       return switch (this) {
         case VERSION_CONFLICT, TAKEN_DOWN -> false;
-        case NO_MAJORITY, OVERLOADED, DISK_FULL, RESTORING -> true;
+        case NO_MAJORITY, OVERLOADED, DISK_FULL, RESTORING, INDEX_CHANGED -> true;
       };
     }
   }

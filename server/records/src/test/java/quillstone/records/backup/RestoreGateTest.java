@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import quillstone.api.document.Receipt;
 import quillstone.control.Controllers;
 import quillstone.control.log.Position;
 import quillstone.control.shards.ShardCommand;
@@ -153,6 +154,7 @@ class RestoreGateTest {
             Position.START,
             Position.START,
             collection,
+            null,
             restoring,
             restore,
             null,

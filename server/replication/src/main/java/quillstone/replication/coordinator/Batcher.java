@@ -51,14 +51,16 @@ final class Batcher<T> {
 
   private void flush() {
     var byGroup = new TreeMap<Integer, List<T>>();
-    for (T item : waiting) {
+    List<T> ready = waiting;
+    waiting = new ArrayList<>();
+    for (T item : ready) {
       Operation operation = step.operation.apply(item);
+      operation.endIfOutdated(placement.catalog());
       if (!operation.isDone()) {
         int index = placement.indexOf(operation.key().shard());
         byGroup.computeIfAbsent(index, _ -> new ArrayList<>()).add(item);
       }
     }
-    waiting = new ArrayList<>();
     byGroup.forEach((index, items) -> start(placement.groups().list().get(index), items));
   }
 

@@ -63,7 +63,12 @@ final class BulkWindows {
 
   /** Starts the operation once its turn has come. */
   void enqueue(Operation operation) {
-    var group = placement.groups().list().get(placement.indexOf(operation.key().shard()));
+    int place = placement.indexOf(operation.key().shard());
+    if (place < 0) {
+      start.accept(operation); // Its collection is gone, so its first step ends it.
+      return;
+    }
+    var group = placement.groups().list().get(place);
     boolean paced = operation.intent() == Intent.PUT && operation.documentCall().hasManyItems();
     windows
         .computeIfAbsent(new Destination(group.members(), operation.intent(), paced), Window::new)

@@ -19,18 +19,18 @@ import quillstone.model.document.WriteTerms;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
-import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.CollectionEntry;
 import quillstone.replication.BatchTimer;
 import quillstone.replication.ReplicationSettings;
 import quillstone.replication.message.Request.Intent;
 
 /** Admits clients' writes and reads, up to a limit, and hands them to the loop. */
-public final class Coordinator implements Documents {
+public final class Coordinator {
   /** A call with less time than this spends none of it waiting for company. */
   private static final long LEAST_NANOS_FOR_A_BEAT = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final Loop loop;
-  private final CollectionSpec collection;
+
   private final long largeCallBytes;
   private final LoadPacer pacer;
   private final BatchTimer beat;
@@ -42,12 +42,9 @@ public final class Coordinator implements Documents {
   private final CompletableFuture<Quorums> quorums;
 
   private Coordinator(
-      Loop loop,
-      CollectionSpec collection,
-      ReplicationSettings settings,
-      Function<LoadPacer, Quorums> onLoop) {
+      Loop loop, ReplicationSettings settings, Function<LoadPacer, Quorums> onLoop) {
     this.loop = loop;
-    this.collection = collection;
+
     this.pacer = new LoadPacer(loop.nanos());
     this.largeCallBytes = settings.largeCallBytes();
     for (Intent intent : Intent.values()) {
@@ -72,7 +69,6 @@ public final class Coordinator implements Documents {
     var coordinator =
         new Coordinator(
             loop,
-            controllers.state().founding(),
             settings,
             pacer -> new Quorums(loop, network, controllers, settings, pacer, meters));
     meters.gauge("quillstone.coordinator.held.bytes", coordinator, Coordinator::heldBytes);
@@ -85,8 +81,32 @@ public final class Coordinator implements Documents {
     beat.noteSearch();
   }
 
-  @Override
-  public CompletableFuture<List<Outcome>> write(List<Write> writes, WriteTerms terms) {
+  /**
+   * The writes and reads of one collection. Once this node knows that the entry has changed, those
+   * that have sent nothing are refused with {@link Outcome.Reason#INDEX_CHANGED}.
+   */
+  public Documents documentsOf(CollectionEntry collection) {
+    return new Documents() {
+      @Override
+      public CompletableFuture<List<Outcome>> write(List<Write> writes, WriteTerms terms) {
+        return Coordinator.this.write(collection, writes, terms);
+      }
+
+      @Override
+      public CompletableFuture<List<Outcome>> get(List<String> ids, long timeoutNanos) {
+        return read(collection, ids, timeoutNanos, /* sources= */ true);
+      }
+
+      @Override
+      public CompletableFuture<List<Outcome>> getWithoutSources(
+          List<String> ids, long timeoutNanos) {
+        return read(collection, ids, timeoutNanos, /* sources= */ false);
+      }
+    };
+  }
+
+  private CompletableFuture<List<Outcome>> write(
+      CollectionEntry collection, List<Write> writes, WriteTerms terms) {
     var deadline = new Deadline(loop, terms.timeoutNanos(), terms.patient());
     boolean anyPut = writes.stream().anyMatch(write -> write.action() == Action.PUT);
     Allowance allowance = allowance(anyPut ? Intent.PUT : Intent.REMOVE);
@@ -97,18 +117,8 @@ public final class Coordinator implements Documents {
         : admitSmall(documentCall);
   }
 
-  @Override
-  public CompletableFuture<List<Outcome>> get(List<String> ids, long timeoutNanos) {
-    return read(ids, timeoutNanos, /* sources= */ true);
-  }
-
-  @Override
-  public CompletableFuture<List<Outcome>> getWithoutSources(List<String> ids, long timeoutNanos) {
-    return read(ids, timeoutNanos, /* sources= */ false);
-  }
-
   private CompletableFuture<List<Outcome>> read(
-      List<String> ids, long timeoutNanos, boolean sources) {
+      CollectionEntry collection, List<String> ids, long timeoutNanos, boolean sources) {
     var deadline = new Deadline(loop, timeoutNanos, /* patient= */ false);
     return admitSmall(
         DocumentCall.toRead(ids, sources, collection, allowance(Intent.READ), deadline));
@@ -131,7 +141,10 @@ public final class Coordinator implements Documents {
       DocumentCall documentCall, Executor onLoop, BiConsumer<Quorums, Operation> begin) {
     if (documentCall.admit()) {
       onLoop.execute(
-          () -> documentCall.start(loop, next -> begin.accept(quorums.resultNow(), next)));
+          () -> {
+            quorums.resultNow().refresh();
+            documentCall.start(loop, next -> begin.accept(quorums.resultNow(), next));
+          });
       documentCall.requester().onHangUp(() -> onLoop.execute(documentCall::giveUp));
     } else {
       documentCall.giveUp();

@@ -13,7 +13,7 @@ import quillstone.model.document.Requester;
 import quillstone.model.document.Write;
 import quillstone.model.runtime.Allowance;
 import quillstone.model.runtime.Loop;
-import quillstone.model.schema.CollectionSpec;
+import quillstone.model.schema.CollectionEntry;
 
 /**
  * One client call, as operations. Those of one id run one after another. It is built on the
@@ -23,6 +23,7 @@ final class DocumentCall {
   /** The rest of the timeout is for the answer to reach the client. */
   private static final double ANSWER_BY = 0.95;
 
+  private final CollectionEntry collection;
   private final Allowance allowance;
   private final Deadline deadline;
   private final Requester requester;
@@ -37,7 +38,13 @@ final class DocumentCall {
   private long requestBytes;
   private long heldBytes;
 
-  private DocumentCall(int size, Allowance allowance, Deadline deadline, Requester requester) {
+  private DocumentCall(
+      int size,
+      CollectionEntry collection,
+      Allowance allowance,
+      Deadline deadline,
+      Requester requester) {
+    this.collection = collection;
     this.requester = requester;
     this.allowance = allowance;
     this.deadline = deadline;
@@ -47,24 +54,26 @@ final class DocumentCall {
   static DocumentCall toRead(
       List<String> ids,
       boolean sources,
-      CollectionSpec collection,
+      CollectionEntry collection,
       Allowance allowance,
       Deadline deadline) {
-    var documentCall = new DocumentCall(ids.size(), allowance, deadline, Requester.INSIDE);
+    var documentCall =
+        new DocumentCall(ids.size(), collection, allowance, deadline, Requester.INSIDE);
     documentCall.showsSources = sources;
     for (int i = 0; i < ids.size(); i++) {
-      documentCall.firstOfEachId.add(documentCall.add(collection.keyOf(ids.get(i)), i, null));
+      documentCall.firstOfEachId.add(
+          documentCall.add(collection.spec().keyOf(ids.get(i)), i, null));
     }
     return documentCall;
   }
 
   static DocumentCall toWrite(
       List<Write> writes,
-      CollectionSpec collection,
+      CollectionEntry collection,
       Allowance allowance,
       Deadline deadline,
       Requester requester) {
-    var documentCall = new DocumentCall(writes.size(), allowance, deadline, requester);
+    var documentCall = new DocumentCall(writes.size(), collection, allowance, deadline, requester);
     var lastOfId = new HashMap<String, Operation>();
     for (int i = 0; i < writes.size(); i++) {
       Write write = writes.get(i);
@@ -73,7 +82,7 @@ final class DocumentCall {
       if (last != null && last.absorb(i, write)) {
         continue;
       }
-      Operation added = documentCall.add(collection.keyOf(write.id()), i, write);
+      Operation added = documentCall.add(collection.spec().keyOf(write.id()), i, write);
       lastOfId.put(write.id(), added);
       if (last == null) {
         documentCall.firstOfEachId.add(added);
@@ -105,6 +114,10 @@ final class DocumentCall {
     boolean room = allowance.tryTake(bytes, exemptBytes);
     heldBytes += room ? bytes : 0;
     return room;
+  }
+
+  CollectionEntry collection() {
+    return collection;
   }
 
   boolean showsSources() {

@@ -14,6 +14,7 @@ import quillstone.model.document.Outcome.Refused;
 import quillstone.model.document.Stamp;
 import quillstone.model.document.Version;
 import quillstone.model.document.Write;
+import quillstone.model.schema.CollectionCatalog;
 import quillstone.replication.message.Request.Intent;
 
 /** A read or a write of one id, and the rules that decide its outcome. */
@@ -290,6 +291,18 @@ final class Operation {
     }
   }
 
+  /**
+   * Ends it if its collection is gone, or has changed before anything was sent. The catalog must be
+   * as late as the view in which it would go on.
+   */
+  void endIfOutdated(CollectionCatalog catalog) {
+    if (!exposed && !catalog.isCurrent(documentCall.collection())) {
+      finish(new Refused(Reason.INDEX_CHANGED, "the index has just changed: send it again"));
+    } else if (exposed && catalog.ownerOf(key.shard()) == null) {
+      finish(new Outcome.Unknown("the index was deleted meanwhile"));
+    }
+  }
+
   void giveUp() {
     if (done) {
       return;
@@ -303,7 +316,7 @@ final class Operation {
         switch (obstacle) {
           case NO_MAJORITY -> " has no majority of replicas in reach";
           case DISK_FULL -> " is on disks that are nearly full; deletes still work";
-          case OVERLOADED, TAKEN_DOWN, VERSION_CONFLICT, RESTORING ->
+          case OVERLOADED, TAKEN_DOWN, VERSION_CONFLICT, RESTORING, INDEX_CHANGED ->
               last.write == null
                   ? " was not read in time"
                   : " has too many writes waiting, or the timeout is too short";

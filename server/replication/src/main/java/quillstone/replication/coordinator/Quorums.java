@@ -30,6 +30,7 @@ final class Quorums {
   private final Map<Intent, Batcher<Operation>> versionRounds = new EnumMap<>(Intent.class);
   private final Map<StoreRound.Kind, Batcher<StoreRound.Item>> stores =
       new EnumMap<>(StoreRound.Kind.class);
+  private final Placement placement;
   private final BulkWindows windows;
   private long clock;
 
@@ -40,7 +41,7 @@ final class Quorums {
       ReplicationSettings settings,
       LoadPacer pacer,
       MeterRegistry meters) {
-    var placement = new Placement(loop, controllers);
+    this.placement = new Placement(loop, controllers);
     this.loop = loop;
     this.exchanges = new Exchanges(loop, network, placement, Protocols.TO_COORDINATOR);
     this.grace = new Grace(loop, settings.graceNanos());
@@ -70,6 +71,11 @@ final class Quorums {
       versionRounds.put(intent, new Batcher<>(loop, placement, settings, readVersions));
     }
     placement.watch(exchanges::endOldViews);
+  }
+
+  /** Takes up the latest state, from which a caller may have had its collection. */
+  void refresh() {
+    placement.refresh();
   }
 
   /** Whether no operation awaits a replica. */

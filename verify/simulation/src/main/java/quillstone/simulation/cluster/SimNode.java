@@ -156,7 +156,8 @@ public final class SimNode {
           new Front(
               new RestoreGate(
                   Coordinator.start(
-                      boot.newLoop(), boot.network(), control, shape.replication(), meters),
+                          boot.newLoop(), boot.network(), control, shape.replication(), meters)
+                      .documentsOf(control.state().catalog().entries().getFirst()),
                   control),
               SearchCoordinator.start(
                   boot.newLoop(), boot.network(), maps, evidence, shape.scatter(), meters),

@@ -146,7 +146,7 @@ final class History {
                   (attempt.write.restored() && external == 0)
                       ? !v.equals(Version.NONE)
                       : (external != 0 && v.external() >= external));
-      case NO_MAJORITY, OVERLOADED, DISK_FULL, RESTORING -> {}
+      case NO_MAJORITY, OVERLOADED, DISK_FULL, RESTORING, INDEX_CHANGED -> {}
     }
   }
 
