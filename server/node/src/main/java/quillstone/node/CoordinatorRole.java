@@ -88,7 +88,7 @@ final class CoordinatorRole {
     controllers.reportProblemsFrom(
         () ->
             unanswered(network.self(), searches.outOfReach(), controllers.state().groups().list()));
-    var contact = new SearchContact(searches, System::nanoTime);
+    var contact = new SearchContact(searches.searchesOf(collection.shards()), System::nanoTime);
     var readiness = new ReadinessProbe(documents, contact, System::nanoTime);
     // On one core the searches take turns with the compiler and the warm-up.
     Duration longest = Duration.ofSeconds(machine.cores() == 1 ? 25 : 5);

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardMap;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.EvidenceSource;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
@@ -13,13 +14,13 @@ import quillstone.model.search.Answer;
 import quillstone.model.search.Gate;
 import quillstone.model.search.Search;
 import quillstone.model.search.Searches;
-import quillstone.scatter.census.CommonWords;
+import quillstone.scatter.census.WordTables;
 import quillstone.scatter.dispatch.Dispatcher;
 import quillstone.scatter.inquiry.QueryBatcher;
 import quillstone.scatter.message.Level;
 
 /** The top of the query path. */
-public final class SearchCoordinator implements Searches {
+public final class SearchCoordinator {
   private final QueryBatcher batcher;
   private final Dispatcher dispatcher;
 
@@ -37,7 +38,7 @@ public final class SearchCoordinator implements Searches {
       ScatterSettings settings,
       MeterRegistry meters) {
     var dispatcher = Dispatcher.start(Level.COORDINATOR, loop, network, maps, settings, meters);
-    var commonWords = new CommonWords(loop, network, maps, dispatcher, evidence, meters);
+    var commonWords = new WordTables(loop, network, maps, dispatcher, evidence, meters);
     return new SearchCoordinator(
         new QueryBatcher(loop, dispatcher, evidence, commonWords, settings, meters), dispatcher);
   }
@@ -47,13 +48,26 @@ public final class SearchCoordinator implements Searches {
     return dispatcher.outOfReach();
   }
 
-  @Override
-  public CompletableFuture<Answer> search(
-      Search search, boolean freshStatistics, long deadlineNanos) {
-    return batcher.submit(search, freshStatistics, deadlineNanos);
+  /**
+   * The searches of the collection that has these shards, which the supplier of maps must know of.
+   * Their answers count its shards from 0.
+   */
+  public Searches searchesOf(ShardSet collection) {
+    return new Searches() {
+      @Override
+      public CompletableFuture<Answer> search(
+          Search search, boolean freshStatistics, long deadlineNanos) {
+        return batcher.submit(collection, search, freshStatistics, deadlineNanos);
+      }
+
+      @Override
+      public Gate gate() {
+        return batcher.gate();
+      }
+    };
   }
 
-  @Override
+  /** One for all collections, since they share the nodes. */
   public Gate gate() {
     return batcher.gate();
   }

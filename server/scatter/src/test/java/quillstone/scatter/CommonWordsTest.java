@@ -68,12 +68,13 @@ class CommonWordsTest {
         coordinators.put(
             member.id().name(),
             SearchCoordinator.start(
-                boot.loop(),
-                boot.network(),
-                () -> map,
-                () -> CompletableFuture.completedFuture(new Evidence.ByPeer()),
-                ScatterSettings.DEFAULT,
-                meters));
+                    boot.loop(),
+                    boot.network(),
+                    () -> map,
+                    () -> CompletableFuture.completedFuture(new Evidence.ByPeer()),
+                    ScatterSettings.DEFAULT,
+                    meters)
+                .searchesOf(map.allShards()));
       }
     }
   }

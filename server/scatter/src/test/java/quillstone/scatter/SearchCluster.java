@@ -105,7 +105,8 @@ final class SearchCluster {
   private void startCoordinator(Boot boot, Loop loop) {
     coordinator =
         SearchCoordinator.start(
-            loop, boot.network(), () -> map, () -> evidence.get(), SETTINGS, meters);
+                loop, boot.network(), () -> map, () -> evidence.get(), SETTINGS, meters)
+            .searchesOf(map.allShards());
   }
 
   List<NodeId> replicasOf(int shard) {

@@ -38,6 +38,13 @@ public sealed interface Finding {
 
     private static final int FEW_HITS = 4;
 
+    /** The same, with this added to the number of each hit's shard. */
+    public Ranked shifted(int by) {
+      return by == 0
+          ? this
+          : withHits(hits.stream().map(hit -> hit.inShard(hit.shard() + by)).toList());
+    }
+
     public Ranked withHits(List<Hit> others) {
       return new Ranked(others, total, totalExact, facets);
     }

@@ -39,6 +39,10 @@ public record Hit(
     return Objects.equals(stamp, other.stamp) && version == other.version;
   }
 
+  Hit inShard(int other) {
+    return new Hit(other, id, version, score, sortValues, source, highlights, stamp);
+  }
+
   public boolean awaitsText() {
     return stamp != null;
   }

@@ -75,12 +75,13 @@ final class MiniatureCluster implements Searches {
     SearchRelay.start(loop, network.seenFrom(relay), () -> map, SETTINGS, meters);
     coordinator =
         SearchCoordinator.start(
-            loop,
-            network.seenFrom(new NodeId("coordinator")),
-            () -> map,
-            () -> completedFuture(new Evidence.ByMarks(map.revision(), List.of(), List.of())),
-            SETTINGS,
-            meters);
+                loop,
+                network.seenFrom(new NodeId("coordinator")),
+                () -> map,
+                () -> completedFuture(new Evidence.ByMarks(map.revision(), List.of(), List.of())),
+                SETTINGS,
+                meters)
+            .searchesOf(map.allShards());
   }
 
   /** Only one thread may call it. */

@@ -56,6 +56,7 @@ final class CensusTaker {
 
   private final Loop loop;
   private final Dispatcher dispatcher;
+  private final ShardSet collection;
   private final EvidenceSource evidence;
   private final @Nullable Census[] table;
   private final IntSupplier takers;
@@ -70,11 +71,13 @@ final class CensusTaker {
   CensusTaker(
       Loop loop,
       Dispatcher dispatcher,
+      ShardSet collection,
       EvidenceSource evidence,
       @Nullable Census[] table,
       IntSupplier takers) {
     this.loop = loop;
     this.dispatcher = dispatcher;
+    this.collection = collection;
     this.evidence = evidence;
     this.table = table;
     this.takers = takers;
@@ -108,9 +111,9 @@ final class CensusTaker {
   }
 
   private void list(int slice, long documents) {
-    int shards = dispatcher.allShards().size();
+    int shards = collection.size();
     int size = (int) Math.min(shards, Math.ceilDiv(SAMPLE_DOCUMENTS * shards, documents));
-    int first = loop.random().nextInt(shards - size + 1);
+    int first = collection.next(0) + loop.random().nextInt(shards - size + 1);
     long least =
         MIN_HOLDERS * Math.max(1, documents * size / Math.max(1, shards) / SAMPLE_DOCUMENTS);
     scatter(
@@ -189,7 +192,7 @@ final class CensusTaker {
       int end = Math.min(words.size(), counted + ROUND_WORDS);
       scatter(
           new Task.CountWords(words.select(IntStream.range(counted, end).toArray())),
-          dispatcher.allShards(),
+          collection,
           finding -> {
             ((Finding.Counted) finding).fields().forEach(this::add);
             counted = end;

@@ -3,7 +3,6 @@ package quillstone.scatter.census;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +16,7 @@ import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
 import quillstone.model.cluster.ShardMap;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.EvidenceSource;
 import quillstone.model.runtime.Loop;
 import quillstone.model.runtime.Network;
@@ -29,9 +29,10 @@ import quillstone.scatter.census.CensusMessage.Request;
 import quillstone.scatter.dispatch.Dispatcher;
 
 /**
- * One coordinator's copy of the table. While queries come, it asks for each slice that is due: of
- * the coordinator whose turn that slice is, or of the next if that one does not answer. So they
- * need not agree on anything, and two that disagree only count a slice twice. Owned by its loop.
+ * One coordinator's copy of one collection's table. While queries come, it asks for each slice that
+ * is due: of the coordinator whose turn that slice is, or of the next if that one does not answer.
+ * So they need not agree on anything, and two that disagree only count a slice twice. Owned by its
+ * loop.
  */
 public final class CommonWords {
   /**
@@ -73,7 +74,9 @@ public final class CommonWords {
   private final CensusTaker taker;
   private final @Nullable Census[] table = new Census[Vocabulary.SLICES];
   private final @Nullable Pursuit[] pursuits = new Pursuit[Vocabulary.SLICES];
-  private final AtomicInteger size = new AtomicInteger();
+  private final ShardSet collection;
+  private final AtomicInteger allWords;
+  private int words;
   private Map<String, Statistics.Field> totals = Map.of();
   private List<NodeId> takers = List.of();
   private int queries;
@@ -81,25 +84,31 @@ public final class CommonWords {
   private long wantedUntilNanos;
   private boolean polling;
 
-  /** Any thread may call it. */
-  public CommonWords(
+  /** It keeps its own words counted in {@code allWords}. */
+  CommonWords(
+      ShardSet collection,
       Loop loop,
       Network network,
       Supplier<ShardMap> maps,
       Dispatcher dispatcher,
       EvidenceSource evidence,
-      MeterRegistry meters) {
+      AtomicInteger allWords) {
+    this.collection = collection;
+    this.allWords = allWords;
     this.loop = loop;
     this.maps = maps;
     self = network.self();
     port = network.port(CensusMessage.PROTOCOL);
     taker =
         new CensusTaker(
-            loop, dispatcher, evidence, table, () -> Math.min(takers.size(), Vocabulary.SLICES));
+            loop,
+            dispatcher,
+            collection,
+            evidence,
+            table,
+            () -> Math.min(takers.size(), Vocabulary.SLICES));
     firstQueryNanos = loop.nanos();
     wantedUntilNanos = firstQueryNanos;
-    var _ = meters.gauge("quillstone.search.common.words", size);
-    network.listen(CensusMessage.PROTOCOL, loop, this::receive);
   }
 
   /** Null if the term is not in the table. The caller judges whether the count is too old. */
@@ -156,7 +165,10 @@ public final class CommonWords {
         pursuits[slice] = null;
       }
     }
-    size.set(Arrays.stream(table).mapToInt(each -> each == null ? 0 : each.words().size()).sum());
+    int wordsNow =
+        Arrays.stream(table).mapToInt(each -> each == null ? 0 : each.words().size()).sum();
+    allWords.addAndGet(wordsNow - words);
+    words = wordsNow;
     polling = wanted || taker.isBusy() || Arrays.stream(table).anyMatch(Objects::nonNull);
     if (polling) {
       loop.schedule(POLL_NANOS, this::poll);
@@ -179,11 +191,11 @@ public final class CommonWords {
     if (asked.equals(self)) {
       pursuit.awaited = !taker.take(slice, documents(totals));
     } else {
-      port.send(asked, new Request(pursuit.id, slice, new LinkedHashMap<>(totals)));
+      port.send(asked, new Request(pursuit.id, collection, slice, new LinkedHashMap<>(totals)));
     }
   }
 
-  private void receive(NodeId from, CensusMessage message) {
+  void receive(NodeId from, CensusMessage message) {
     switch (message) {
       case Request request -> serve(from, request);
       case Reply reply -> adopt(reply);
@@ -194,9 +206,10 @@ public final class CommonWords {
     long nowNanos = loop.nanos();
     Census census = table[request.slice()];
     if (census != null && !census.isDue(request.totals(), nowNanos)) {
-      port.send(asker, new Reply(request.id(), request.slice(), census.shifted(-nowNanos)));
+      port.send(
+          asker, new Reply(request.id(), collection, request.slice(), census.shifted(-nowNanos)));
     } else if (taker.take(request.slice(), documents(request.totals()))) {
-      port.send(asker, new Reply(request.id(), request.slice(), null));
+      port.send(asker, new Reply(request.id(), collection, request.slice(), null));
       startPolling();
     }
   }

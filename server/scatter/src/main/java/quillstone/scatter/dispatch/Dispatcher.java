@@ -100,6 +100,12 @@ public final class Dispatcher {
     start(gather, false);
   }
 
+  /** Takes up the latest map, as each tick does. Not to be called during one. */
+  public void refresh() {
+    router.refresh();
+  }
+
+  /** Of all collections. */
   public ShardSet allShards() {
     return router.topology().allShards();
   }
@@ -107,6 +113,11 @@ public final class Dispatcher {
   /** About how many data nodes a query over all shards reaches. */
   public int leaves() {
     return router.topology().leaves();
+  }
+
+  /** The same for one collection. */
+  public int leaves(ShardSet collection) {
+    return Math.min(leaves(), collection.size());
   }
 
   /** How late the latest tick began. */
@@ -119,13 +130,13 @@ public final class Dispatcher {
   }
 
   /**
-   * About a twentieth of the shards. Behind relays they are the same for a whole tick, since each
-   * further copyset would cost a message.
+   * About a twentieth of a collection's shards. Behind relays they are the same for a whole tick,
+   * since each further copyset would cost a message.
    */
-  public ShardSet sample() {
+  public ShardSet sample(ShardSet collection) {
     Topology topology = router.topology();
-    if (sample.isEmpty() || !topology.hasRelays()) {
-      sample = topology.sampler().choose(ticker.awakeNanos());
+    if (!sample.intersects(collection) || !topology.hasRelays()) {
+      sample = topology.samplerOf(collection, loop.random()).choose(ticker.awakeNanos());
     }
     return sample;
   }

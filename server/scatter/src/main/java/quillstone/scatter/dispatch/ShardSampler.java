@@ -24,13 +24,14 @@ final class ShardSampler {
   private final List<Sample> samples = new ArrayList<>();
   private int turn;
 
-  ShardSampler(List<ShardQueue> copysets, int shardCount, RandomGenerator random) {
+  ShardSampler(List<ShardQueue> copysets, ShardSet collection, RandomGenerator random) {
+    int shardCount = collection.size();
     turn = random.nextInt(SAMPLES);
     int shardsEach = Math.ceilDiv(Math.max(1, shardCount), SAMPLES);
     int count = Math.min(copysets.size(), Math.max(1, shardCount / shardsEach));
     for (int i = 0; i < count; i++) {
       List<ShardQueue> queues = Topology.share(copysets, i, count);
-      ShardSet shards = ShardSet.unionOf(queues, ShardQueue::shards);
+      ShardSet shards = ShardSet.unionOf(queues, ShardQueue::shards).intersect(collection);
       for (ShardSet piece : shards.cut(Math.max(1, shards.size() / shardsEach))) {
         samples.add(new Sample(piece, queues));
       }

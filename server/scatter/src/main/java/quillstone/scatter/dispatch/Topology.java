@@ -6,7 +6,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
@@ -53,7 +55,7 @@ final class Topology {
   private final Tier copysets;
   private final Tier cells;
   private final List<ShardQueue> queues = new ArrayList<>();
-  private final ShardSampler sampler;
+  private final Map<ShardSet, ShardSampler> samplers = new HashMap<>();
   private final int leaves;
   private final long tickNanos;
 
@@ -100,7 +102,7 @@ final class Topology {
           new ShardQueue(copyset.shards(), replicas, random.nextInt(replicas.size()), tickNanos));
     }
     copysets = new Tier(ofCopysets);
-    sampler = new ShardSampler(copysets.queues, allShards.size(), random);
+    samplers.put(allShards, new ShardSampler(copysets.queues, allShards, random));
     var ofCells = new ArrayList<ShardQueue>();
     for (int cell = 0; cell < count; cell++) {
       var offered = new ArrayList<>(share(relays, cell, count));
@@ -150,8 +152,16 @@ final class Topology {
     Collections.shuffle(queues.subList(cells.queues.size(), queues.size()), random);
   }
 
-  ShardSampler sampler() {
-    return sampler;
+  ShardSampler samplerOf(ShardSet collection, RandomGenerator random) {
+    return samplers.computeIfAbsent(
+        collection,
+        _ ->
+            new ShardSampler(
+                copysets.queues.stream()
+                    .filter(queue -> queue.shards().intersects(collection))
+                    .toList(),
+                collection,
+                random));
   }
 
   /** Hands each queue's part of the shards to the action, and returns those that have no queue. */
@@ -167,7 +177,7 @@ final class Topology {
       if (place >= 0) {
         ShardQueue queue = tier.queues.get(place);
         ShardSet held = queue.shards();
-        action.accept(queue, left.containsAll(held) ? held : held.intersect(left));
+        action.accept(queue, held.intersect(left));
         left = left.minus(held);
       }
     }

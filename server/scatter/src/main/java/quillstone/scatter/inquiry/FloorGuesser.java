@@ -71,11 +71,12 @@ final class FloorGuesser {
   }
 
   /** What the leaves send when there is no floor. */
-  Guess none(Search search) {
-    return new Guess(ScoreFloor.NONE, (double) dispatcher.leaves() * search.limit());
+  Guess none(ShardSet collection, Search search) {
+    return new Guess(ScoreFloor.NONE, (double) dispatcher.leaves(collection) * search.limit());
   }
 
   void guess(
+      ShardSet collection,
       Search search,
       int hash,
       Statistics statistics,
@@ -83,19 +84,19 @@ final class FloorGuesser {
       long deadlineNanos,
       Consumer<Guess> then) {
     if (!search.sort().isEmpty() || search.limit() == 0) {
-      then.accept(none(search));
+      then.accept(none(collection, search));
       return;
     }
     long last = remembered[slot(hash)];
     float lastScore = Float.intBitsToFloat((int) last);
     if (last >> Integer.SIZE == hash && lastScore > 0) {
       then.accept(new Guess(ScoreFloor.of(lastScore), 1.5 * search.limit()));
-    } else if (dispatcher.leaves() >= pilotLeaves
+    } else if (dispatcher.leaves(collection) >= pilotLeaves
         && search.limit() <= MAX_PILOT_LIMIT
         && deadlineNanos - loop.nanos() >= MIN_REMAINING_NANOS) {
-      pilot(search, statistics, evidence, then);
+      pilot(collection, search, statistics, evidence, then);
     } else {
-      then.accept(none(search));
+      then.accept(none(collection, search));
     }
   }
 
@@ -111,11 +112,15 @@ final class FloorGuesser {
   }
 
   private void pilot(
-      Search search, Statistics statistics, QueryEvidence evidence, Consumer<Guess> then) {
-    ShardSet sample = dispatcher.sample();
-    int length = safeRank(search.limit(), sample);
+      ShardSet collection,
+      Search search,
+      Statistics statistics,
+      QueryEvidence evidence,
+      Consumer<Guess> then) {
+    ShardSet sample = dispatcher.sample(collection);
+    int length = safeRank(search.limit(), share(sample, collection));
     if (length >= search.limit()) {
-      then.accept(none(search));
+      then.accept(none(collection, search));
       return;
     }
     var trial =
@@ -128,7 +133,7 @@ final class FloorGuesser {
             loop.nanos() + dispatcher.tickNanos() + PATIENCE_NANOS,
             /* urgent= */ true,
             memory,
-            ended -> then.accept(guessFrom(ended.exact(), search)));
+            ended -> then.accept(guessFrom(ended.exact(), collection, search)));
     round.onStall(round.gather()::end);
     round.onPart(
         () -> {
@@ -139,24 +144,25 @@ final class FloorGuesser {
     dispatcher.submitPilot(round.gather());
   }
 
-  private Guess guessFrom(Part sampled, Search search) {
-    int rank = safeRank(search.limit(), sampled.shards());
+  private Guess guessFrom(Part sampled, ShardSet collection, Search search) {
+    double share = share(sampled.shards(), collection);
+    int rank = safeRank(search.limit(), share);
     if (sampled.hits().size() < rank) {
-      return none(search);
+      return none(collection, search);
     }
     List<Hit> best = sampled.hits().subList(0, rank);
     // An id is a quarter of a query's bytes, so it is sent only where ties are likely.
     Hit last = best.getLast();
     ScoreFloor floor = endsInTie(best) ? ScoreFloor.at(last) : ScoreFloor.of(last.score());
-    return new Guess(floor, rank / share(sampled.shards()));
+    return new Guess(floor, rank / share);
   }
 
   /**
    * The first rank in a sample at which a hit is very unlikely to be among the best {@code limit}
    * of all. Ids are hashed to shards, so the number of those that the sample holds is binomial.
    */
-  private int safeRank(int limit, ShardSet sample) {
-    double share = Math.min(0.5, share(sample));
+  private static int safeRank(int limit, double sampledShare) {
+    double share = Math.min(0.5, sampledShare);
     int draws = limit - 1;
     double exactly = StrictMath.pow(1 - share, draws);
     double more = 1 - exactly;
@@ -169,8 +175,8 @@ final class FloorGuesser {
     return share < 0.5 ? held + 1 : limit;
   }
 
-  private double share(ShardSet sample) {
-    return (double) sample.size() / Math.max(1, dispatcher.allShards().size());
+  private static double share(ShardSet sample, ShardSet collection) {
+    return (double) sample.size() / collection.size();
   }
 
   private static boolean endsInTie(List<Hit> hits) {
@@ -178,8 +184,8 @@ final class FloorGuesser {
   }
 
   /** What a search is remembered by. */
-  static int hash(Search search) {
-    return Objects.hash(search.query(), search.after(), search.limit());
+  static int hash(ShardSet collection, Search search) {
+    return Objects.hash(search.query(), search.after(), search.limit()) + collection.next(0);
   }
 
   private static int slot(int hash) {

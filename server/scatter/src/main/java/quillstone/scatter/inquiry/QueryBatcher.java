@@ -2,9 +2,14 @@ package quillstone.scatter.inquiry;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.Evidence;
 import quillstone.model.freshness.EvidenceSource;
 import quillstone.model.runtime.Allowance;
@@ -14,8 +19,9 @@ import quillstone.model.search.Answer;
 import quillstone.model.search.Gate;
 import quillstone.model.search.Search;
 import quillstone.scatter.ScatterSettings;
-import quillstone.scatter.census.CommonWords;
+import quillstone.scatter.census.WordTables;
 import quillstone.scatter.dispatch.Dispatcher;
+import quillstone.scatter.dispatch.QueryEvidence;
 
 /**
  * Admits queries, and gathers the evidence for those that arrive between two ticks. Owned by the
@@ -34,7 +40,8 @@ public final class QueryBatcher {
   private final Admission admission;
   private final ArrivalQueue arrivals;
   private final StallMargin margin;
-  private final Surveyor surveyor;
+  private final Map<ShardSet, Surveyor> surveyors = new HashMap<>();
+  private final Function<ShardSet, Surveyor> newSurveyor;
   private final QueryRun.Context context;
   private List<QueryRun> batch = new ArrayList<>();
 
@@ -42,7 +49,7 @@ public final class QueryBatcher {
       Loop loop,
       Dispatcher dispatcher,
       EvidenceSource evidenceSource,
-      CommonWords commonWords,
+      WordTables commonWords,
       ScatterSettings settings,
       MeterRegistry meters) {
     this.loop = loop;
@@ -53,7 +60,11 @@ public final class QueryBatcher {
     var outcomes = new Outcomes(meters);
     this.admission = new Admission(loop, dispatcher::queueNanos, dispatcher::leaves, outcomes);
     var memory = Allowance.of(HeapShare.MERGED_FINDINGS);
-    this.surveyor = new Surveyor(loop, memory, dispatcher, commonWords, meters);
+    var terms = new StatisticsCache.Terms();
+    this.newSurveyor =
+        collection ->
+            new Surveyor(
+                loop, memory, dispatcher, collection, terms, commonWords.of(collection), meters);
     this.context =
         new QueryRun.Context(
             loop,
@@ -71,7 +82,7 @@ public final class QueryBatcher {
 
   /** Any thread may call it. A refusal costs the loop nothing. */
   public CompletableFuture<Answer> submit(
-      Search search, boolean freshStatistics, long latestNanos) {
+      ShardSet collection, Search search, boolean freshStatistics, long latestNanos) {
     // While searches are refused, the caller keeps a wider margin already.
     long deadlineNanos =
         latestNanos - (admission.isRefusing() ? 0 : margin.nanos(latestNanos - loop.nanos()));
@@ -81,7 +92,7 @@ public final class QueryBatcher {
         // A query with little time may need a tick sooner than the one that is coming.
         deadlineNanos - loop.nanos() < HURRY_NANOS ? loop : arrivals,
         ticket -> {
-          batch.add(new QueryRun(context, search, freshStatistics, ticket, answer));
+          batch.add(new QueryRun(context, collection, search, freshStatistics, ticket, answer));
           dispatcher.requestTick(deadlineNanos - loop.nanos());
           arrivals.expectTick();
         },
@@ -98,6 +109,8 @@ public final class QueryBatcher {
       tick.run();
       return;
     }
+    // A query may be of a collection that is newer than the last tick.
+    dispatcher.refresh();
     List<QueryRun> queries = batch;
     batch = new ArrayList<>();
     // Invariant: the evidence is gathered after every query of the batch has arrived. Older
@@ -117,12 +130,26 @@ public final class QueryBatcher {
   private void sendWhenGathered(List<QueryRun> queries, EvidenceReader.Read read) {
     if (!queries.isEmpty()) {
       var sending =
-          new Once<Evidence>(
-              evidence -> surveyor.prepare(queries, reader.startingWith(evidence, read)));
+          new Once<Evidence>(evidence -> prepare(queries, reader.startingWith(evidence, read)));
       // Asking a peer is always a valid proof, so a query with little time need not wait for marks.
       sending.orAfter(loop, leastTimeLeft(queries) / 2, new Evidence.ByPeer());
       loop.when(read.gathering(), sending, _ -> sending.accept(new Evidence.ByPeer()));
     }
+  }
+
+  private void prepare(List<QueryRun> queries, QueryEvidence evidence) {
+    var byCollection = new LinkedHashMap<ShardSet, List<QueryRun>>();
+    for (QueryRun query : queries) {
+      byCollection.computeIfAbsent(query.collection(), _ -> new ArrayList<>()).add(query);
+    }
+    byCollection.forEach((collection, its) -> surveyorOf(collection).prepare(its, evidence));
+  }
+
+  private Surveyor surveyorOf(ShardSet collection) {
+    if (!surveyors.containsKey(collection)) {
+      surveyors.keySet().removeIf(shards -> !dispatcher.allShards().intersects(shards));
+    }
+    return surveyors.computeIfAbsent(collection, newSurveyor);
   }
 
   private long leastTimeLeft(List<QueryRun> queries) {

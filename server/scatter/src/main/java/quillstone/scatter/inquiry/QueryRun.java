@@ -57,6 +57,7 @@ final class QueryRun {
   private static final int MAX_PAGE_BACKUPS = 8;
 
   private final Context context;
+  private final ShardSet collection;
   private final Search search;
   private final int hash;
   private final boolean freshStatistics;
@@ -81,13 +82,15 @@ final class QueryRun {
 
   QueryRun(
       Context context,
+      ShardSet collection,
       Search search,
       boolean freshStatistics,
       Admission.Ticket ticket,
       CompletableFuture<Answer> answer) {
     this.context = context;
+    this.collection = collection;
     this.search = search;
-    this.hash = FloorGuesser.hash(search);
+    this.hash = FloorGuesser.hash(collection, search);
     this.freshStatistics = freshStatistics;
     this.ticket = ticket;
     this.answer = answer;
@@ -95,6 +98,11 @@ final class QueryRun {
     // Each round ends by the deadline, but a tick can outlast a short one before any has begun.
     long leftNanos = Math.max(0, deadlineNanos() - context.loop.nanos());
     waiting = leftNanos < SHORT_NANOS ? context.loop.schedule(leftNanos, this::finish) : () -> {};
+  }
+
+  /** The shards of the collection that it searches. */
+  ShardSet collection() {
+    return collection;
   }
 
   Search search() {
@@ -129,7 +137,13 @@ final class QueryRun {
       rankWith(new Guess(ScoreFloor.NONE, MatchBound.of(search.query(), statistics)), shards);
     } else {
       context.floors.guess(
-          search, hash, statistics, evidence, deadlineNanos(), guess -> rankWith(guess, shards));
+          collection,
+          search,
+          hash,
+          statistics,
+          evidence,
+          deadlineNanos(),
+          guess -> rankWith(guess, shards));
     }
   }
 
@@ -139,7 +153,8 @@ final class QueryRun {
 
   private void rankWith(Guess guess, ShardSet over) {
     int withText =
-        context.text.hitsWithText(search, statistics, context.dispatcher.leaves(), guess.hits());
+        context.text.hitsWithText(
+            search, statistics, context.dispatcher.leaves(collection), guess.hits());
     boolean textLater = withText < search.limit();
     if (!textLater && guess.floor().equals(ScoreFloor.NONE)) {
       rankPlainly(over);
@@ -170,7 +185,7 @@ final class QueryRun {
     if (!Objects.equals(over, rankedAgain)) {
       rankedAgain = over;
       context.outcomes.repeated();
-      rankWith(context.floors.none(search), over);
+      rankWith(context.floors.none(collection, search), over);
     }
   }
 
@@ -210,7 +225,7 @@ final class QueryRun {
     if (!search.skipsText()) {
       rankPlainly(over);
     } else if (pageBackups++ < MAX_PAGE_BACKUPS) {
-      rankWith(context.floors.none(search), over);
+      rankWith(context.floors.none(collection, search), over);
     }
   }
 
@@ -273,8 +288,11 @@ final class QueryRun {
           case Finding.Ranked ranked -> {
             context.text.learn(search, ranked);
             context.floors.remember(search, hash, ranked.hits());
-            int shardCount = context.dispatcher.allShards().size();
-            yield new Answer.Found(ranked, new Coverage(shardCount, best.shards()), statistics);
+            int toOwn = -collection.next(0);
+            yield new Answer.Found(
+                ranked.shifted(toOwn),
+                new Coverage(collection.size(), best.shards().shifted(toOwn)),
+                statistics);
           }
           case Finding.Rejected(String reason) -> new Answer.Rejected(reason);
           case Finding.Measured _, Finding.Listed _, Finding.Counted _ ->

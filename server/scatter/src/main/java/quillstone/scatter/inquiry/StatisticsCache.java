@@ -16,7 +16,8 @@ import quillstone.model.search.Statistics;
 import quillstone.scatter.census.CommonWords;
 
 /**
- * Statistics that were measured over every shard: by surveys, or for the table of common words.
+ * Statistics that were measured over every shard of one collection: by surveys, or for the table of
+ * common words.
  *
  * <p>Sixty seconds is too old for a collection that is small or is being loaded. So a number lives
  * for a time in proportion to the collection's size, and a term's is dropped as soon as its field
@@ -69,15 +70,28 @@ final class StatisticsCache {
     }
   }
 
+  private record TermOf(int collection, Query.Term term) {}
+
+  /** The terms of all collections, which compete for one room. */
+  static final class Terms {
+    /**
+     * Its table never grows, which would stall the loops of all coordinators at about one moment.
+     */
+    private final LinkedHashMap<TermOf, Entry> byUse =
+        new LinkedHashMap<>(2 * MAX_TERMS, 0.75f, true);
+  }
+
+  private final int collection;
   private final Function<Query.Term, CommonWords.@Nullable Count> common;
   private final Map<String, Entry> fields = new HashMap<>();
   private final Map<String, Statistics.Field> latestTotals = new LinkedHashMap<>();
 
-  /** Its table never grows, which would stall the loops of all coordinators at about one moment. */
-  private final LinkedHashMap<Query.Term, Entry> terms =
-      new LinkedHashMap<>(2 * MAX_TERMS, 0.75f, true);
+  private final LinkedHashMap<TermOf, Entry> terms;
 
-  StatisticsCache(Function<Query.Term, CommonWords.@Nullable Count> common) {
+  StatisticsCache(
+      int collection, Terms shared, Function<Query.Term, CommonWords.@Nullable Count> common) {
+    this.collection = collection;
+    this.terms = shared.byUse;
     this.common = common;
   }
 
@@ -122,7 +136,7 @@ final class StatisticsCache {
   /** The term's holders, or -1. */
   private long fromSurveys(
       Query.Term term, Statistics.Field totals, Set<Query.Term> toRefresh, long nowNanos) {
-    Entry entry = terms.get(term);
+    Entry entry = terms.get(new TermOf(collection, term));
     if (entry == null) {
       return -1;
     }
@@ -146,7 +160,7 @@ final class StatisticsCache {
       Statistics.Field totals = statistics.fields().get(term.field());
       if (totals != null && term.text().length() <= MAX_TERM_CHARS) {
         long holders = statistics.documentFrequencies().getOrDefault(term, 0L);
-        keepNewer(terms, term, totals, holders, measuredNanos);
+        keepNewer(terms, new TermOf(collection, term), totals, holders, measuredNanos);
       }
     }
     while (terms.size() > MAX_TERMS) {

@@ -19,7 +19,10 @@ import quillstone.scatter.census.CommonWords;
 import quillstone.scatter.dispatch.Dispatcher;
 import quillstone.scatter.dispatch.QueryEvidence;
 
-/** Gives each query of a batch its statistics: from the cache, or from a survey that they share. */
+/**
+ * Gives each query of one collection its statistics: from the cache, or from a survey that they
+ * share.
+ */
 final class Surveyor {
   /** A survey may take this share of its queries' time. The rest is for ranking. */
   private static final double SURVEY_SHARE = 0.65;
@@ -48,6 +51,7 @@ final class Surveyor {
   private final Loop loop;
   private final Allowance memory;
   private final Dispatcher dispatcher;
+  private final ShardSet all;
   private final CommonWords common;
   private final StatisticsCache cache;
   private final Counter cached;
@@ -57,10 +61,13 @@ final class Surveyor {
       Loop loop,
       Allowance memory,
       Dispatcher dispatcher,
+      ShardSet collection,
+      StatisticsCache.Terms terms,
       CommonWords common,
       MeterRegistry meters) {
     this.common = common;
-    cache = new StatisticsCache(common::find);
+    this.all = collection;
+    cache = new StatisticsCache(collection.next(0), terms, common::find);
     this.memory = memory;
     this.loop = loop;
     this.dispatcher = dispatcher;
@@ -71,7 +78,7 @@ final class Surveyor {
   /** Starts each query's ranking, now or once its terms are measured. */
   void prepare(List<QueryRun> batch, QueryEvidence evidence) {
     long nowNanos = loop.nanos();
-    ShardSet all = dispatcher.allShards();
+
     var surveys = new ArrayList<Survey>();
     var ready = new ArrayList<Waiter>();
     for (QueryRun query : batch) {
@@ -106,7 +113,7 @@ final class Surveyor {
     cached.increment(ready.size());
     surveyed.increment(batch.size() - ready.size());
     // Surveys go first, since their queries have another round to come.
-    surveys.forEach(survey -> start(survey, all, evidence, nowNanos));
+    surveys.forEach(survey -> start(survey, evidence, nowNanos));
     ready.forEach(waiter -> waiter.query.rank(waiter.cached, all, evidence));
   }
 
@@ -121,7 +128,7 @@ final class Surveyor {
     return surveys.getLast();
   }
 
-  private void start(Survey survey, ShardSet all, QueryEvidence evidence, long nowNanos) {
+  private void start(Survey survey, QueryEvidence evidence, long nowNanos) {
     var task = new Task.Measure(List.copyOf(survey.terms));
     var round =
         new Round(
@@ -152,7 +159,7 @@ final class Surveyor {
     switch (survey.exact().finding()) {
       case Finding.Measured(Statistics measured) -> {
         // Scaled up to the whole collection, a partial survey fits beside cached numbers.
-        double scale = (double) dispatcher.allShards().size() / Math.max(1, covered.size());
+        double scale = (double) all.size() / Math.max(1, covered.size());
         waiter.query.rank(complete(waiter, measured, scale), covered, evidence);
       }
       case Finding.Rejected rejection -> waiter.query.reject(rejection);

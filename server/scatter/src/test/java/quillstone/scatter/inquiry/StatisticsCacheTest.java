@@ -17,7 +17,8 @@ class StatisticsCacheTest {
   private static final Query.Term SEALED = new Query.Term("body", "sealed");
   private static final long HUGE = 2_000_000_000;
 
-  private final StatisticsCache cache = new StatisticsCache(_ -> null);
+  private final StatisticsCache cache =
+      new StatisticsCache(0, new StatisticsCache.Terms(), _ -> null);
   private final Set<Query.Term> toRefresh = new LinkedHashSet<>();
 
   @Test

@@ -89,6 +89,7 @@ final class ModelCluster {
     coordinators.put(
         id,
         SearchCoordinator.start(
-            boot.loop(), network, () -> map, oneRoundTrip, shape.settings(), meters));
+                boot.loop(), network, () -> map, oneRoundTrip, shape.settings(), meters)
+            .searchesOf(map.allShards()));
   }
 }

@@ -160,7 +160,8 @@ public final class SimNode {
                       .documentsOf(control.state().catalog().entries().getFirst()),
                   control),
               SearchCoordinator.start(
-                  boot.newLoop(), boot.network(), maps, evidence, shape.scatter(), meters),
+                      boot.newLoop(), boot.network(), maps, evidence, shape.scatter(), meters)
+                  .searchesOf(control.state().founding().shards()),
               evidence);
     }
     cluster.serving(this);
