@@ -444,12 +444,12 @@ class CommandLineTest {
 
   @Test
   void searchPrintsATitleAsText() {
-    api.put("c1", "ocelot \u001b[2J title");
+    api.put("c1", "margay \u001b[2J title");
 
     String output =
-        quillstone("search", "--dir", cluster.folder(), "--timeout=10s", "ocelot").expectSuccess();
+        quillstone("search", "--dir", cluster.folder(), "--timeout=10s", "margay").expectSuccess();
 
-    assertThat(output).contains("c1  ocelot  [2J title", "1 hits from 12 of 12 shards");
+    assertThat(output).contains("c1  margay  [2J title", "1 hits from 12 of 12 shards");
   }
 
   @Test
