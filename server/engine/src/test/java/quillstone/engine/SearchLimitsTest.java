@@ -245,8 +245,12 @@ class SearchLimitsTest {
         busy -> {
           // This is answered only once all the phrases have had their first turns.
           assertThat(busy.ids(new Query.Ids(List.of("d1")))).hasSize(1);
-          assertThat(busy.start(top(paragraph), busy.all).finding)
-              .succeedsWithin(Duration.ofSeconds(2));
+          var stopwatch = new SearchThreadsStopwatch();
+          var finding = busy.start(top(paragraph), busy.all).finding;
+          Duration limit = Duration.ofSeconds(2);
+          Duration took = stopwatch.awaitEnd(finding, limit);
+          assertThat(took).isLessThan(limit);
+          assertThat(finding).isCompleted();
         });
   }
 

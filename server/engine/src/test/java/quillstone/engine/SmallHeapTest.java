@@ -7,34 +7,33 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.engine.SmallHeapLoad.Shape;
 
 /** Whatever its documents look like, the index keeps within the heap, under a node's options. */
 class SmallHeapTest {
-  private record Run(Process process, Path log) {}
-
   @TempDir Path folder;
-  private final List<Run> runs = new ArrayList<>();
+  private final List<Callable<Void>> loads = new ArrayList<>();
 
   @Test
-  void aLoadOfAnyShapeFitsWithSlowReadersAndWithout() throws IOException, InterruptedException {
+  void aLoadOfAnyShapeFitsWithSlowReadersAndWithout() throws InterruptedException {
     for (Shape shape : Shape.values()) {
       for (boolean read : List.of(false, true)) {
-        runs.add(start(SmallHeapLoad.class, shape, read));
+        loads.add(() -> run(SmallHeapLoad.class, shape, read));
       }
     }
     assertAllEndWell();
   }
 
   @Test
-  void theLargestDocumentsThatAreTakenFitWhateverTheMapping()
-      throws IOException, InterruptedException {
+  void theLargestDocumentsThatAreTakenFitWhateverTheMapping() throws InterruptedException {
     for (var shape : LargestDocumentsLoad.Shape.values()) {
-      runs.add(start(LargestDocumentsLoad.class, shape, false));
+      loads.add(() -> run(LargestDocumentsLoad.class, shape, false));
     }
     assertAllEndWell();
   }
@@ -43,27 +42,24 @@ class SmallHeapTest {
   void aMergeFitsThoughItFindsFarMorePairsThanItsSourcesHad()
       throws IOException, InterruptedException {
     HiddenPairs.write(folder.resolve("PAIRS-unread"));
-    runs.add(start(HiddenPairs.class, "-Xmx32m", "PAIRS", false));
+    loads.add(() -> run(HiddenPairs.class, "-Xmx32m", "PAIRS", false));
     assertAllEndWell();
   }
 
-  @AfterEach
-  void stop() {
-    runs.forEach(run -> run.process.destroyForcibly().onExit().join());
-  }
-
-  private void assertAllEndWell() throws IOException, InterruptedException {
-    for (Run run : runs) {
-      assertThat(run.process.waitFor(5, TimeUnit.MINUTES)).as("%s ends", run.log).isTrue();
-      assertThat(run.process.exitValue()).as("%s: %s", run.log, Files.readString(run.log)).isZero();
+  /** One load runs for each core, however many there are. */
+  private void assertAllEndWell() throws InterruptedException {
+    try (var threads = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
+      assertThat(threads.invokeAll(loads)).allSatisfy(Future::get);
     }
   }
 
-  private Run start(Class<?> program, Enum<?> shape, boolean read) throws IOException {
-    return start(program, "-Xmx128m", shape.name(), read);
+  private Void run(Class<?> program, Enum<?> shape, boolean read)
+      throws IOException, InterruptedException {
+    return run(program, "-Xmx128m", shape.name(), read);
   }
 
-  private Run start(Class<?> program, String heap, String shape, boolean read) throws IOException {
+  private Void run(Class<?> program, String heap, String shape, boolean read)
+      throws IOException, InterruptedException {
     Path index = folder.resolve(shape + (read ? "-read" : "-unread"));
     Path log = Path.of(index + ".log");
     var command =
@@ -80,6 +76,13 @@ class SmallHeapTest {
             index.toString(),
             shape,
             Boolean.toString(read));
-    return new Run(command.redirectErrorStream(true).redirectOutput(log.toFile()).start(), log);
+    Process process = command.redirectErrorStream(true).redirectOutput(log.toFile()).start();
+    try {
+      assertThat(process.waitFor(5, TimeUnit.MINUTES)).as("%s ends", log).isTrue();
+      assertThat(process.exitValue()).as("%s: %s", log, Files.readString(log)).isZero();
+      return null;
+    } finally {
+      process.destroyForcibly().onExit().join();
+    }
   }
 }
