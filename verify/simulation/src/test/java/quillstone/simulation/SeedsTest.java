@@ -13,7 +13,8 @@ class SeedsTest {
   @ParameterizedTest(name = "{1} {0} seeds")
   @CsvSource({"SMALL, 3000", "WIDE, 30", "ERASURE, 500", "RESTORE, 500"})
   void theFirstSeedsKeepEveryPromise(Scale scale, int seeds) throws InterruptedException {
-    Campaign.Result result = new Campaign(scale, 0, seeds, 3).run(2);
+    Campaign.Result result =
+        new Campaign(scale, 0, seeds, 3).run(Runtime.getRuntime().availableProcessors());
 
     assertThat(result.failures())
         .extracting(

@@ -3,10 +3,13 @@ package quillstone.scatter.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Simulated time only: the outcome does not depend on the machine that runs it. */
+@Execution(ExecutionMode.CONCURRENT)
 class DeadlineUnderFaultsTest {
   private static final long SEED = 1;
   private static final Shape FLAT = Shape.of(12, 20);

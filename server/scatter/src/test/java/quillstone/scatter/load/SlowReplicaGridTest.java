@@ -7,12 +7,15 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import quillstone.scatter.ScatterSettings;
 import quillstone.scatter.load.Clients.Call;
 
 /** Slow nodes, racks, relays and copysets over a grid of clusters and rates, in simulated time. */
+@Execution(ExecutionMode.CONCURRENT)
 class SlowReplicaGridTest {
   /** Relays notice a stuck copyset, then the coordinator does, and then its window must open. */
   private static final long NOTICED_NANOS = 1_500 * MILLIS;
