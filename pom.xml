@@ -36,6 +36,7 @@
     <module>verify/simulation</module>
     <module>verify/checker</module>
     <module>verify/system-tests</module>
+    <module>verify/runner</module>
     <module>perf/driver</module>
     <module>perf/micro</module>
   </modules>
@@ -45,11 +46,12 @@
     <maven.compiler.source>25</maven.compiler.source>
     <maven.compiler.target>25</maven.compiler.target>
     <lucene.version>10.6.0</lucene.version>
-    <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF</errorprone>
+    <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -Xep:ArrayRecordComponent:OFF ${errorprone.severity}</errorprone>
     <!-- javac always warns of an incubating module, so a module that uses the Vector API sets this to false. -->
     <maven.compiler.failOnWarning>true</maven.compiler.failOnWarning>
-    <!-- How many test classes of the slowest modules run side by side. A system test wants 5 cores and 16 GB. -->
-    <testForks>1</testForks>
+    <!-- bin/lint sets these two. -->
+    <buildFolder>target</buildFolder>
+    <errorprone.severity/>
   </properties>
 
   <dependencyManagement>
@@ -274,6 +276,11 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-launcher</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
       <version>3.27.7</version>
@@ -282,6 +289,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${buildFolder}</directory>
     <pluginManagement>
       <plugins>
         <plugin>
@@ -315,7 +323,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>-Xmx3g --add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <argLine>"@${maven.multiModuleProjectDirectory}/bin/test.options"</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <quillstone.home>${maven.multiModuleProjectDirectory}</quillstone.home>

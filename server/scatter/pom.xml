@@ -10,11 +10,6 @@
   <artifactId>quillstone-scatter</artifactId>
   <description>Scatter-gather under a deadline: ticks, relays, hedges and shedding.</description>
 
-  <properties>
-    <!-- A study of 1,000 simulated nodes needs about 20g. -->
-    <heap>3g</heap>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>quillstone</groupId>
@@ -31,16 +26,4 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <argLine>-Xmx${heap}</argLine>
-          <forkCount>${testForks}</forkCount>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

@@ -47,25 +47,6 @@
           </execution>
         </executions>
       </plugin>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <executions>
-          <!-- The ranker must be right with the narrowest vectors as well as this machine's. -->
-          <execution>
-            <id>narrow-vectors</id>
-            <goals>
-              <goal>test</goal>
-            </goals>
-            <configuration>
-              <includes>
-                <include>**/RankingTest.java</include>
-              </includes>
-              <argLine>--add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED -XX:MaxVectorSize=16 -Dseeds=3</argLine>
-              <reportNameSuffix>narrow</reportNameSuffix>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
     </plugins>
   </build>
 </project>

@@ -51,31 +51,11 @@
     <plugins>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <forkCount>${testForks}</forkCount>
-          <runOrder>alphabetical</runOrder>
-        </configuration>
         <executions>
           <execution>
             <!-- These tests run the packaged program. -->
             <id>default-test</id>
             <phase>integration-test</phase>
-            <configuration>
-              <excludedGroups>alone</excludedGroups>
-            </configuration>
-          </execution>
-          <execution>
-            <!-- These hold real nodes to the real deadline, so no other test takes their cores. -->
-            <id>alone</id>
-            <phase>integration-test</phase>
-            <goals>
-              <goal>test</goal>
-            </goals>
-            <configuration>
-              <groups>alone</groups>
-              <forkCount>1</forkCount>
-              <reportNameSuffix>alone</reportNameSuffix>
-            </configuration>
           </execution>
         </executions>
       </plugin>

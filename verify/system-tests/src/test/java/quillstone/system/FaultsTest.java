@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.model.document.Key;
@@ -100,7 +99,6 @@ class FaultsTest {
   }
 
   @Test
-  @Tag("alone")
   void anyOneStoppedNodeLeavesAnswersCompleteAndInTime() {
     for (String stopped : cluster.names()) {
       Http coordinator = cluster.http(stopped.equals("n4") ? "n1" : "n4");

@@ -1,0 +1,26 @@
+package quillstone.runner;
+
+import java.util.List;
+
+/**
+ * A job that is no test class. It counts as one test, which passes if its script succeeds.
+ *
+ * @param script for bash, at the top of the checkout, with a folder of its own in {@code $TMPDIR}
+ */
+record Check(String name, boolean needsPackagedProgram, String script) {
+  /** It judges safety and progress, and not speed. */
+  private static final String CHECKER =
+      "QUILLSTONE_CHECKER_BUILT=yes QUILLSTONE_LIB=$PWD/clients/cli/target/lib bin/check-promises"
+          + " local --dir \"$TMPDIR/run\" --rate 300 --keys 4096 --nodes 4 --heap 512m ";
+
+  static final List<Check> ALL =
+      List.of(
+          new Check("lint", false, "bin/lint"),
+          new Check("promises", true, CHECKER + "--seconds 50 --shards 12 --port 16700"),
+          new Check(
+              "promises-with-relays",
+              true,
+              CHECKER
+                  + "--seconds 20 --shards 40 --relays 3 --faults stale_left_alone,slow_shards"
+                  + " --port 16900"));
+}

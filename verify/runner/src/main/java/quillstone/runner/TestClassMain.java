@@ -1,0 +1,85 @@
+package quillstone.runner;
+
+import static org.junit.platform.engine.discovery.DiscoverySelectors.selectClass;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.platform.engine.FilterResult;
+import org.junit.platform.engine.TestDescriptor;
+import org.junit.platform.engine.support.descriptor.MethodSource;
+import org.junit.platform.launcher.PostDiscoveryFilter;
+import org.junit.platform.launcher.core.LauncherDiscoveryRequestBuilder;
+import org.junit.platform.launcher.core.LauncherFactory;
+import org.junit.platform.launcher.listeners.SummaryGeneratingListener;
+import org.junit.platform.launcher.listeners.TestExecutionSummary;
+
+/** The JVM of one job. It runs a part of a test class, and leaves the {@link Tally}. */
+final class TestClassMain {
+  private static final int LINES_OF_A_TRACE = 15;
+
+  private TestClassMain() {}
+
+  /** Takes the class, a pattern for its methods, the part from 0, and the number of parts. */
+  static void main(String[] arguments) throws IOException {
+    var listener = new SummaryGeneratingListener();
+    var part =
+        new Part(arguments[1], Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]));
+    LauncherFactory.create()
+        .execute(
+            LauncherDiscoveryRequestBuilder.request()
+                .selectors(selectClass(arguments[0]))
+                .filters(part)
+                .build(),
+            listener,
+            new ProgressPrinter());
+    TestExecutionSummary summary = listener.getSummary();
+    summary.printFailuresTo(
+        new PrintWriter(System.out, true, System.out.charset()), LINES_OF_A_TRACE);
+    Tally tally = tallyOf(summary);
+    if (part.turns.isEmpty()) {
+      System.out.println("No test of " + arguments[0] + " matches " + arguments[1] + ".");
+      tally = Tally.ONE_FAILED;
+    }
+    Files.writeString(Path.of(System.getProperty("java.io.tmpdir"), Job.TALLY), tally.toString());
+    System.exit(0); // A test may have left threads running.
+  }
+
+  private static Tally tallyOf(TestExecutionSummary summary) {
+    return new Tally(
+        summary.getTestsSucceededCount(),
+        summary.getTotalFailureCount(),
+        summary.getTestsSkippedCount()
+            + summary.getTestsAbortedCount()
+            + summary.getContainersAbortedCount());
+  }
+
+  /** Deals out the matching methods in JUnit's order, which is the same in every JVM. */
+  private static final class Part implements PostDiscoveryFilter {
+    private final String pattern;
+    private final int number;
+    private final int count;
+    private final Map<MethodSource, Integer> turns = new HashMap<>();
+
+    Part(String methods, int number, int count) {
+      pattern = "\\Q" + methods.replace("*", "\\E.*\\Q") + "\\E";
+      this.number = number;
+      this.count = count;
+    }
+
+    @Override
+    public FilterResult apply(TestDescriptor test) {
+      if (!(test.getSource().orElse(null) instanceof MethodSource method)) {
+        return FilterResult.included("it is no method");
+      }
+      if (!method.getMethodName().matches(pattern)) {
+        return FilterResult.excluded("it was not asked for");
+      }
+      turns.putIfAbsent(method, turns.size());
+      return FilterResult.includedIf(turns.getOrDefault(method, 0) % count == number);
+    }
+  }
+}
