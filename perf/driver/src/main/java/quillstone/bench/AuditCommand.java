@@ -32,7 +32,7 @@ final class AuditCommand extends ReportingCommand {
   @Override
   Report measure() throws IOException {
     List<Path> files = ledgers.isEmpty() ? List.of(corpus.ledgerFile(cluster)) : ledgers;
-    CorpusOptions.Described loaded = corpus.fromLedger(files.getFirst());
+    CorpusOptions.Described loaded = corpus.fromLedger(files.getFirst(), cluster);
     LedgerFile.Header header = loaded.header();
     Ledger ledger = header.emptyLedger(Share.ALL);
     if (!ledgers.isEmpty() || Files.exists(files.getFirst())) {

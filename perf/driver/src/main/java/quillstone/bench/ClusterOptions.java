@@ -15,7 +15,11 @@ import quillstone.bench.cluster.LocalNodes;
 import quillstone.bench.cluster.Target;
 import quillstone.bench.report.Setting;
 import quillstone.bench.workload.Share;
+import quillstone.client.Client;
 import quillstone.client.ClientOptions;
+import quillstone.client.Request;
+import quillstone.client.Response;
+import quillstone.model.schema.Mapping;
 
 /** Which cluster to drive, and how to reach it. */
 final class ClusterOptions {
@@ -71,6 +75,17 @@ final class ClusterOptions {
             .withThrottling(!noThrottling)
             .withCredentials(certificate, apiKeyFile);
     return new Target(options, local, threads, faults.stream().anyMatch(Fault::stopsNodes));
+  }
+
+  /** How the collection cuts real text into terms, which the audit must do alike. */
+  Mapping.Analysis analysis() throws IOException {
+    try (Target target = connect(Set.of())) {
+      Client client = target.client();
+      Response mapping =
+          Target.ok(client.send(Request.read(client.collectionPath() + "/_mapping")));
+      boolean folds = mapping.json().findPath("body").path("analyzer").asText().equals("folded");
+      return folds ? Mapping.Analysis.FOLDED : Mapping.Analysis.STANDARD;
+    }
   }
 
   Setting setting(

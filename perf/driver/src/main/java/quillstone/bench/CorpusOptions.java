@@ -56,12 +56,12 @@ final class CorpusOptions {
   }
 
   /** The corpus that the options name. */
-  Described fromOptions() throws IOException {
+  Described fromOptions(ClusterOptions cluster) throws IOException {
     List<String> files = textFiles();
     long chosenSeed = Objects.requireNonNullElse(seed, DEFAULT_SEED);
     require(
         text == null ? !passages : !narrow, "--passages needs --text, and --narrow excludes it");
-    Corpus corpus = corpus(new Contents(chosenSeed, 0, files, !narrow, passages));
+    Corpus corpus = corpus(new Contents(chosenSeed, 0, files, !narrow, passages), cluster);
     long size = corpus instanceof TextCorpus real ? real.size() : DEFAULT_DOCUMENTS;
     var contents =
         new Contents(
@@ -71,12 +71,12 @@ final class CorpusOptions {
   }
 
   /** The corpus in the ledger. A driver without one is told by the options what was loaded. */
-  Described fromLedger(Path file) throws IOException {
+  Described fromLedger(Path file, ClusterOptions cluster) throws IOException {
     if (!Files.exists(file)) {
       require(
           documents != null || text != null,
           file + " does not exist: run `bench load` first, or say with --docs what was loaded");
-      return fromOptions();
+      return fromOptions(cluster);
     }
     LedgerFile.Header header = LedgerFile.header(file);
     Contents contents = header.contents();
@@ -87,7 +87,7 @@ final class CorpusOptions {
             && (!passages || contents.passages())
             && (text == null || textFiles().equals(contents.text())),
         file + " is for another corpus: " + contents);
-    return new Described(corpus(contents), header);
+    return new Described(corpus(contents, cluster), header);
   }
 
   private List<String> textFiles() {
@@ -96,12 +96,12 @@ final class CorpusOptions {
         : text.stream().map(file -> file.toAbsolutePath().normalize().toString()).toList();
   }
 
-  private static Corpus corpus(Contents contents) throws IOException {
+  private static Corpus corpus(Contents contents, ClusterOptions cluster) throws IOException {
     List<Path> files = contents.text().stream().map(Path::of).toList();
     if (files.isEmpty()) {
       long seed = contents.seed();
       return contents.wide() ? new StandardCorpus(seed) : StandardCorpus.narrow(seed);
     }
-    return contents.passages() ? TextCorpus.readPassages(files) : TextCorpus.read(files);
+    return TextCorpus.read(files, contents.passages(), cluster.analysis());
   }
 }

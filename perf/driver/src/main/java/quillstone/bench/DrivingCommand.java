@@ -81,7 +81,7 @@ abstract class DrivingCommand extends ReportingCommand {
   }
 
   private Report measure(Path file) throws IOException, InterruptedException {
-    CorpusOptions.Described loaded = corpus.fromLedger(file);
+    CorpusOptions.Described loaded = corpus.fromLedger(file, cluster);
     LedgerFile.Header header = loaded.header();
     Share share = share();
     Share documents = documents();

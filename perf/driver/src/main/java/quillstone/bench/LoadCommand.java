@@ -40,7 +40,7 @@ final class LoadCommand extends ReportingCommand {
   @Override
   Report measure() throws IOException, InterruptedException {
     require(batch > 0 && concurrency > 0, "--batch and --concurrency must be at least 1");
-    CorpusOptions.Described described = corpus.fromOptions();
+    CorpusOptions.Described described = corpus.fromOptions(cluster);
     LedgerFile.Contents contents = described.header().contents();
     Share share = driver.share();
     try (var _ = LedgerFile.lockForLoad(corpus.ledgerFile(cluster));

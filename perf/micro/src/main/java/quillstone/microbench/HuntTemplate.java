@@ -97,7 +97,7 @@ record HuntTemplate(HuntCorpus corpus, List<String> vocabulary, Random random) {
     return IntStream.iterate(first, number -> (number + 1) % corpus.size())
         .mapToObj(number -> corpus.document(number).path("body"))
         .map(body -> (body.isArray() ? body.path(0) : body).asText())
-        .flatMap(body -> Analyzers.tokens(Mapping.Analysis.STANDARD, body, 1 << 20).stream())
+        .flatMap(body -> Analyzers.tokens(Mapping.Analysis.FOLDED, body, 1 << 20).stream())
         .map(Analyzers.Token::term)
         .filter(term -> !term.contains(":") && !term.contains("'") && !term.contains("\""))
         .skip(random.nextInt(20))

@@ -87,7 +87,7 @@ class RealTextTest {
     if (words.contains("*")) {
       return new Query.Wildcard("body", words);
     }
-    List<Token> tokens = Analyzers.tokens(Mapping.Analysis.STANDARD, words, 100);
+    List<Token> tokens = Analyzers.tokens(Mapping.Analysis.FOLDED, words, 100);
     return switch (tokens.size()) {
       case 0 -> new Query.MatchNone();
       case 1 -> new Query.Term("body", tokens.getFirst().term());

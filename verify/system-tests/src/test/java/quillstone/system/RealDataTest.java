@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import org.apache.lucene.analysis.standard.StandardAnalyzer;
+import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.document.Field;
 import org.apache.lucene.document.TextField;
 import org.apache.lucene.index.DirectoryReader;
@@ -21,16 +21,18 @@ import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import quillstone.model.schema.Analyzers;
+import quillstone.model.schema.Mapping;
 import quillstone.system.harness.Http;
 import quillstone.system.harness.RealText;
 import quillstone.system.harness.RunningCluster;
 
 /**
- * Real documents and queries on 1,000 shards, against one index that only Lucene's own code
- * touches.
+ * Real documents and queries on 1,000 shards, against one index that Lucene's own code builds and
+ * searches.
  */
 class RealDataTest {
-  private final StandardAnalyzer analyzer = new StandardAnalyzer();
+  private final Analyzer analyzer = Analyzers.of(Mapping.Analysis.FOLDED);
 
   @Test
   void theTopTwentyEqualsThatOfOnePlainLuceneIndex(@TempDir Path folder) throws IOException {

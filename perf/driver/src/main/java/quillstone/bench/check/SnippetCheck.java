@@ -11,7 +11,6 @@ import quillstone.bench.workload.Clause;
 import quillstone.bench.workload.Corpus;
 import quillstone.bench.workload.TextQuery;
 import quillstone.model.schema.Analyzers;
-import quillstone.model.schema.Mapping;
 
 /** Holds a hit's snippets against its text. Which passages are the best is left to the server. */
 final class SnippetCheck {
@@ -34,7 +33,7 @@ final class SnippetCheck {
       if (!body.contains(MARKED.matcher(snippet).replaceAll("$1"))) {
         return Optional.of("has a snippet that is not from this version");
       }
-      if (!MARKED.matcher(snippet).results().allMatch(mark -> isAskedFor(mark, query))) {
+      if (!MARKED.matcher(snippet).results().allMatch(mark -> isAskedFor(mark, query, corpus))) {
         return Optional.of("marks a word that was not asked for");
       }
     }
@@ -42,8 +41,8 @@ final class SnippetCheck {
   }
 
   /** One mark may span a whole phrase, so only its first word must be the query's. */
-  private static boolean isAskedFor(MatchResult mark, TextQuery query) {
-    return Analyzers.tokens(Mapping.Analysis.STANDARD, mark.group(1), 1).stream()
+  private static boolean isAskedFor(MatchResult mark, TextQuery query, Corpus corpus) {
+    return Analyzers.tokens(corpus.analysis(), mark.group(1), 1).stream()
         .anyMatch(
             token ->
                 query.clauses().stream()

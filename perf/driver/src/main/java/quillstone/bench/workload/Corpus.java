@@ -1,6 +1,7 @@
 package quillstone.bench.workload;
 
 import org.jspecify.annotations.Nullable;
+import quillstone.model.schema.Mapping;
 
 /**
  * An endless supply of documents, numbered from 0. Revision 0 is a document as first loaded, and
@@ -36,4 +37,9 @@ public interface Corpus {
   @Nullable Integer publishedDay(long number);
 
   String word(int term);
+
+  /** What makes its terms of its text. */
+  default Mapping.Analysis analysis() {
+    return Mapping.Analysis.STANDARD;
+  }
 }

@@ -45,8 +45,11 @@ public final class TextCorpus implements Corpus {
   private final Map<String, Integer> terms = new ConcurrentHashMap<>();
   private final AtomicInteger nextTerm = new AtomicInteger();
   private final List<String> words;
+  private final Mapping.Analysis analysis;
 
-  private TextCorpus(List<Path> files, boolean passages) throws IOException {
+  private TextCorpus(List<Path> files, boolean passages, Mapping.Analysis analysis)
+      throws IOException {
+    this.analysis = analysis;
     for (Path file : files) {
       try {
         add(file, passages);
@@ -65,12 +68,22 @@ public final class TextCorpus implements Corpus {
    * title}, {@code body}, {@code kind}, {@code source} and perhaps {@code published} (YYYY-MM-DD).
    */
   public static TextCorpus read(List<Path> files) throws IOException {
-    return new TextCorpus(files, false);
+    return read(files, false, Mapping.Analysis.FOLDED);
   }
 
-  /** As {@link #read}, with a document for each of the {@link Passages} of each body. */
-  public static TextCorpus readPassages(List<Path> files) throws IOException {
-    return new TextCorpus(files, true);
+  /**
+   * The same for fields that may not be the default ones.
+   *
+   * @param passages whether each of the {@link Passages} of each body is a document
+   */
+  public static TextCorpus read(List<Path> files, boolean passages, Mapping.Analysis analysis)
+      throws IOException {
+    return new TextCorpus(files, passages, analysis);
+  }
+
+  @Override
+  public Mapping.Analysis analysis() {
+    return analysis;
   }
 
   /** How many documents the files hold. */
@@ -114,7 +127,7 @@ public final class TextCorpus implements Corpus {
     return term < words.size() ? words.get(term) : REVISION_PREFIX + (term - words.size());
   }
 
-  /** The words that the standard analyzer finds in a query's text. */
+  /** The words that the analyzer finds in a query's text. */
   List<Clause.Word> words(String text) {
     return tokens(text).map(word -> new Clause.Word(terms.getOrDefault(word, -1), word)).toList();
   }
@@ -197,8 +210,7 @@ public final class TextCorpus implements Corpus {
     return texts.stream().flatMap(t -> Stream.of(t.document().title(), t.document().body()));
   }
 
-  private static Stream<String> tokens(String text) {
-    return Analyzers.tokens(Mapping.Analysis.STANDARD, text, Integer.MAX_VALUE).stream()
-        .map(Analyzers.Token::term);
+  private Stream<String> tokens(String text) {
+    return Analyzers.tokens(analysis, text, Integer.MAX_VALUE).stream().map(Analyzers.Token::term);
   }
 }

@@ -49,7 +49,8 @@ public final class PlainLucene {
   private DirectoryReader reader;
 
   public PlainLucene() throws IOException {
-    writer = new IndexWriter(new ByteBuffersDirectory(), new IndexWriterConfig());
+    writer =
+        new IndexWriter(new ByteBuffersDirectory(), new IndexWriterConfig(PlainQueries.ANALYZER));
     reader = DirectoryReader.open(writer);
   }
 

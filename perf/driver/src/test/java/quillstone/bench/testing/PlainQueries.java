@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.apache.lucene.analysis.Analyzer;
-import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.apache.lucene.document.LongPoint;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.queryparser.classic.ParseException;
@@ -23,10 +22,12 @@ import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.QueryBuilder;
+import quillstone.model.schema.Analyzers;
+import quillstone.model.schema.Mapping;
 
 /** Reads the queries that the driver sends, with Lucene's own parsers. */
 final class PlainQueries {
-  static final Analyzer ANALYZER = new StandardAnalyzer();
+  static final Analyzer ANALYZER = Analyzers.of(Mapping.Analysis.FOLDED);
 
   private static final QueryBuilder TEXT = new QueryBuilder(ANALYZER);
 

@@ -10,7 +10,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Stream;
 import quillstone.api.input.Options;
+import quillstone.api.query.DateMath;
 import quillstone.http.ApiException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Analysis;
@@ -20,6 +22,7 @@ import quillstone.model.schema.Mapping.Field;
 public final class MappingJson {
   private static final int MAX_FIELDS = 1000;
   private static final String SIMILARITY = "similarity.default.";
+  private static final String DEFAULT_FORMAT = "strict_date_optional_time||epoch_millis";
 
   private MappingJson() {}
 
@@ -65,8 +68,11 @@ public final class MappingJson {
         node = node.withObjectProperty("fields").withObjectProperty(subField);
       }
       node.put("type", field.type().name().toLowerCase(Locale.ROOT));
-      if (field.analysis() == Analysis.ENGLISH) {
-        node.put("analyzer", "english");
+      if (field.analysis() != Analysis.STANDARD) {
+        node.put("analyzer", field.analysis().name().toLowerCase(Locale.ROOT));
+      }
+      if (!field.format().isEmpty()) {
+        node.put("format", field.format());
       }
       if (field.ignoreAbove() != Integer.MAX_VALUE) {
         node.put("ignore_above", field.ignoreAbove());
@@ -132,6 +138,10 @@ public final class MappingJson {
     for (String key : properties.otherKeys()) {
       String path = prefix + key;
       Options property = Options.of(path, properties.requiredNode(key));
+      if (Stream.of("type", "properties", "enabled").allMatch(one -> property.node(one) == null)) {
+        throw ApiException.badRequest(
+            "field [" + path + "] has no [type], such as text or keyword");
+      }
       if (property.text("type", "object").equals("object")) {
         if (property.flag("enabled", true)) {
           addProperties(property, path + ".", fields, disabled);
@@ -163,18 +173,24 @@ public final class MappingJson {
               throw property.invalid(
                   "type", "text, keyword, date, long, integer, short, byte, double or float");
         };
-    boolean english =
+    String analyzer =
         type == Mapping.Type.TEXT
-            && property.choice("analyzer", "standard", "english").equals("english");
+            ? property.choice("analyzer", "standard", "english", "folded")
+            : "standard";
     int ignoreAbove =
         type == Mapping.Type.KEYWORD
             ? property.count("ignore_above", Integer.MAX_VALUE, Integer.MAX_VALUE)
             : Integer.MAX_VALUE;
-    if (type == Mapping.Type.DATE) {
-      var _ = property.choice("format", "strict_date_optional_time||epoch_millis");
-    }
+    String format =
+        type == Mapping.Type.DATE ? property.text("format", DEFAULT_FORMAT) : DEFAULT_FORMAT;
+    var _ = DateMath.format(format, null);
     return new Field(
-        property.name(), path, type, english ? Analysis.ENGLISH : Analysis.STANDARD, ignoreAbove);
+        property.name(),
+        path,
+        type,
+        Analysis.valueOf(analyzer.toUpperCase(Locale.ROOT)),
+        ignoreAbove,
+        format.equals(DEFAULT_FORMAT) ? "" : format);
   }
 
   private static void check(List<Field> fields) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import quillstone.api.input.Options;
 import quillstone.http.Values;
+import quillstone.model.schema.DateFormat;
 import quillstone.model.schema.Mapping;
 
 /** What all clauses of one request share. */

@@ -11,10 +11,16 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import quillstone.http.ApiException;
+import quillstone.model.schema.DateFormat;
 import quillstone.model.schema.InvalidValueException;
+import quillstone.model.schema.Mapping;
 
-/** Reads a query's dates, such as {@code 2020-03-01}, {@code now-1y/d} or {@code 2020-03||+1M}. */
-record DateMath(DateFormat format, ZoneId zone, long nowMillis) {
+/**
+ * Reads a query's dates, such as {@code 2020-03-01}, {@code now-1y/d} or {@code 2020-03||+1M}.
+ *
+ * @param format the default stands for each field's own
+ */
+public record DateMath(DateFormat format, ZoneId zone, long nowMillis) {
   private static final Pattern STEP = Pattern.compile("(?:([+-])(\\d{0,9})|/)([yMwdhHms])");
 
   static DateMath of(DateFormat format, @Nullable String timeZone, long nowMillis) {
@@ -26,25 +32,41 @@ record DateMath(DateFormat format, ZoneId zone, long nowMillis) {
     }
   }
 
-  /** The first millisecond that the text stands for or, rounding up, the last. */
-  long parse(String text, boolean roundUp) {
+  /** The format that a request names, or else the field's own. */
+  public static DateFormat format(@Nullable String named, Mapping.@Nullable Field field) {
+    if (named == null) {
+      return field == null ? DateFormat.DEFAULT : field.dates();
+    }
     try {
-      if (text.startsWith("now")) {
-        return apply(nowMillis, text.substring("now".length()), roundUp);
-      }
-      int bars = text.indexOf("||");
-      if (bars < 0) {
-        return format.parse(text, zone, roundUp);
-      }
-      long anchor = format.parse(text.substring(0, bars), zone, false);
-      return apply(anchor, text.substring(bars + 2), roundUp);
+      return DateFormat.of(named);
+    } catch (InvalidValueException e) {
+      throw ApiException.badRequest(e.getMessage());
+    }
+  }
+
+  /** The field's first value that the text stands for or, rounding up, the last. */
+  long parse(Mapping.Field field, String text, boolean roundUp) {
+    try {
+      return momentOf(format.equals(DateFormat.DEFAULT) ? field.dates() : format, text, roundUp)
+          .toEpochMilli();
     } catch (DateTimeException | ArithmeticException e) {
       throw new InvalidValueException("[" + text + "] is out of range for a date");
     }
   }
 
-  private long apply(long millis, String steps, boolean roundUp) {
-    ZonedDateTime time = Instant.ofEpochMilli(millis).atZone(zone);
+  private Instant momentOf(DateFormat form, String text, boolean roundUp) {
+    if (text.startsWith("now")) {
+      return apply(Instant.ofEpochMilli(nowMillis), text.substring("now".length()), roundUp);
+    }
+    int bars = text.indexOf("||");
+    return bars < 0
+        ? form.parse(text, zone, roundUp)
+        : apply(
+            form.parse(text.substring(0, bars), zone, false), text.substring(bars + 2), roundUp);
+  }
+
+  private Instant apply(Instant anchor, String steps, boolean roundUp) {
+    ZonedDateTime time = anchor.atZone(zone);
     Matcher step = STEP.matcher(steps);
     for (int at = 0; at < steps.length(); at = step.end()) {
       if (!step.region(at, steps.length()).lookingAt()) {
@@ -56,10 +78,10 @@ record DateMath(DateFormat format, ZoneId zone, long nowMillis) {
         time = time.plus(Long.parseLong(step.group(1) + amount), unit);
       } else {
         time = floor(time, unit);
-        time = roundUp ? time.plus(1, unit).minus(1, ChronoUnit.MILLIS) : time;
+        time = roundUp ? time.plus(1, unit).minusNanos(1) : time;
       }
     }
-    return time.toInstant().toEpochMilli();
+    return time.toInstant();
   }
 
   /** The start of the year, month, week (on Monday) or smaller unit that holds the time. */

@@ -18,6 +18,7 @@ import quillstone.api.query.ValueQueries.Bound;
 import quillstone.http.ApiException;
 import quillstone.http.Parameters;
 import quillstone.http.Values;
+import quillstone.model.schema.DateFormat;
 import quillstone.model.schema.Mapping;
 import quillstone.model.schema.Mapping.Field;
 import quillstone.model.search.Query.Boost;

@@ -75,7 +75,7 @@ final class TextQueries {
     if (field.type() != Mapping.Type.TEXT) {
       return ValueQueries.prefix(field, text);
     }
-    int start = Analyzers.lastWordStart(text);
+    int start = Analyzers.lastWordStart(field, text);
     String last = normalize(field, text.substring(start));
     List<Query> clauses = terms(field, text.substring(0, start));
     List<Query> endings = terms(field, text.substring(start));

@@ -40,7 +40,7 @@ record ValueClauses(Context context) {
     var _ = options.choice("relation", "intersects");
     var dates =
         DateMath.of(
-            DateFormat.of(options.text("format")),
+            DateMath.format(options.text("format"), null),
             options.text("time_zone"),
             context.dates().nowMillis());
     if (from.value() == null && to.value() == null) {

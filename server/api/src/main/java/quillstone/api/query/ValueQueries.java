@@ -1,6 +1,7 @@
 package quillstone.api.query;
 
 import static quillstone.api.query.Queries.NONE;
+import static quillstone.model.schema.Analyzers.exactForm;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -19,7 +20,7 @@ import quillstone.model.schema.Mapping.Field;
 import quillstone.model.schema.Numbers;
 import quillstone.model.search.Query;
 
-/** Queries for values as they are indexed, with no analysis. */
+/** Queries for values as they are indexed, with no analysis but folding. */
 final class ValueQueries {
   private static final int MAX_VALUES = 65_536;
   private static final int MAX_PATTERN_CHARS = 256;
@@ -48,8 +49,9 @@ final class ValueQueries {
       return NONE;
     }
     return switch (field.type()) {
-      case TEXT -> new Query.Term(field.name(), value);
-      case KEYWORD -> new Query.ConstantScore(new Query.Term(field.name(), value));
+      case TEXT -> new Query.Term(field.name(), exactForm(field, value));
+      case KEYWORD ->
+          new Query.ConstantScore(new Query.Term(field.name(), exactForm(field, value)));
       case DATE, LONG, DOUBLE ->
           range(field, new Bound(value, true), new Bound(value, true), dates);
     };
@@ -60,7 +62,11 @@ final class ValueQueries {
       return ids(values);
     }
     if (field.type().isTextual()) {
-      return values.isEmpty() ? NONE : new Query.Terms(field.name(), bounded(values));
+      return values.isEmpty()
+          ? NONE
+          : new Query.Terms(
+              field.name(),
+              bounded(values).stream().map(value -> exactForm(field, value)).toList());
     }
     context.expansion().count(values.size(), 0);
     return Queries.anyOf(
@@ -99,7 +105,11 @@ final class ValueQueries {
     }
     if (field.type().isTextual()) {
       return new Query.TermRange(
-          field.name(), shortEnough(from.value), from.included, shortEnough(to.value), to.included);
+          field.name(),
+          shortEnough(field, from.value),
+          from.included,
+          shortEnough(field, to.value),
+          to.included);
     }
     long min = Long.MIN_VALUE;
     long max = Long.MAX_VALUE;
@@ -122,10 +132,11 @@ final class ValueQueries {
     return wildcard(field, SPECIAL.matcher(prefix).replaceAll("\\\\$0") + "*");
   }
 
-  static Query wildcard(Field field, String pattern) {
+  static Query wildcard(Field field, String given) {
     if (!field.type().isTextual() || field.equals(Fields.ID)) {
       throw new InvalidValueException("prefixes and wildcards need a text or keyword field");
     }
+    String pattern = exactForm(field, given);
     if (pattern.equals("*")) {
       return new Query.Exists(field.name());
     }
@@ -152,7 +163,7 @@ final class ValueQueries {
   /** The last indexed value that is not above the text, or the first that is not below it. */
   private static long edge(Field field, String text, boolean last, DateMath dates) {
     if (field.type() == Mapping.Type.DATE) {
-      return dates.parse(text, last);
+      return dates.parse(field, text, last);
     }
     if (field.type() == Mapping.Type.DOUBLE) {
       return Numbers.sortable(text);
@@ -163,7 +174,8 @@ final class ValueQueries {
   }
 
   /** Lucene builds an automaton from the ends of a range of terms, and limits its depth. */
-  private static @Nullable String shortEnough(@Nullable String end) {
+  private static @Nullable String shortEnough(Field field, @Nullable String given) {
+    String end = given == null ? null : exactForm(field, given);
     if (end != null && end.length() > MAX_PATTERN_CHARS) {
       throw ApiException.badRequest(
           "an end of a [range] may have at most " + MAX_PATTERN_CHARS + " characters");

@@ -4,7 +4,9 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.LongFunction;
-import quillstone.api.query.DateFormat;
+import quillstone.http.ApiException;
+import quillstone.model.schema.DateFormat;
+import quillstone.model.schema.InvalidValueException;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Value;
 
@@ -28,7 +30,7 @@ record Bucket(long rank, long count) {
       Value key = keyOfRank.apply(bucket.rank);
       if (key instanceof Value.Numeric(long number)) {
         if (type == Mapping.Type.DATE) {
-          json.writeStringField("key_as_string", dates.print(number));
+          json.writeStringField("key_as_string", printed(dates, number));
         }
         json.writeFieldName("key");
         Sorting.writeNumber(json, type, number);
@@ -39,5 +41,13 @@ record Bucket(long rank, long count) {
       json.writeEndObject();
     }
     json.writeEndArray();
+  }
+
+  private static String printed(DateFormat dates, long millis) {
+    try {
+      return dates.print(millis);
+    } catch (InvalidValueException e) {
+      throw ApiException.badRequest(e.getMessage());
+    }
   }
 }

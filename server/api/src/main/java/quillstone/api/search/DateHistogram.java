@@ -15,8 +15,9 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
-import quillstone.api.query.DateFormat;
+import quillstone.api.query.DateMath;
 import quillstone.http.ApiException;
+import quillstone.model.schema.DateFormat;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Facet;
 import quillstone.model.search.FacetCounts;
@@ -40,7 +41,7 @@ record DateHistogram(
         field == null ? Optional.empty() : Optional.of(facet),
         options.number("min_doc_count", 0, 0, Long.MAX_VALUE),
         BucketOrder.parse(options, BucketOrder.BY_KEY),
-        DateFormat.of(options.text("format")));
+        DateMath.format(options.text("format"), field));
   }
 
   @Override

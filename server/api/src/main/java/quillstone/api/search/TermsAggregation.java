@@ -9,7 +9,8 @@ import java.util.Optional;
 import org.apache.lucene.util.LongHeap;
 import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
-import quillstone.api.query.DateFormat;
+import quillstone.api.query.DateMath;
+import quillstone.model.schema.DateFormat;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Facet;
 import quillstone.model.search.FacetCounts;
@@ -36,7 +37,7 @@ record TermsAggregation(
         (int) options.number("size", 10, 1, MAX_BUCKETS),
         options.number("min_doc_count", 1, 1, Long.MAX_VALUE),
         BucketOrder.parse(options, BucketOrder.COMMONEST_FIRST),
-        DateFormat.of(type == Mapping.Type.DATE ? options.text("format") : null));
+        DateMath.format(type == Mapping.Type.DATE ? options.text("format") : null, field));
   }
 
   @Override

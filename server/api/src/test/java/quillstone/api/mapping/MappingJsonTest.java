@@ -52,6 +52,11 @@ class MappingJsonTest {
   }
 
   @Test
+  void readsTheDefaultFieldsBack() {
+    assertThat(MappingJson.parse(MappingJson.format(Mapping.DEFAULT))).isEqualTo(Mapping.DEFAULT);
+  }
+
+  @Test
   void saysWhichUnmappedFieldsASearchMayName() {
     String properties = "{'properties':{'a':{'type':'text'},'notes':{'enabled':false}}}";
     Mapping some = parse(properties);
@@ -78,6 +83,8 @@ class MappingJsonTest {
           {'properties':{'a':{'type':'keyword','index':false}}} | [index]
           {'properties':{'_id':{'type':'keyword'}}} | may not start with _
           {'properties':{'a':{'type':'text'},'a.b':{'type':'text'}}} | clashes
+          {'properties':{'a':{'type':'text'},'b':{}}} | field [b] has no [type]
+          {'properties':{'a':{'type':'date','format':'yyyy-bb'}}} | [yyyy-bb]
           {'dynamic':'strict','properties':{'a':{'type':'text'}}} | [strict]
           {'settings':{'number_of_shards':3}} | --shards
           """)

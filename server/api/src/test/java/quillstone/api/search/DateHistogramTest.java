@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import quillstone.api.query.DateFormat;
+import quillstone.model.schema.DateFormat;
 import quillstone.model.search.Facet;
 import quillstone.model.search.FacetCounts;
 import quillstone.model.search.Value;
@@ -22,7 +22,7 @@ class DateHistogramTest {
   })
   void emptyBucketsCountTowardsTheLimit(Facet.Unit unit, String first, String last, long buckets) {
     Optional<Facet> facet = Optional.of(new Facet.ByCalendar("published", unit));
-    var histogram = new DateHistogram("h", facet, 0, BucketOrder.BY_KEY, DateFormat.of(null));
+    var histogram = new DateHistogram("h", facet, 0, BucketOrder.BY_KEY, DateFormat.DEFAULT);
 
     assertThat(histogram.choose(FacetCounts.of(Map.of(day(first), 1L, day(last), 1L))).shown())
         .isEqualTo(buckets);

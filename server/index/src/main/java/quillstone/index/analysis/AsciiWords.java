@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.function.Consumer;
 import org.apache.lucene.util.BitUtil;
+import quillstone.model.schema.FoldingAnalyzer;
 
 /**
  * Cuts plain ASCII into the terms of Lucene's standard analyzer, many times as fast. No term spans
@@ -78,7 +79,7 @@ final class AsciiWords {
     int wordStart = from;
     boolean plain = false;
     for (int at = from; at < textEnd; at++) {
-      if (!isSpace(text[at])) {
+      if (!isSpace(text[at]) || continuesWord(text, from, at)) {
         plain &= isPlain(text[at]);
       } else if (plain && at > wordStart) {
         return wordStart;
@@ -88,6 +89,12 @@ final class AsciiWords {
       }
     }
     return textEnd;
+  }
+
+  /** Whether a line ends here in a soft hyphen, which a folded word may span. */
+  private static boolean continuesWord(byte[] text, int from, int at) {
+    int last = at > from && text[at - 1] == '\r' ? at - 2 : at - 1;
+    return text[at] == '\n' && last >= from && text[last] == (byte) FoldingAnalyzer.SOFT_HYPHEN;
   }
 
   /** Adds nothing and returns false if a term is long. */

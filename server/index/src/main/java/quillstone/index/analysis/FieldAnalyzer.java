@@ -1,5 +1,7 @@
 package quillstone.index.analysis;
 
+import static quillstone.model.schema.FoldingAnalyzer.GRAVE;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashSet;
@@ -28,8 +30,10 @@ final class FieldAnalyzer {
       }
       return;
     }
-    if (field.analysis() == Mapping.Analysis.STANDARD) {
-      AsciiWords.cut(value, tokens, this::addByLucene);
+    if (field.analysis().keepsPlainWords()) {
+      // The search is many times quicker than a replacement that finds nothing.
+      boolean respells = field.analysis() == Mapping.Analysis.FOLDED && value.indexOf(GRAVE) >= 0;
+      AsciiWords.cut(respells ? value.replace(GRAVE, '\'') : value, tokens, this::addByLucene);
     } else {
       addByLucene(value);
     }

@@ -43,13 +43,20 @@ class AsciiWordsTest {
           "\u0E01",
           "中",
           "\u2019",
+          "`",
+          "\u00AD",
+          "\u00AD\r\n",
+          "\r",
+          "\u200B",
+          "\u202F",
+          "ー",
           "\uD800",
           "x".repeat(127),
           "9".repeat(128));
 
   @ParameterizedTest(name = "seed {0}")
   @ValueSource(ints = {1, 2, 3, 4})
-  void theTermsAreThoseOfTheStandardAnalyzer(int seed) {
+  void theTermsAreThoseOfLucenesAnalyzer(int seed) {
     var random = new SplittableRandom(seed);
     for (int i = 0; i < 30_000; i++) {
       int variety = 1 + random.nextInt(PIECES.size());
@@ -60,9 +67,7 @@ class AsciiWordsTest {
                 ? Character.toString(random.nextInt(128))
                 : PIECES.get(random.nextInt(variety)));
       }
-      assertThat(cut(text.toString()))
-          .as("%s", text.chars().boxed().toList())
-          .isEqualTo(standard(text.toString()));
+      expectSameTerms(text.toString());
     }
   }
 
@@ -71,21 +76,29 @@ class AsciiWordsTest {
     for (int shift = 0; shift < 70; shift++) {
       String text =
           "x".repeat(shift) + " It's 1,000 U.S. a".repeat(500) + "-b".repeat(3000) + " é z";
-      assertThat(cut(text)).isEqualTo(standard(text));
+      expectSameTerms(text);
     }
   }
 
-  private static List<String> cut(String text) {
-    var tokens = new TokenList();
-    AsciiWords.cut(
-        text, tokens, rest -> standard(rest).forEach(term -> tokens.add(new BytesRef(term))));
+  private static void expectSameTerms(String text) {
+    for (var analysis : List.of(Mapping.Analysis.STANDARD, Mapping.Analysis.FOLDED)) {
+      assertThat(cut(analysis, text))
+          .as(() -> analysis + " of " + text.chars().boxed().toList())
+          .isEqualTo(byLucene(analysis, text));
+    }
+  }
+
+  private static List<String> cut(Mapping.Analysis analysis, String text) {
+    var analyzer = new FieldAnalyzer(new Mapping.Field("a", "a", Mapping.Type.TEXT, analysis));
+    analyzer.add(text);
+    TokenList tokens = analyzer.tokens();
     return IntStream.range(0, tokens.length())
         .mapToObj(token -> tokens.textOf(token, new BytesRef()).utf8ToString())
         .toList();
   }
 
-  private static List<String> standard(String text) {
-    List<Analyzers.Token> tokens = Analyzers.tokens(Mapping.Analysis.STANDARD, text, 10_000);
+  private static List<String> byLucene(Mapping.Analysis analysis, String text) {
+    List<Analyzers.Token> tokens = Analyzers.tokens(analysis, text, 10_000);
     assertThat(tokens.isEmpty() ? -1 : tokens.getLast().position()).isEqualTo(tokens.size() - 1);
     return tokens.stream().map(Analyzers.Token::term).toList();
   }

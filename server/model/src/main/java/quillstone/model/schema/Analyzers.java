@@ -20,6 +20,7 @@ public final class Analyzers {
 
   private static final Analyzer STANDARD = new StandardAnalyzer();
   private static final Analyzer ENGLISH = new EnglishAnalyzer();
+  private static final Analyzer FOLDED = new FoldingAnalyzer();
 
   /** A term and its place in the text. Stop words leave gaps, and no two terms share a place. */
   public record Token(String term, int position) {}
@@ -47,7 +48,18 @@ public final class Analyzers {
     return switch (analysis) {
       case STANDARD -> STANDARD;
       case ENGLISH -> ENGLISH;
+      case FOLDED -> FOLDED;
     };
+  }
+
+  /**
+   * What a query that is not analyzed, such as {@code term} or {@code prefix}, must look for. A
+   * folded field holds no "café", so there that would otherwise find nothing.
+   */
+  public static String exactForm(Mapping.Field field, String text) {
+    return field.analysis() == Mapping.Analysis.FOLDED
+        ? FOLDED.normalize("", text).utf8ToString()
+        : text;
   }
 
   /** The first {@code limit} terms of one value. */
@@ -69,13 +81,11 @@ public final class Analyzers {
     return tokens;
   }
 
-  /**
-   * Where the text's last word starts, or 0 if it has none. Every analysis cuts words at the same
-   * places.
-   */
-  public static int lastWordStart(String text) {
+  /** Where the text's last word starts, or 0 if it has none. A stop word counts. */
+  public static int lastWordStart(Mapping.Field field, String text) {
     int start = 0;
-    try (TokenStream stream = STANDARD.tokenStream("", text)) {
+    Analyzer words = field.analysis() == Mapping.Analysis.FOLDED ? FOLDED : STANDARD;
+    try (TokenStream stream = words.tokenStream("", text)) {
       var offsets = stream.addAttribute(OffsetAttribute.class);
       stream.reset();
       while (stream.incrementToken()) {

@@ -1,7 +1,9 @@
 package quillstone.model.schema;
 
+import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
@@ -22,32 +24,29 @@ public final class Dates {
               + "(?: (?=[+-]|UTC$))?(Z|[+-]\\d\\d(?::?\\d\\d)?|[A-Za-z][\\w/+-]{1,40})?)?)?");
   private static final Pattern EPOCH_MILLIS = Pattern.compile("-?\\d{1,18}(?:\\.\\d{1,6})?");
 
-  private static final long DAY_MILLIS = 86_400_000;
+  private static final long DAY_SECONDS = 86_400;
+  private static final int LAST_NANO = 999_999_999;
 
   private Dates() {}
 
-  /** A document's date, in epoch milliseconds. */
+  /** A date in epoch milliseconds. */
   public static long parse(String text) {
-    return parse(text, ZoneOffset.UTC, false);
+    return parse(text, ZoneOffset.UTC, false).toEpochMilli();
   }
 
   /**
-   * A date in epoch milliseconds.
+   * The moment that a date stands for.
    *
    * @param zone applies where the text names none
    * @param roundUp whether a missing part of the time takes its last value rather than its first
    */
-  public static long parse(String text, ZoneId zone, boolean roundUp) {
-    LocalDate day = zone.equals(ZoneOffset.UTC) ? plainDay(text) : null;
-    if (day != null) {
-      return day.toEpochDay() * DAY_MILLIS + (roundUp ? DAY_MILLIS - 1 : 0);
-    }
-    Matcher iso = ISO.matcher(text);
-    if (iso.matches()) {
-      return checkedMillisOf(iso, zone, roundUp);
+  public static Instant parse(String text, ZoneId zone, boolean roundUp) {
+    Instant iso = isoOrNull(text, zone, roundUp);
+    if (iso != null) {
+      return iso;
     }
     if (EPOCH_MILLIS.matcher(text).matches()) {
-      return Numbers.decimal(text).setScale(0, RoundingMode.FLOOR).longValueExact();
+      return sinceEpoch(text, 0, roundUp);
     }
     throw new InvalidValueException(
         Numbers.quote(text)
@@ -55,13 +54,45 @@ public final class Dates {
   }
 
   /** As {@link #parse(String, ZoneId, boolean)}, but a long number is no date. */
-  public static long parseIso(String text, ZoneId zone, boolean roundUp) {
-    Matcher iso = ISO.matcher(text);
-    if (!iso.matches()) {
+  public static Instant parseIso(String text, ZoneId zone, boolean roundUp) {
+    Instant iso = isoOrNull(text, zone, roundUp);
+    if (iso == null) {
       throw new InvalidValueException(
           Numbers.quote(text) + " is not a date: use 2024-03-01 or 2024-03-01T09:30:00Z");
     }
-    return checkedMillisOf(iso, zone, roundUp);
+    return iso;
+  }
+
+  /** Reads a count since 1970, of units that are this power of ten of a millisecond. */
+  static Instant sinceEpoch(String text, int power, boolean roundUp) {
+    BigDecimal units = Numbers.decimal(text);
+    boolean last = roundUp && units.scale() <= 0;
+    BigDecimal seconds = (last ? units.add(BigDecimal.ONE) : units).movePointRight(power - 3);
+    BigDecimal whole = seconds.setScale(0, RoundingMode.FLOOR);
+    long nanos = seconds.subtract(whole).movePointRight(9).longValue();
+    try {
+      return Instant.ofEpochSecond(whole.longValueExact(), last ? nanos - 1 : nanos);
+    } catch (ArithmeticException | DateTimeException _) {
+      throw outOfRange(text);
+    }
+  }
+
+  static InvalidValueException outOfRange(String text) {
+    return new InvalidValueException(Numbers.quote(text) + " is out of range for a date");
+  }
+
+  private static @Nullable Instant isoOrNull(String text, ZoneId zone, boolean roundUp) {
+    LocalDate day = zone.equals(ZoneOffset.UTC) ? plainDay(text) : null;
+    if (day != null) {
+      return Instant.ofEpochSecond(
+          (day.toEpochDay() + (roundUp ? 1 : 0)) * DAY_SECONDS, roundUp ? -1 : 0);
+    }
+    Matcher iso = ISO.matcher(text);
+    try {
+      return iso.matches() ? momentOf(iso, zone, roundUp) : null;
+    } catch (DateTimeException e) {
+      throw new InvalidValueException("[" + text + "] is not a date: " + e.getMessage());
+    }
   }
 
   /** Reads the commonest form, {@code 2024-03-01}, without the pattern. Null for any other. */
@@ -85,18 +116,12 @@ public final class Dates {
     }
   }
 
-  private static long checkedMillisOf(Matcher iso, ZoneId zone, boolean roundUp) {
-    try {
-      return millisOf(iso, zone, roundUp);
-    } catch (DateTimeException e) {
-      throw new InvalidValueException("[" + iso.group() + "] is not a date: " + e.getMessage());
-    }
-  }
-
-  private static long millisOf(Matcher iso, ZoneId zone, boolean roundUp) {
+  private static Instant momentOf(Matcher iso, ZoneId zone, boolean roundUp) {
     String fraction = iso.group(7);
-    int millis =
-        fraction == null ? (roundUp ? 999 : 0) : Integer.parseInt(fraction + "00", 0, 3, 10);
+    int nanos =
+        fraction == null
+            ? (roundUp ? LAST_NANO : 0)
+            : Integer.parseInt(fraction + "00000000", 0, 9, 10);
     LocalDateTime time =
         LocalDateTime.of(
             part(iso, 1, 0),
@@ -104,9 +129,10 @@ public final class Dates {
             part(iso, 3, 1),
             part(iso, 4, roundUp ? 23 : 0),
             part(iso, 5, roundUp ? 59 : 0),
-            part(iso, 6, roundUp ? 59 : 0));
+            part(iso, 6, roundUp ? 59 : 0),
+            nanos);
     String ownZone = iso.group(8);
-    return time.atZone(ownZone == null ? zone : ZoneId.of(ownZone)).toEpochSecond() * 1000 + millis;
+    return time.atZone(ownZone == null ? zone : ZoneId.of(ownZone)).toInstant();
   }
 
   private static int part(Matcher iso, int group, int ifMissing) {

@@ -1,5 +1,7 @@
 package quillstone.model.schema;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.wire.Added;
@@ -18,14 +20,19 @@ public record Mapping(
     float b,
     @Added(1) List<String> disabled,
     @Added(2) boolean allowsUnmapped) {
+  /** Archives write 19200105 for a day. No whole second has that form in epoch milliseconds. */
+  private static final String PUBLISHED_FORMAT =
+      "strict_date_optional_time||yyyyMMdd||yyyyMMddHHmmss||epoch_millis";
+
+  /** The fields of a collection that is created with no mapping. */
   public static final Mapping DEFAULT =
       new Mapping(
           List.of(
-              Field.of("title", Type.TEXT),
-              Field.of("body", Type.TEXT),
+              new Field("title", "title", Type.TEXT, Analysis.FOLDED),
+              new Field("body", "body", Type.TEXT, Analysis.FOLDED),
               Field.of("kind", Type.KEYWORD),
               Field.of("source", Type.KEYWORD),
-              Field.of("published", Type.DATE)),
+              Field.of("published", Type.DATE).withFormat(PUBLISHED_FORMAT)),
           1.2f,
           0.75f);
 
@@ -53,7 +60,15 @@ public record Mapping(
     @Tag(0)
     STANDARD,
     @Tag(1)
-    ENGLISH
+    ENGLISH,
+    /** See {@link FoldingAnalyzer}. */
+    @Tag(2)
+    FOLDED;
+
+    /** Whether each word between spaces and signs of ASCII is a term, in lower case. */
+    public boolean keepsPlainWords() {
+      return this == STANDARD || this == FOLDED;
+    }
   }
 
   /**
@@ -62,14 +77,37 @@ public record Mapping(
    * @param name what queries call it, such as {@code body.exact}
    * @param path where its values are in the source, such as {@code body}
    * @param ignoreAbove a keyword with more characters than this is stored but not indexed
+   * @param format a date's, or empty for the default
    */
-  public record Field(String name, String path, Type type, Analysis analysis, int ignoreAbove) {
+  public record Field(
+      String name,
+      String path,
+      Type type,
+      Analysis analysis,
+      int ignoreAbove,
+      @Added(1) String format) {
+    private static final LoadingCache<String, DateFormat> FORMATS =
+        Caffeine.newBuilder().executor(Runnable::run).maximumSize(1000).build(DateFormat::of);
+
+    public Field(String name, String path, Type type, Analysis analysis, int ignoreAbove) {
+      this(name, path, type, analysis, ignoreAbove, "");
+    }
+
     public Field(String name, String path, Type type, Analysis analysis) {
       this(name, path, type, analysis, Integer.MAX_VALUE);
     }
 
     public static Field of(String name, Type type) {
       return new Field(name, name, type, Analysis.STANDARD);
+    }
+
+    public Field withFormat(String dateFormat) {
+      return new Field(name, path, type, analysis, ignoreAbove, dateFormat);
+    }
+
+    /** How its dates are written, in documents and in requests that name no format. */
+    public DateFormat dates() {
+      return format.isEmpty() ? DateFormat.DEFAULT : FORMATS.get(format);
     }
   }
 

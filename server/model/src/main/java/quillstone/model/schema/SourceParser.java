@@ -11,6 +11,8 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharsetDecoder;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,6 +32,9 @@ import quillstone.model.schema.Mapping.Field;
 public final class SourceParser {
   /** Keeps positions, with the gaps between values, far below Lucene's limit of 2^31. */
   public static final int MAX_VALUES = 100_000;
+
+  /** Eighteen digits of milliseconds, which leaves a histogram room to step past the last. */
+  private static final long MAX_EPOCH_SECONDS = 1_000_000_000_000_000L;
 
   /** Takes values in the order of the source. Nulls are left out, and arrays are flattened. */
   public interface Sink {
@@ -154,7 +159,7 @@ public final class SourceParser {
           }
           case DATE -> {
             if (!text.isEmpty()) {
-              sink.number(field, Dates.parse(text));
+              sink.number(field, date(field, text));
             }
           }
           case LONG, DOUBLE -> {
@@ -169,6 +174,14 @@ public final class SourceParser {
             "failed to parse field [" + field.name() + "]: " + e.getMessage());
       }
     }
+  }
+
+  private static long date(Field field, String text) {
+    Instant moment = field.dates().parse(text, ZoneOffset.UTC, false);
+    if (Math.abs(moment.getEpochSecond()) > MAX_EPOCH_SECONDS) {
+      throw Dates.outOfRange(text);
+    }
+    return moment.toEpochMilli();
   }
 
   /** The keyword as Lucene will hold it, where half a surrogate pair becomes U+FFFD. */

@@ -8,6 +8,7 @@ import static quillstone.search.highlight.ByteLanes.first;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 import org.apache.lucene.util.BitUtil;
+import quillstone.model.schema.FoldingAnalyzer;
 
 /**
  * The values of one field of a source, with {@link #BETWEEN_VALUES} between them. It has a byte for
@@ -22,6 +23,17 @@ final class FieldText {
   /** Two longs may be read from any place in the text. */
   private static final int PADDING = 2 * Long.BYTES;
 
+  private static final int CASE_BIT = 0x20;
+
+  /**
+   * A char that folding drops, expands or joins to another, so that the bytes around it do not show
+   * the term. No other negative byte has the bit of case.
+   */
+  private static final byte IRREGULAR = (byte) (0x80 | CASE_BIT);
+
+  /** Filled as chars are met, by threads that all write the same. */
+  private static final byte[] NARROWED = new byte[Character.MAX_VALUE + 1];
+
   private final LongConsumer charge;
   private byte[] bytes = new byte[PADDING];
 
@@ -31,6 +43,7 @@ final class FieldText {
   private int length;
   private boolean hasValue;
   private boolean isAscii = true;
+  private boolean hasIrregular;
 
   /** A text for short sources, which belongs to its thread and to no search. */
   FieldText() {
@@ -42,12 +55,22 @@ final class FieldText {
     this.charge = charge;
   }
 
-  /** The byte of a char. Beyond ASCII it is negative, and has the low bits of the lower case. */
+  /**
+   * The byte of a char. Beyond ASCII it is negative, and has the low bits of the char that it is
+   * folded to, or else is {@link #IRREGULAR}.
+   */
   static byte narrowed(char each) {
     if (isNarrow(each)) {
       return (byte) each;
     }
-    return (byte) (Character.isSurrogate(each) ? 0x80 : Character.toLowerCase(each) | 0x80);
+    byte known = NARROWED[each];
+    if (known == 0) {
+      int folded = FoldingAnalyzer.foldAlone(each);
+      known =
+          folded == FoldingAnalyzer.IRREGULAR ? IRREGULAR : (byte) ((folded & ~CASE_BIT) | 0x80);
+      NARROWED[each] = known;
+    }
+    return known;
   }
 
   private static boolean isNarrow(char each) {
@@ -64,6 +87,7 @@ final class FieldText {
     bytes[0] = 0;
     hasValue = false;
     isAscii = true;
+    hasIrregular = false;
   }
 
   int length() {
@@ -145,6 +169,22 @@ final class FieldText {
     return limit;
   }
 
+  boolean hasIrregular() {
+    return hasIrregular;
+  }
+
+  /** The first {@link #IRREGULAR} char before the limit, or else the limit. */
+  int nextIrregular(int from, int limit) {
+    for (int at = from; hasIrregular && at < limit; at += Long.BYTES) {
+      long eight = ByteLanes.read(bytes, at);
+      long irregular = beyondAscii(eight & (eight << 2));
+      if (irregular != 0) {
+        return Math.min(at + first(irregular), limit);
+      }
+    }
+    return limit;
+  }
+
   void addValue(String value) {
     startValue(value.length());
     for (int i = 0; i < value.length(); i++) {
@@ -185,15 +225,23 @@ final class FieldText {
   }
 
   private void add(char each) {
-    if (!isNarrow(each)) {
+    byte narrowed = each == '\n' && endsInSoftHyphen() ? IRREGULAR : narrowed(each);
+    if (narrowed < 0) {
       if (length >= wide.length) {
         charge.accept((long) Character.BYTES * (bytes.length - wide.length));
         wide = Arrays.copyOf(wide, bytes.length);
       }
       wide[length] = each;
       isAscii = false;
+      hasIrregular |= narrowed == IRREGULAR;
     }
-    bytes[length++] = narrowed(each);
+    bytes[length++] = narrowed;
+  }
+
+  /** A folded word then spans the end of the line, which must not pass for a space. */
+  private boolean endsInSoftHyphen() {
+    int last = length > 0 && bytes[length - 1] == '\r' ? length - 2 : length - 1;
+    return last >= 0 && charAt(last) == FoldingAnalyzer.SOFT_HYPHEN;
   }
 
   /** Copies up to the next quote, escape or byte beyond ASCII, and returns its place. */

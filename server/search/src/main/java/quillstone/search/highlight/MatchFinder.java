@@ -21,7 +21,7 @@ import quillstone.search.highlight.SnippetCutter.Span;
 /**
  * Finds the matches in one text. No term spans a space, so each <em>stretch</em> between spaces can
  * be analyzed alone. Only those in which an {@link Opening} fits are analyzed, with as many after
- * them as a phrase may reach.
+ * them as a phrase may reach. In a folded field, so are those with a char that could hide one.
  */
 final class MatchFinder {
   /** For each char of a stretch, its string and the chars that this is made from. */
@@ -39,6 +39,9 @@ final class MatchFinder {
   /** Where each was last found. */
   private final int[] found;
 
+  /** Where such a char was last found. */
+  private int irregular;
+
   private int nextPosition;
 
   private MatchFinder(
@@ -51,6 +54,7 @@ final class MatchFinder {
     openings = sought.openings();
     found = new int[openings.size()];
     Arrays.fill(found, -1);
+    irregular = field.analysis() == Mapping.Analysis.FOLDED ? -1 : limit;
   }
 
   /**
@@ -81,7 +85,10 @@ final class MatchFinder {
     if (matches.haveEnough()) {
       return limit;
     }
-    int next = openings.isEmpty() ? from : limit;
+    if (irregular < from) {
+      irregular = text.nextIrregular(from, limit);
+    }
+    int next = openings.isEmpty() ? from : irregular;
     for (int i = 0; i < found.length; i++) {
       Opening opening = openings.get(i);
       if (found[i] < next && !matches.hasEnough(opening.clause)) {
@@ -108,7 +115,7 @@ final class MatchFinder {
       while (end < limit && !endsStretch(text.bytes()[end])) {
         end++;
       }
-      if (field.analysis() != Mapping.Analysis.STANDARD || !addIfOnePlainWord(start, end)) {
+      if (!field.analysis().keepsPlainWords() || !addIfOnePlainWord(start, end)) {
         account.charge((long) STRETCH_BYTES * (end - start));
         analyzeWithLucene(start, end);
         account.refund((long) STRETCH_BYTES * (end - start));

@@ -25,6 +25,9 @@ final class Opening {
   private final long head;
   private final long headMask;
 
+  /** The last of those that is compared. */
+  private final int last;
+
   /** Whether no letter or digit can follow it. */
   private final boolean endsRun;
 
@@ -42,11 +45,16 @@ final class Opening {
     long bytes = 0;
     long mask = 0;
     for (int i = 0; i < Math.min(length, Long.BYTES); i++) {
+      // A folded apostrophe may be a grave accent in the text.
+      if (i > 0 && text.charAt(i) == '\'') {
+        continue;
+      }
       bytes |= (long) (FieldText.narrowed(text.charAt(i)) & COMPARED) << (Byte.SIZE * i);
       mask |= (long) COMPARED << (Byte.SIZE * i);
     }
     head = bytes;
     headMask = mask;
+    last = (Long.SIZE - 1 - Long.numberOfLeadingZeros(mask)) / Byte.SIZE;
     endsRun = whole && isPlain(text.charAt(length - 1));
     this.next = endsRun ? next : null;
   }
@@ -56,7 +64,6 @@ final class Opening {
    */
   int find(FieldText text, int from, int to) {
     byte[] bytes = text.bytes();
-    int last = Math.min(length, Long.BYTES) - 1;
     long firsts = (head & COMPARED) * ONES;
     long lasts = (head >>> (Byte.SIZE * last)) * ONES;
     for (int chunk = from; chunk < to; chunk += Long.BYTES) {
@@ -64,7 +71,7 @@ final class Opening {
       long likely = ByteLanes.equalTo(differences & (COMPARED * ONES), '\0');
       for (; likely != 0; likely &= likely - 1) {
         int at = chunk + ByteLanes.first(likely);
-        if (fits(bytes, at, text.length()) && mayStartTerm(bytes, at)) {
+        if (fits(text, at) && mayStartTerm(bytes, at)) {
           return Math.min(at, to);
         }
       }
@@ -84,18 +91,34 @@ final class Opening {
     return at - start == CUT_CHARS;
   }
 
-  private boolean fits(byte[] text, int at, int textEnd) {
+  private boolean fits(FieldText text, int at) {
+    byte[] bytes = text.bytes();
     int end = at + length;
-    if (end > textEnd || (read(text, at) & headMask) != head || (endsRun && isPlain(text[end]))) {
+    if (end > text.length() || (read(bytes, at) & headMask) != head) {
       return false;
+    }
+    if (endsRun && isPlain(bytes[end])) {
+      // An ideograph may be folded to a digit, and is still a term by itself.
+      return bytes[end - 1] < 0;
     }
     if (next == null) {
       return true;
     }
-    while (text[end] == ' ') {
+    while (bytes[end] == ' ') {
       end++;
     }
     // Only the analyzer knows what else may stand between two terms.
-    return !isPlain(text[end]) || next.fits(text, end, textEnd);
+    return !isPlain(bytes[end]) || next.fits(text, end) || isIrregularStretch(text, end);
+  }
+
+  /** Whether the term that starts here may be another than its bytes show. */
+  private static boolean isIrregularStretch(FieldText text, int start) {
+    int end = start;
+    while (text.hasIrregular() && !MatchFinder.endsStretch(text.bytes()[end])) {
+      if (++end - start > CUT_CHARS) {
+        return true;
+      }
+    }
+    return text.nextIrregular(start, end) < end;
   }
 }

@@ -169,7 +169,7 @@ final class SnippetCutter {
   /** The first place from here on that is not within a word. */
   private int wordEdge(int from, int limit) {
     for (int at = from; at < from + MAX_WORD_CHARS; at++) {
-      if (at == limit || MatchFinder.endsStretch(text.charAt(at))) {
+      if (at == limit || MatchFinder.endsStretch(text.bytes()[at])) {
         return at;
       }
     }

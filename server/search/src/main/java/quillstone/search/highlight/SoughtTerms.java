@@ -185,7 +185,7 @@ final class SoughtTerms {
       skims = false;
       return new Opening(" ", false, null, clause);
     }
-    if (field.analysis() == Mapping.Analysis.STANDARD) {
+    if (field.analysis().keepsPlainWords()) {
       boolean cutOff = start.length() >= Opening.CUT_CHARS;
       return new Opening(start, whole && !cutOff, next, clause);
     }

@@ -13,10 +13,12 @@ import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import quillstone.model.schema.Analyzers;
 import quillstone.model.schema.Analyzers.Token;
+import quillstone.model.schema.FoldingAnalyzer;
 import quillstone.model.schema.Mapping;
 import quillstone.model.search.Fetch;
 import quillstone.model.search.Query;
@@ -58,10 +60,28 @@ class MatchFinderTest {
           "3.14",
           "x".repeat(255),
           "x".repeat(250),
+          "M`Culloch",
+          "m'culloch",
+          "OʼHara",
+          "sealed`s",
+          "se\u00ADal",
+          "seal\u00AD",
+          "unconstitu\u00AD\r\ntional",
+          "\uFB01ling",
+          "ete\u0301",
+          "ｓｅａｌ",
+          "straße",
+          "strasse",
+          "〇",
+          "0",
+          "ー",
+          "한",
+          "\u1112\u1161\u11AB",
           "<&>");
-  private static final List<String> GAPS = List.of(" ", " ", " ", ". ", "-", "", "\n", "\0", " — ");
+  private static final List<String> GAPS =
+      List.of(" ", " ", " ", ". ", "-", "", "\n", "\0", " — ", "\u200B", "\u202F");
 
-  private static final Pattern MARK = Pattern.compile("\\[(.*?)]");
+  private static final Pattern MARK = Pattern.compile("\\[(.*?)]", Pattern.DOTALL);
 
   @ParameterizedTest
   @EnumSource
@@ -97,6 +117,22 @@ class MatchFinderTest {
       }
     }
     assertThat(marked).isGreaterThan(500);
+  }
+
+  @Test
+  void aCharHasTheByteOfItsLowerCaseAndOfItsFoldedForm() {
+    for (int each = 1; each <= Character.MAX_VALUE; each++) {
+      int folded = FoldingAnalyzer.foldAlone((char) each);
+      int bits = comparedBits(each);
+      assertThat(comparedBits(Character.toLowerCase((char) each))).isEqualTo(bits);
+      if (folded != FoldingAnalyzer.IRREGULAR && each != FoldingAnalyzer.GRAVE) {
+        assertThat(comparedBits(folded)).isEqualTo(bits);
+      }
+    }
+  }
+
+  private static int comparedBits(int each) {
+    return FieldText.narrowed((char) each) & 0x5F;
   }
 
   /** Given enough snippets, each match is in one, and they are parts of one value, in order. */

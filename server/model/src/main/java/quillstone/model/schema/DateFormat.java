@@ -1,39 +1,33 @@
-package quillstone.api.query;
+package quillstone.model.schema;
 
 import java.math.BigDecimal;
-import java.math.RoundingMode;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
-import quillstone.http.ApiException;
-import quillstone.model.schema.Dates;
-import quillstone.model.schema.InvalidValueException;
-import quillstone.model.schema.Numbers;
 
 /** A {@code format} for dates: one of OpenSearch's names, or a pattern of Java's. */
 public interface DateFormat {
   DateFormat DEFAULT = new Standard();
   int MAX_CHARS = 200;
 
-  /** As {@link Dates#parse}. */
-  long parse(String text, ZoneId zone, boolean roundUp);
+  /** As {@link Dates#parse(String, ZoneId, boolean)}. */
+  Instant parse(String text, ZoneId zone, boolean roundUp);
 
   /** The time in UTC. */
   String print(long millis);
 
-  static DateFormat of(@Nullable String format) {
-    if (format == null) {
-      return DEFAULT;
-    }
+  /** Throws {@link InvalidValueException} for what is no format. */
+  static DateFormat of(String format) {
     if (format.length() > MAX_CHARS) {
-      throw ApiException.badRequest("[format] may have at most " + MAX_CHARS + " characters");
+      throw new InvalidValueException("[format] may have at most " + MAX_CHARS + " characters");
     }
     if (format.contains("||")) {
-      return new FirstOf(Arrays.stream(format.split("\\|\\|", -1)).map(DateFormat::of).toList());
+      return new FirstOf(
+          format, Arrays.stream(format.split("\\|\\|", -1)).map(DateFormat::of).toList());
     }
     return switch (format) {
       case "strict_date_optional_time",
@@ -49,20 +43,16 @@ public interface DateFormat {
     };
   }
 
-  /** The format of documents. */
+  /** The format of a field that names none. */
   record Standard() implements DateFormat {
     @Override
-    public long parse(String text, ZoneId zone, boolean roundUp) {
+    public Instant parse(String text, ZoneId zone, boolean roundUp) {
       return Dates.parse(text, zone, roundUp);
     }
 
     @Override
     public String print(long millis) {
-      // Most buckets of a histogram start at midnight, and need no formatter.
-      long day = TimeUnit.DAYS.toMillis(1);
-      return millis % day == 0
-          ? LocalDate.ofEpochDay(millis / day) + "T00:00:00.000Z"
-          : Iso.PRINTER.print(millis);
+      return new Iso(true).print(millis);
     }
   }
 
@@ -76,25 +66,26 @@ public interface DateFormat {
     private static final Pattern LONE_DIGIT = Pattern.compile("(?<=\\d[-T:])\\d(?!\\d)");
 
     @Override
-    public long parse(String text, ZoneId zone, boolean roundUp) {
+    public Instant parse(String text, ZoneId zone, boolean roundUp) {
       return Dates.parseIso(
           strict ? text : LONE_DIGIT.matcher(text).replaceAll("0$0"), zone, roundUp);
     }
 
     @Override
     public String print(long millis) {
-      return PRINTER.print(millis);
+      // Most buckets of a histogram start at midnight, and need no formatter.
+      long day = TimeUnit.DAYS.toMillis(1);
+      return millis % day == 0
+          ? LocalDate.ofEpochDay(millis / day) + "T00:00:00.000Z"
+          : PRINTER.print(millis);
     }
   }
 
   /** A count since 1970, of units that are this power of ten of a millisecond. */
   record Epoch(int power) implements DateFormat {
     @Override
-    public long parse(String text, ZoneId zone, boolean roundUp) {
-      BigDecimal units = Numbers.decimal(text);
-      long millis = units.movePointRight(power).setScale(0, RoundingMode.FLOOR).longValueExact();
-      boolean wholeSecond = power > 0 && units.scale() <= 0;
-      return roundUp && wholeSecond ? Math.addExact(millis, 999) : millis;
+    public Instant parse(String text, ZoneId zone, boolean roundUp) {
+      return Dates.sinceEpoch(text, power, roundUp);
     }
 
     @Override
@@ -104,17 +95,18 @@ public interface DateFormat {
   }
 
   /** Reads with the first format that fits, and prints with the first. */
-  record FirstOf(List<DateFormat> formats) implements DateFormat {
+  record FirstOf(String name, List<DateFormat> formats) implements DateFormat {
     @Override
-    public long parse(String text, ZoneId zone, boolean roundUp) {
-      for (DateFormat format : formats.subList(0, formats.size() - 1)) {
+    public Instant parse(String text, ZoneId zone, boolean roundUp) {
+      for (DateFormat format : formats) {
         try {
           return format.parse(text, zone, roundUp);
-        } catch (InvalidValueException e) {
-          // The next format may fit, and the last one's complaint speaks for all.
+        } catch (InvalidValueException _) {
+          // The next format may fit.
         }
       }
-      return formats.getLast().parse(text, zone, roundUp);
+      throw new InvalidValueException(
+          Numbers.quote(text) + " is not a date of any of the forms [" + name + "]");
     }
 
     @Override

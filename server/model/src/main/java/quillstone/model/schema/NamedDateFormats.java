@@ -1,4 +1,4 @@
-package quillstone.api.query;
+package quillstone.model.schema;
 
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;

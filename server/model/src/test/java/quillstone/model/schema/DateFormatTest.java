@@ -1,4 +1,4 @@
-package quillstone.api.query;
+package quillstone.model.schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class DateFormatTest {
   @Test
   void midnightOfAnyYearIsPrintedAsThePatternPrintsIt() {
-    DateFormat pattern = DateFormat.of("strict_date_optional_time");
+    DateFormat pattern = DateFormat.of("uuuu-MM-dd'T'HH:mm:ss.SSSX");
     long farthest = TimeUnit.MILLISECONDS.toDays(Long.MAX_VALUE);
 
     LongStream.concat(

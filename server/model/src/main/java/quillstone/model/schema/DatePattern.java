@@ -1,4 +1,4 @@
-package quillstone.api.query;
+package quillstone.model.schema;
 
 import static java.time.temporal.ChronoField.ERA;
 import static java.time.temporal.ChronoField.MILLI_OF_DAY;
@@ -29,8 +29,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.stream.Stream;
-import quillstone.http.ApiException;
-import quillstone.model.schema.InvalidValueException;
 
 /**
  * Dates of one fixed form. A missing month or day is the first. Every part that is read counts:
@@ -72,21 +70,27 @@ record DatePattern(String name, DateTimeFormatter parser, DateTimeFormatter prin
   }
 
   @Override
-  public long parse(String text, ZoneId zone, boolean roundUp) {
+  public Instant parse(String text, ZoneId zone, boolean roundUp) {
+    // This way of parsing fails without a stack trace, and a list of formats fails all the time.
+    var end = new ParsePosition(0);
+    if (!(parser.toFormat().parseObject(text, end) instanceof TemporalAccessor parsed)
+        || end.getIndex() < text.length()) {
+      throw misfit(text);
+    }
     try {
-      TemporalAccessor parsed = parser.parse(text);
       ZoneId own = parsed.query(TemporalQueries.offset());
       if (own == null) {
         own = Objects.requireNonNullElse(parsed.query(TemporalQueries.zone()), zone);
       }
-      return dateOf(parsed)
-          .atTime(timeOf(parsed, text, roundUp))
-          .atZone(own)
-          .toInstant()
-          .toEpochMilli();
+      return dateOf(parsed).atTime(timeOf(parsed, text, roundUp)).atZone(own).toInstant();
     } catch (DateTimeException e) {
-      throw new InvalidValueException("[" + text + "] is no date of the form [" + name + "]");
+      throw misfit(text);
     }
+  }
+
+  private InvalidValueException misfit(String text) {
+    return new InvalidValueException(
+        Numbers.quote(text) + " is no date of the form [" + name + "]");
   }
 
   @Override
@@ -94,7 +98,7 @@ record DatePattern(String name, DateTimeFormatter parser, DateTimeFormatter prin
     try {
       return printer.format(Instant.ofEpochMilli(millis).atZone(ZoneOffset.UTC));
     } catch (DateTimeException e) {
-      throw ApiException.badRequest("format [" + name + "] cannot show " + millis);
+      throw new InvalidValueException("format [" + name + "] cannot show " + millis);
     }
   }
 
@@ -133,7 +137,7 @@ record DatePattern(String name, DateTimeFormatter parser, DateTimeFormatter prin
     return time;
   }
 
-  private static ApiException unsupported(String pattern) {
-    return ApiException.badRequest("the date format [" + pattern + "] is not supported");
+  private static InvalidValueException unsupported(String pattern) {
+    return new InvalidValueException("the date format [" + pattern + "] is not supported");
   }
 }

@@ -1,0 +1,169 @@
+package quillstone.model.schema;
+
+import com.ibm.icu.lang.UCharacter;
+import com.ibm.icu.lang.UProperty;
+import com.ibm.icu.text.FilteredNormalizer2;
+import com.ibm.icu.text.Normalizer2;
+import com.ibm.icu.text.UnicodeSet;
+import java.io.IOException;
+import java.io.Reader;
+import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.CharFilter;
+import org.apache.lucene.analysis.TokenFilter;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.icu.ICUFoldingFilter;
+import org.apache.lucene.analysis.standard.StandardTokenizer;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+
+/**
+ * The analyzer {@code folded}, which gives a word one term however it was typed or typeset. It
+ * splits as the standard analyzer does, and ICU then folds case, accents, ligatures, widths and
+ * invisible marks.
+ *
+ * <p>Folding comes too late for a sign at which the tokenizer has already split a word. So those
+ * are first respelled, char for char, which keeps every offset.
+ *
+ * <p>This is part of the stored format: a change needs a new {@link Mapping.Analysis}.
+ */
+public final class FoldingAnalyzer extends Analyzer {
+  public static final char SOFT_HYPHEN = '\u00AD';
+
+  /** The one char of ASCII that is respelled. Old reports print "M`Culloch". */
+  public static final char GRAVE = '`';
+
+  /** What {@link #foldAlone} gives for a char that has no one char as its folded form. */
+  public static final int IRREGULAR = -1;
+
+  private static final char ASCII_END = 0x80;
+  private static final char ZERO_WIDTH_SPACE = '\u200B';
+  private static final char NARROW_SPACE = '\u202F';
+
+  /** No term has these signs, which ICU would drop from a pattern, or turn into wildcards. */
+  private static final Normalizer2 OF_PATTERNS =
+      new FilteredNormalizer2(
+          ICUFoldingFilter.NORMALIZER,
+          new UnicodeSet()
+              .addAll("^\u2047\u2048\u2049\u204E\uFE16\uFE56\uFE61\uFE68\uFF0A\uFF1F\uFF3C")
+              .complement()
+              .freeze());
+
+  FoldingAnalyzer() {}
+
+  /** What a char is folded to wherever it stands, or {@link #IRREGULAR}. */
+  public static int foldAlone(char each) {
+    String folded = ICUFoldingFilter.NORMALIZER.normalize(String.valueOf(respelled(each)));
+    boolean regular =
+        folded.length() == 1
+            && !Character.isSurrogate(each)
+            && ICUFoldingFilter.NORMALIZER.hasBoundaryBefore(each);
+    return regular ? folded.charAt(0) : IRREGULAR;
+  }
+
+  @Override
+  protected Reader initReader(String field, Reader text) {
+    return new Respelling(text);
+  }
+
+  @Override
+  protected Reader initReaderForNormalization(String field, Reader text) {
+    return new Respelling(text);
+  }
+
+  @Override
+  protected TokenStreamComponents createComponents(String field) {
+    var words = new StandardTokenizer();
+    return new TokenStreamComponents(words, new FoldedWords(words));
+  }
+
+  @Override
+  protected TokenStream normalize(String field, TokenStream text) {
+    return new ICUFoldingFilter(text, OF_PATTERNS);
+  }
+
+  private static char respelled(char each) {
+    return switch (each) {
+      // What stands in for an apostrophe, and would split the word or be dropped.
+      case GRAVE, '´', 'ʼ', 'ʽ', '՚', '᾽', '᾿', '‛', '′', '‵', '｀' -> '\'';
+      // The tokenizer takes this space for part of a word, after "§" or before a French "!".
+      case NARROW_SPACE -> ' ';
+      default -> each;
+    };
+  }
+
+  private static final class Respelling extends CharFilter {
+    private char previous;
+    private boolean hyphenated;
+
+    Respelling(Reader input) {
+      super(input);
+    }
+
+    @Override
+    public int read(char[] chars, int from, int length) throws IOException {
+      int count = input.read(chars, from, length);
+      for (int i = from; i < from + count; i++) {
+        char each = chars[i];
+        if (each >= ASCII_END || each == GRAVE || hyphenated) {
+          chars[i] = isInsideWord(each) ? SOFT_HYPHEN : respelled(each);
+          hyphenated = each == SOFT_HYPHEN || (each == '\r' && previous == SOFT_HYPHEN);
+        }
+        previous = each;
+      }
+      return count;
+    }
+
+    /**
+     * A line that ends in a soft hyphen goes on with the same word. A zero-width space parts words
+     * only in scripts that have no other space, such as Thai.
+     */
+    private boolean isInsideWord(char each) {
+      return switch (each) {
+        case '\r' -> previous == SOFT_HYPHEN;
+        case '\n' -> hyphenated;
+        case ZERO_WIDTH_SPACE ->
+            UCharacter.getIntPropertyValue(previous, UProperty.LINE_BREAK)
+                != UCharacter.LineBreak.COMPLEX_CONTEXT;
+        default -> false;
+      };
+    }
+
+    @Override
+    protected int correct(int offset) {
+      return offset;
+    }
+  }
+
+  /** Asks ICU only beyond ASCII. A word of nothing but marks is dropped, and takes no position. */
+  private static final class FoldedWords extends TokenFilter {
+    private final CharTermAttribute term = addAttribute(CharTermAttribute.class);
+
+    FoldedWords(TokenStream input) {
+      super(input);
+    }
+
+    @Override
+    public boolean incrementToken() throws IOException {
+      while (input.incrementToken()) {
+        if (!lowerIfAscii()) {
+          String folded = ICUFoldingFilter.NORMALIZER.normalize(term.toString());
+          term.setEmpty().append(folded);
+        }
+        if (!term.isEmpty()) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private boolean lowerIfAscii() {
+      char[] chars = term.buffer();
+      for (int i = 0; i < term.length(); i++) {
+        if (chars[i] >= ASCII_END) {
+          return false;
+        }
+        chars[i] = Character.toLowerCase(chars[i]);
+      }
+      return true;
+    }
+  }
+}
