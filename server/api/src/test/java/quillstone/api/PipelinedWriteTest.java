@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.http.Access;
 import quillstone.http.Response;
 import quillstone.http.Route;
+import quillstone.model.document.Action;
 
 /** A hang-up is noticed behind any number of pipelined requests, with epoll and without. */
 class PipelinedWriteTest {
@@ -149,6 +151,92 @@ class PipelinedWriteTest {
         served.client.read();
       }
       assertThat(served.client.read().status()).isEqualTo(429);
+    }
+  }
+
+  /** The client's write returns only if the node reads it all, while the first put stands still. */
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 100_000})
+  void whatDoesNotFitBehindAWriteIsReadAndRefusedInItsTurn(int bytes) throws IOException {
+    try (var served = Served.withRoom(32 << 20, Duration.ofMinutes(5))) {
+      served.collection.survey = new CompletableFuture<>();
+      int count = 24_000_000 / (bytes + 2_000);
+      String document = " ".repeat(bytes) + "{}";
+      for (int i = 0; i < count; i++) {
+        served.client.write(request("PUT /archive/_doc/" + i + "?timeout=1m", document));
+      }
+
+      served.collection.survey.complete(null);
+
+      int stored = 0;
+      for (int i = 0; i < count; i++) {
+        int status = served.client.read().status();
+        boolean found = served.collection.stored("" + i).action() == Action.PUT;
+        assertThat(status).isEqualTo(found ? 201 : 429);
+        stored += found ? 1 : 0;
+      }
+      assertThat(stored).isBetween(2_000_000 / (bytes + 1_000), count / 2);
+      assertThat(served.client.call("PUT /archive/_doc/last", "{}").status()).isEqualTo(201);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aHalfCloseIsSeenBehindMoreThanTheNodeCanHold(boolean epoll) throws IOException {
+    try (var served = Served.ready(epoll)) {
+      served.collection.survey = new CompletableFuture<>();
+      served.client.write(PUT + READ.repeat(3_000));
+
+      assertThat(served.client.finish()).isEmpty();
+      served.collection.survey.complete(null);
+
+      await().until(() -> served.collection.calls.element().isDone());
+      assertThat(served.collection.size()).isZero();
+    }
+  }
+
+  @Test
+  void aWriteIsRefusedWhileMoreLiesBehindItThanTheNodeWillEvenThrowAway() throws Exception {
+    try (var served = Served.withRoom(1 << 20, Duration.ofMinutes(5))) {
+      served.collection.survey = new CompletableFuture<>();
+      int reads = 8_000;
+      var sent = new CompletableFuture<Void>();
+      var sending =
+          new FutureTask<Void>(
+              () -> {
+                served.client.write(PUT + READ.repeat(300));
+                sent.complete(null);
+                served.client.write(READ.repeat(reads - 300));
+                return null;
+              });
+      Thread.startVirtualThread(sending);
+      sent.join();
+
+      served.collection.survey.complete(null);
+
+      assertThat(served.client.read().status()).isEqualTo(429);
+      assertThat(served.collection.size()).isZero();
+      for (int i = 0; i < reads; i++) {
+        assertThat(served.client.read().status()).isIn(200, 429);
+      }
+      sending.get();
+      assertThat(served.client.call("PUT /archive/_doc/1?timeout=1m", "{}").status())
+          .isEqualTo(201);
+    }
+  }
+
+  @Test
+  void takedownsAreNeverCrowdedOutByEachOther() throws Exception {
+    try (var served = Served.withRoom(1 << 20, Duration.ofMinutes(5))) {
+      served.collection.survey = new CompletableFuture<>();
+      served.client.write(request("POST /archive/_takedown/1?timeout=1m", "").repeat(1_000));
+      await().until(() -> served.collection.calls.size() == 1);
+
+      served.collection.survey.complete(null);
+
+      for (int i = 0; i < 1_000; i++) {
+        assertThat(served.client.read().status()).isEqualTo(200);
+      }
     }
   }
 

@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.time.Duration;
@@ -29,13 +30,18 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quillstone.http.Exchange.Answered;
+import quillstone.http.Exchange.CrowdedOut;
 import quillstone.http.Exchange.Receiving;
 import quillstone.http.Exchange.Running;
 import quillstone.http.Exchange.Waiting;
 
 /**
  * One client's connection. Pipelined reads run side by side, anything else runs alone, and answers
- * leave in the order of the requests. Owned by the channel's event loop.
+ * leave in the order of the requests.
+ *
+ * <p>A put or a delete is stored only while the socket is being read, since a hang-up would
+ * otherwise lie there unseen. So requests behind it that cannot be kept are read and refused, up to
+ * a limit. Owned by the channel's event loop.
  */
 final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   /** A connection with nothing to do is closed after this many stalls: an hour. */
@@ -55,7 +61,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private final Duration stall;
   private final ArrivalClock arrivalClock;
   private final Holdups holdups;
-  private final ReadAhead readAhead;
+  private final ReadAhead kept;
+  private final ReadAhead discarded;
   private final Deque<Exchange> unanswered = new ArrayDeque<>();
 
   /** The exchanges whose answers the channel has, and has not yet sent in full. */
@@ -72,7 +79,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   /** When the channel was last given an answer, and so the next request's turn came. */
   private long turnNanos = Long.MIN_VALUE;
 
-  /** Whether it has had a single write, which too long a silence refuses. */
+  /** How many of the unanswered {@linkplain Exchange#mustSeeHangUp must see a hang-up}. */
+  private int watchfulWrites;
+
+  /** Only then is it worth reading ahead, so that its next write inherits no wait. */
   private boolean hasWritten;
 
   private boolean closing;
@@ -88,7 +98,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     this.resources = resources;
     this.arrivalClock = new ArrivalClock(channel);
     this.holdups = holdups;
-    this.readAhead = new ReadAhead(resources.readAheadRoom);
+    this.kept = new ReadAhead(Limits.READ_AHEAD_BYTES, resources.readAheadRoom);
+    this.discarded = new ReadAhead(Limits.DISCARD_BYTES, resources.discardRoom);
   }
 
   @Override
@@ -96,6 +107,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (closing) {
       return;
     }
+    boolean behindWrite = hasWriteThatMayRun();
     if (message.decoderResult().isFailure()) {
       garbled(message);
     } else if (message instanceof HttpRequest head) {
@@ -103,8 +115,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     } else if (incoming != null) {
       receive(incoming, (HttpContent) message);
     }
-    if (isDeep()) {
-      readAhead.hold(unanswered.getLast(), message);
+    if (hasWritten && unanswered.size() > 1) {
+      keepOrDiscard(unanswered.getLast(), message, behindWrite);
     }
     advance();
   }
@@ -112,7 +124,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
     if (incoming == null && !unanswered.isEmpty()) {
-      unanswered.getLast().behind = Exchange.Behind.NOTHING;
+      unanswered.getLast().behind =
+          holdups.pipelines() ? Exchange.Behind.REQUESTS : Exchange.Behind.NOTHING;
     }
   }
 
@@ -124,12 +137,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    closing = true;
-    // Each leaves the queue first, since a call that hears of the hang-up may answer at once.
-    for (Exchange exchange; (exchange = unanswered.poll()) != null; ) {
-      readAhead.release(exchange);
-      exchange.end();
-    }
+    abandonRequests();
   }
 
   @Override
@@ -137,10 +145,13 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (event instanceof IdleStateEvent idle) {
       stalls = idle.isFirst() ? 1 : stalls + 1;
       if (isStalled()) {
-        var _ = channel.close();
+        close();
       }
     } else if (event instanceof SslHandshakeCompletionEvent && incoming == null) {
       holdups.noteHandshake();
+    } else if (event instanceof SslCloseCompletionEvent) {
+      // Its socket may stay open until it has our answer to that.
+      close();
     } else if (event instanceof Review) {
       review();
     } else if (event instanceof Farewell && !closing && unanswered.isEmpty()) {
@@ -151,7 +162,28 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     LOG.debug("Closing the connection from {}", channel.remoteAddress(), cause);
+    close();
+  }
+
+  /** Over TLS the channel stays active for a while, and no write may begin meanwhile. */
+  private void close() {
+    abandonRequests();
     var _ = channel.close();
+  }
+
+  private void abandonRequests() {
+    closing = true;
+    // Each leaves the queue first, since a call that hears of the hang-up may answer at once.
+    while (!unanswered.isEmpty()) {
+      removeFirst().end();
+    }
+  }
+
+  private Exchange removeFirst() {
+    Exchange first = unanswered.remove();
+    releaseReadAhead(first);
+    watchfulWrites -= first.mustSeeHangUp() ? 1 : 0;
+    return first;
   }
 
   /** Nothing has moved for a stall. Whether that is the client's doing. */
@@ -166,7 +198,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       return !arrivalClock.sentWithin(stall);
     }
     boolean working =
-        awaitsRoom() || unanswered.stream().anyMatch(next -> next.stage() instanceof Running);
+        lacksRoom() || unanswered.stream().anyMatch(next -> next.stage() instanceof Running);
     return !working && (incoming != null || stalls >= IDLE_STALLS);
   }
 
@@ -183,7 +215,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (leastRate.isBroken(awaited, passedBytes - channel.bytesBeforeWritable(), nowNanos)) {
       LOG.info(
           "Closing the slow connection from {}: others need its room", channel.remoteAddress());
-      var _ = channel.close();
+      close();
     }
   }
 
@@ -218,7 +250,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private void admit(Exchange exchange, HttpRequest head) {
     try {
       HeadCheck.Pass pass = headCheck.admit(head);
-      hasWritten |= isSingleWrite(pass.route());
+      hasWritten |= !pass.route().isSafe();
       var upload = new Upload(head, pass, resources, this::advanceLater);
       exchange.admit(pass, upload, resources.answers(pass.route().lane()));
     } catch (ApiException refusal) {
@@ -236,6 +268,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         if (last) {
           long arrivalNanos = arrivalClock.nanos();
           exchange.arrive(new Waiting(arrivalNanos, Math.min(arrivalNanos, holdups.sinceNanos())));
+          watchfulWrites += exchange.mustSeeHangUp() ? 1 : 0;
         }
       } catch (ApiException refusal) {
         exchange.answer(refused(refusal));
@@ -247,6 +280,26 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
+  private void keepOrDiscard(Exchange last, HttpObject piece, boolean behindWrite) {
+    if (last.stage() instanceof CrowdedOut) {
+      discarded.hold(last, piece);
+    } else if (isDeep() || lacksRoom()) {
+      if (!behindWrite || kept.hasRoom()) {
+        kept.hold(last, piece);
+        return;
+      }
+      watchfulWrites -= last.mustSeeHangUp() ? 1 : 0;
+      kept.release(last);
+      last.crowdOut();
+      discarded.hold(last, piece);
+    }
+  }
+
+  /** Call it before the exchange moves on from having been crowded out. */
+  private void releaseReadAhead(Exchange exchange) {
+    (exchange.stage() instanceof CrowdedOut ? discarded : kept).release(exchange);
+  }
+
   /** Nothing after bytes that are not HTTP can be trusted, so this answer is the last. */
   private void garbled(HttpObject message) {
     var refusal =
@@ -256,10 +309,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       var _ = open(head);
     }
     if (incoming == null || !unanswered.contains(incoming)) {
-      closing = true;
-      var _ = channel.close();
+      close();
       return;
     }
+    releaseReadAhead(incoming);
     incoming.answer(refused(refusal));
     incoming.keepAlive = false;
     incoming = null;
@@ -278,8 +331,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
-  /** Whether the body that is arriving is left in the socket, which makes its sender wait. */
-  private boolean awaitsRoom() {
+  /** Whether the body that is arriving should be left in the socket, to make its sender wait. */
+  private boolean lacksRoom() {
     return incoming != null
         && incoming.stage() instanceof Receiving
         && incoming.admitted().upload().mustWait();
@@ -313,13 +366,12 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (!closing && channel.isWritable()) {
       startWhatMayRun();
     }
-    boolean reads = (!isDeep() || emptiesSocket()) && !awaitsRoom();
+    boolean reads = shouldRead();
     if (!reads && sending.isEmpty()) {
       leastRate.excuse();
     }
-    holdups.noteReadingAhead(reads && isDeep());
-    // A client that does not pipeline has nothing but its one request to hold back.
-    holdups.noteHoldingBack(!reads && unanswered.size() > 1);
+    holdups.noteReading(reads);
+    holdups.noteOwingAnswer(!unanswered.isEmpty());
     channel.config().setAutoRead(reads);
   }
 
@@ -327,9 +379,17 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     return unanswered.size() > Limits.PIPELINE_DEPTH;
   }
 
-  /** A client that sends a request for each answer would otherwise never let it run dry. */
-  private boolean emptiesSocket() {
-    return hasWritten && channel.isWritable() && holdups.hasOldBacklog() && readAhead.hasRoom();
+  private boolean shouldRead() {
+    if (hasWriteThatMayRun() && (discarded.isEmpty() || discarded.hasRoom())) {
+      return true;
+    }
+    boolean mayReadAhead = hasWritten && channel.isWritable() && kept.hasRoom();
+    return discarded.isEmpty() && !lacksRoom() && (!isDeep() || mayReadAhead);
+  }
+
+  /** No write begins while the client leaves earlier answers unread. */
+  private boolean hasWriteThatMayRun() {
+    return watchfulWrites > 0 && channel.isWritable();
   }
 
   private static boolean isSingleWrite(Route route) {
@@ -345,6 +405,13 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
               new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
       return true;
     }
+    if (first.stage() instanceof CrowdedOut && channel.isWritable()) {
+      releaseReadAhead(first);
+      first.answer(
+          refused(
+              ApiException.overloaded(
+                  "too much is pipelined behind a write: keep under 1,000 requests and 2 MiB in flight")));
+    }
     if (!(first.stage() instanceof Answered(FullHttpResponse whole)) || !channel.isWritable()) {
       return false;
     }
@@ -353,7 +420,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       // Closing with input unread would reset the connection before the client saw the answer.
       return false;
     }
-    readAhead.release(unanswered.remove());
+    var _ = removeFirst();
     turnNanos = System.nanoTime();
     FullHttpResponse response = whole;
     if (first.headOnly) {

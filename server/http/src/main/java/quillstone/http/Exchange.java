@@ -24,6 +24,9 @@ final class Exchange {
 
   record Running() implements Stage {}
 
+  /** It was pipelined too far behind a write. Nothing of it is kept, and it gets a 429. */
+  record CrowdedOut() implements Stage {}
+
   record Answered(FullHttpResponse response) implements Stage {}
 
   /** The channel has the answer. */
@@ -35,7 +38,7 @@ final class Exchange {
   /** What a request has once its head has passed. */
   record Admitted(HeadCheck.Pass pass, Upload upload, AnswerBudget.Share answerShare) {}
 
-  /** What its client has sent after it. */
+  /** What its client may have sent after it. */
   enum Behind {
     /** The read that brought it has not ended. */
     UNKNOWN,
@@ -59,6 +62,7 @@ final class Exchange {
   private Stage stage = new Receiving();
   private @Nullable Admitted admitted;
   private @Nullable Call call;
+  private boolean arrived;
 
   /** A handler or a worker may still be using the memory, even if the request is over. */
   private boolean calling;
@@ -89,6 +93,18 @@ final class Exchange {
 
   void arrive(Waiting waiting) {
     stage = waiting;
+    arrived = true;
+  }
+
+  /** Only for a request that has not begun to run. */
+  void crowdOut() {
+    moveTo(new CrowdedOut());
+    admitted = null;
+  }
+
+  /** Whether it is a whole request for a write that could undo a later one. */
+  boolean mustSeeHangUp() {
+    return arrived && admitted != null && !route().isSafe() && route().lane() != Lane.TAKEDOWNS;
   }
 
   void run(Call next) {

@@ -3,7 +3,6 @@ package quillstone.http;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -14,15 +13,16 @@ import java.util.function.LongSupplier;
  * Adds up how long a request has been held up on its way in: by pauses of the node, by a busy loop,
  * by waits for room or for the requests ahead, and by gaps in its bytes, which may be cuts. Its
  * sender may have handed all of it to a proxy before any of those, and met silence since. Time in
- * which bytes kept coming is no silence. It lies below TLS, since a handshake is held up too. Owned
- * by the connection's event loop.
+ * which bytes kept coming is no silence.
+ *
+ * <p>What held up one request of a pipeline held up those behind it too, wherever they lay. So each
+ * inherits the holdups of the one before it, less the time for which the node then waited for more.
+ *
+ * <p>It lies below TLS, since a handshake is held up too. Owned by the connection's event loop.
  */
-final class Holdups extends ChannelDuplexHandler {
+final class Holdups extends ChannelInboundHandlerAdapter {
   /** A client that is sending, however slowly, seldom leaves a gap as long as this. */
   private static final long GAP_NANOS = SECONDS.toNanos(2);
-
-  /** A write may be charged with about this much silence that was not its own. */
-  private static final long OLD_BACKLOG_NANOS = SECONDS.toNanos(1);
 
   private enum Phase {
     IDLE,
@@ -34,20 +34,19 @@ final class Holdups extends ChannelDuplexHandler {
   private final PauseWatch pauses;
   private final LongSupplier clock;
   private final LongSupplier arrivalClock;
-  private final Backlog backlog;
-  private final Refill refill;
   private Phase phase = Phase.IDLE;
   private long beganNanos;
   private long heldNanos;
   private long readNanos;
   private long pausedAtReadNanos;
-  private boolean waits;
+  private boolean reads = true;
+  private long stoppedSinceNanos;
 
-  /** Whether the bytes being handled are the last that the socket had. */
-  private boolean handlesLast;
+  /** How long the socket has been left unread since its last read, in stops that have ended. */
+  private long stoppedNanos;
 
-  private boolean readsAhead;
-  private long aheadSinceNanos;
+  private boolean owesAnswer;
+  private boolean pipelines;
 
   /** Whether more than empty lines have come since the last request ended. */
   private boolean hasText;
@@ -57,14 +56,6 @@ final class Holdups extends ChannelDuplexHandler {
     this.pauses = pauses;
     this.clock = clock;
     this.arrivalClock = arrivalClock;
-    this.backlog = new Backlog(pauses);
-    this.refill = new Refill(clock);
-  }
-
-  @Override
-  public void read(ChannelHandlerContext context) {
-    backlog.noteAsking(clock.getAsLong());
-    context.read();
   }
 
   @Override
@@ -73,45 +64,41 @@ final class Holdups extends ChannelDuplexHandler {
     long gapNanos = nowNanos - readNanos;
     long pausedNanos = pauses.pausedNanos(nowNanos);
     long pausedInGapNanos = pausedNanos - pausedAtReadNanos;
+    long stoppedInGapNanos = stoppedNanos + (reads ? 0 : nowNanos - stoppedSinceNanos);
+    long unreadNanos = Math.min(gapNanos, pausedInGapNanos + stoppedInGapNanos);
     boolean handshaken = phase == Phase.HANDSHAKEN;
-    backlog.noteBytes(nowNanos);
     if (phase == Phase.IDLE || (handshaken && wasIdleSinceHandshake(pausedInGapNanos))) {
-      begin(nowNanos);
+      pipelines |= owesAnswer;
+      long idleNanos = gapNanos - unreadNanos;
+      begin(nowNanos, heldNanos + unreadNanos - idleNanos);
     } else {
-      heldNanos += waits || handshaken || gapNanos >= GAP_NANOS ? gapNanos : pausedInGapNanos;
+      heldNanos += handshaken || gapNanos >= GAP_NANOS ? gapNanos : unreadNanos;
     }
     phase = Phase.RECEIVING;
     readNanos = nowNanos;
     pausedAtReadNanos = pausedNanos;
-    boolean emptied = !(bytes instanceof ByteBuf buffer) || buffer.isWritable();
-    boolean ahead = readsAhead;
-    emptied &= !ahead || nowNanos - aheadSinceNanos >= Refill.NANOS;
-    emptied &= refill.isOver();
-    handlesLast = emptied;
+    stoppedSinceNanos = nowNanos;
+    stoppedNanos = 0;
     context.fireChannelRead(bytes);
-    handlesLast = false;
-    waits = !context.channel().config().isAutoRead();
-    // Reading ahead may stop without another read.
-    backlog.noteRead(clock.getAsLong(), emptied, waits || ahead);
   }
 
-  /** Notes whether the socket is read only because it {@link #hasOldBacklog}. */
-  void noteReadingAhead(boolean ahead) {
-    if (ahead && !readsAhead) {
-      aheadSinceNanos = clock.getAsLong();
+  /** Notes whether the socket is read from now on. */
+  void noteReading(boolean reading) {
+    if (reading != reads) {
+      long nowNanos = clock.getAsLong();
+      stoppedNanos += reading ? nowNanos - stoppedSinceNanos : 0;
+      stoppedSinceNanos = nowNanos;
+      reads = reading;
     }
-    readsAhead = ahead;
   }
 
-  /** Notes whether the socket is left unread, with further requests perhaps behind it. */
-  void noteHoldingBack(boolean holds) {
-    refill.noteHoldingBack(holds);
+  void noteOwingAnswer(boolean owes) {
+    owesAnswer = owes;
   }
 
-  /** Whether the socket should be emptied, lest new requests seem as old as its backlog. */
-  boolean hasOldBacklog() {
-    long nowNanos = clock.getAsLong();
-    return !handlesLast && nowNanos - backlog.sinceNanos(nowNanos) >= OLD_BACKLOG_NANOS;
+  /** Whether the client has ever sent more before it had the answer to a whole request. */
+  boolean pipelines() {
+    return pipelines;
   }
 
   /**
@@ -139,7 +126,8 @@ final class Holdups extends ChannelDuplexHandler {
   /** A head may come in the same read as the end of a handshake, or of another request. */
   void noteHead() {
     if (phase == Phase.IDLE) {
-      begin(clock.getAsLong());
+      pipelines = true;
+      begin(clock.getAsLong(), heldNanos);
     }
     phase = Phase.RECEIVING;
     hasText = true;
@@ -161,10 +149,8 @@ final class Holdups extends ChannelDuplexHandler {
   }
 
   /** It may have waited in a socket or in a proxy, for a pause to end and then to be read. */
-  private void begin(long nowNanos) {
-    beganNanos =
-        Math.min(
-            pauses.heldUpSince(arrivalClock.getAsLong(), nowNanos), backlog.sinceNanos(nowNanos));
-    heldNanos = nowNanos - beganNanos;
+  private void begin(long nowNanos, long inheritedNanos) {
+    beganNanos = pauses.heldUpSince(arrivalClock.getAsLong(), nowNanos);
+    heldNanos = Math.max(nowNanos - beganNanos, pipelines ? inheritedNanos : 0);
   }
 }

@@ -32,8 +32,11 @@ public final class Limits {
   /** Reads that run at once for one connection. Further pipelined requests wait their turn. */
   static final int PIPELINE_DEPTH = 32;
 
-  /** What a connection may hold of requests beyond those, in order to date its writes. */
-  static final int READ_AHEAD_BYTES = 4 << 20;
+  /** What a connection may hold of requests beyond those, so that none hides a hang-up. */
+  static final int READ_AHEAD_BYTES = 8 << 20;
+
+  /** What it may throw away beyond that. Then it stops reading, and its writes are refused. */
+  static final int DISCARD_BYTES = 32 << 20;
 
   private Limits() {}
 }

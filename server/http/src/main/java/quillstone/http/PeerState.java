@@ -10,6 +10,7 @@ import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
+import io.netty.handler.ssl.SslHandler;
 import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -17,9 +18,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells whether the client of a write has closed its connection. The channel alone does not know:
- * the close lies behind the request in the socket, and is read only later. Behind pipelined
- * requests it may not even have left the client's machine, which then shows it only by resetting
- * the connection when it is sent something. Any thread may call {@link #isOpen}.
+ * the close lies behind the request in the socket, and is read only later. The kernel shows a close
+ * of the socket at once, but one of TLS shows only when all before it has been read. Behind
+ * pipelined requests it may not even have left the client's machine, which then shows it only by
+ * resetting the connection when it is sent something. Any thread may call {@link #isOpen}.
  */
 final class PeerState {
   private static final int TCP_ESTABLISHED = 1;
@@ -36,8 +38,10 @@ final class PeerState {
   private final Channel channel;
   private final Exchange exchange;
   private final EarlyAnswer answer;
+  private final boolean encrypted;
 
   PeerState(Channel channel, Exchange exchange, EarlyAnswer answer) {
+    this.encrypted = channel.pipeline().get(SslHandler.class) != null;
     this.channel = channel;
     this.exchange = exchange;
     this.answer = answer;
@@ -48,24 +52,34 @@ final class PeerState {
    * send was still getting through.
    */
   CompletableFuture<Boolean> isOpen() {
-    if (exchange.behind == Exchange.Behind.NOTHING) {
+    if (exchange.behind == Exchange.Behind.NOTHING && !encrypted) {
       EpollTcpInfo info = askKernel();
       if (info != null) {
         return completedFuture(looksOpen(info));
       }
     }
     var open = new CompletableFuture<Boolean>();
-    Runnable look = () -> open.complete(looksOpen(askKernel()));
-    Runnable probe =
-        () -> afterByte(open, () -> after(resetNanos(), open, () -> afterByte(open, look)));
-    // A loop serves a round of sockets between a task and whatever that task schedules.
-    Runnable decide = () -> (exchange.behind == Exchange.Behind.REQUESTS ? probe : look).run();
     try {
-      channel.eventLoop().execute(() -> after(0, open, decide));
+      // A loop serves a round of sockets between a task and whatever that task schedules.
+      channel.eventLoop().execute(() -> after(0, open, () -> look(open, /* probed= */ false)));
     } catch (RejectedExecutionException _) {
       open.complete(false); // The node is stopping, and the connection is closed with it.
     }
     return open;
+  }
+
+  private void look(CompletableFuture<Boolean> open, boolean probed) {
+    boolean mustSee = exchange.mustSeeHangUp();
+    if (exchange.stage() instanceof Exchange.Over || (mustSee && !channel.config().isAutoRead())) {
+      open.complete(false);
+    } else if (mustSee && UnreadBytes.lieIn(channel)) {
+      after(0, open, () -> look(open, probed));
+    } else if (exchange.behind == Exchange.Behind.REQUESTS && !probed) {
+      Runnable lookAgain = () -> look(open, /* probed= */ true);
+      afterByte(open, () -> after(resetNanos(), open, () -> afterByte(open, lookAgain)));
+    } else {
+      open.complete(looksOpen(askKernel()));
+    }
   }
 
   /** Takes the kernel's word first, since a closed channel's descriptor may be another socket's. */

@@ -7,9 +7,8 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Bounds what one connection holds of requests beyond {@link Limits#PIPELINE_DEPTH}. It reads those
- * to empty its socket, since only that shows that later writes are new. Owned by the connection's
- * event loop.
+ * Bounds what one connection has read of pipelined requests that it would rather have left in the
+ * socket. Owned by the connection's event loop.
  */
 final class ReadAhead {
   /** What a request's objects take, beside its text. */
@@ -17,15 +16,21 @@ final class ReadAhead {
 
   private static final int HEADER_BYTES = 128;
 
+  private final long limitBytes;
   private final AtomicLong roomOfNode;
   private long heldBytes;
 
-  ReadAhead(AtomicLong roomOfNode) {
+  ReadAhead(long limitBytes, AtomicLong roomOfNode) {
+    this.limitBytes = limitBytes;
     this.roomOfNode = roomOfNode;
   }
 
+  boolean isEmpty() {
+    return heldBytes == 0;
+  }
+
   boolean hasRoom() {
-    return heldBytes < Limits.READ_AHEAD_BYTES && roomOfNode.get() > 0;
+    return heldBytes < limitBytes && roomOfNode.get() > 0;
   }
 
   /** Charges a piece of its request to the exchange. */

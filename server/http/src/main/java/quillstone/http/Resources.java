@@ -35,6 +35,9 @@ final class Resources implements AutoCloseable {
   /** The bytes that are left for the {@link ReadAhead} of all connections. */
   final AtomicLong readAheadRoom;
 
+  /** The same for requests that are thrown away, of which about a 32nd stays in memory. */
+  final AtomicLong discardRoom;
+
   /** For gzipped searches, whose timeouts must be known before they wait for a worker. */
   final ThreadPoolExecutor inflaters = pool("http-inflaters-");
 
@@ -56,6 +59,7 @@ final class Resources implements AutoCloseable {
     otherAnswers = new AnswerBudget("responses", bytesInFlight, meters);
     trees = new TreeBudget(bytesInFlight);
     readAheadRoom = new AtomicLong(bytesInFlight / 4);
+    discardRoom = new AtomicLong(bytesInFlight * 2);
     turnedAway = meters.counter("quillstone.http.turned.away");
     meters.gauge("quillstone.http.running", running);
   }

@@ -98,7 +98,7 @@ public final class Sender implements Requester {
   }
 
   void requirePresent() {
-    if (!channel.isActive()) {
+    if (!channel.isActive() || hasHungUp()) {
       throw ApiException.overloaded("the client hung up before the request could begin");
     }
   }

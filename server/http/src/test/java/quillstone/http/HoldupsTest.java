@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import org.junit.jupiter.api.Test;
 
@@ -25,8 +24,8 @@ class HoldupsTest {
     send(20);
     read();
     idle(3);
-    channel.config().setAutoRead(false);
-    send(1);
+    read();
+    leaveUnread(SECONDS.toNanos(1));
 
     assertThat(silentSecondsAfterLastRead()).isEqualTo(6);
   }
@@ -105,68 +104,89 @@ class HoldupsTest {
   }
 
   @Test
-  void aRequestBehindADeepPipelineHasWaitedSinceItsSocketWasLastEmptied() {
-    readRequestsAndStop(false, 4);
-    readRequestsAndStop(true, 5);
-    readRequestsAndStop(false, 6);
+  void eachRequestOfAPipelineInheritsEveryWaitOfThoseBeforeIt() {
+    pipeline();
+    for (int seconds : new int[] {4, 5, 6}) {
+      leaveUnread(SECONDS.toNanos(seconds));
+      read();
+      holdups.noteEnd();
+    }
 
-    assertThat(silentSecondsAfterLastRead()).isEqualTo(11);
+    assertThat(silentSecondsAfterLastRead()).isEqualTo(15);
   }
 
   @Test
-  void aRequestThatComesWellAfterAPipelineHasNotWaitedBehindIt() {
-    readRequestsAndStop(false, 10);
-    idle(2);
+  void briefStopsAddUpSinceTheSenderMayNeverHaveCaughtUp() {
+    pipeline();
+    for (int stop = 0; stop < 30; stop++) {
+      leaveUnread(PauseWatch.TICK_NANOS);
+      read();
+      holdups.noteEnd();
+    }
 
-    assertThat(silentSecondsAfterLastRead()).isZero();
+    assertThat(silentSecondsAfterLastRead()).isEqualTo(15);
   }
 
+  /** A slow link leaves the socket empty between any two packets. */
   @Test
-  void readingAheadEndsABacklogOnlyOnceItsSenderHasHadTimeToSendTheRest() {
-    readRequestsAndStop(false, 4);
-    assertThat(holdups.hasOldBacklog()).isTrue();
-    holdups.noteReadingAhead(true);
-
-    assertThat(silentSecondsAfterLastRead()).isEqualTo(4);
-    idle(1);
-    assertThat(silentSecondsAfterLastRead()).isEqualTo(5);
-
-    assertThat(holdups.hasOldBacklog()).isFalse();
-    assertThat(silentSecondsAfterLastRead()).isZero();
-  }
-
-  @Test
-  void anEmptySocketAfterAStallDoesNotShowThatItsSenderHeldNothingBack() {
-    for (int stall = 0; stall < 2; stall++) {
-      holdups.noteHoldingBack(true);
-      readRequestsAndStop(true, 6);
-      holdups.noteHoldingBack(false);
+  void aPipelineThatKeepsComingAfterAPauseIsAsOldAsThePause() {
+    pipeline();
+    pause(12);
+    for (int i = 0; i < 5; i++) {
+      send(2);
+      read();
+      holdups.noteEnd();
     }
 
     assertThat(silentSecondsAfterLastRead()).isEqualTo(12);
-    idle(1);
-    assertThat(silentSecondsAfterLastRead()).isEqualTo(13);
+  }
+
+  @Test
+  void waitingForTheNextRequestOfAPipelineMakesUpForItsHoldups() {
+    pipeline();
+    leaveUnread(SECONDS.toNanos(10));
+    idle(4);
+    assertThat(silentSecondsAfterLastRead()).isEqualTo(6);
+
+    idle(6);
     assertThat(silentSecondsAfterLastRead()).isZero();
   }
 
   @Test
-  void briefStopsDoNotAddUp() {
-    for (int stop = 0; stop < 30; stop++) {
-      holdups.noteHoldingBack(true);
-      readRequestsAndStop(true, 0);
-      pauses.tick(nowNanos += PauseWatch.TICK_NANOS);
-      holdups.noteHoldingBack(false);
-    }
+  void aClientThatWaitsForEachAnswerInheritsNothing() {
+    read();
+    leaveUnread(SECONDS.toNanos(10));
+    assertThat(silentSecondsAfterLastRead()).isEqualTo(10);
 
     assertThat(silentSecondsAfterLastRead()).isZero();
   }
 
-  private void readRequestsAndStop(boolean emptiesSocket, int seconds) {
-    channel.config().setAutoRead(false);
-    channel.writeInbound(Unpooled.buffer(2).writeZero(emptiesSocket ? 1 : 2));
+  @Test
+  void aSecondRequestInOneReadShowsAPipeline() {
+    read();
+    leaveUnread(SECONDS.toNanos(10));
+    assertThat(silentSecondsAfterLastRead()).isEqualTo(10);
+    holdups.noteHead();
     holdups.noteEnd();
-    idle(seconds);
-    channel.config().setAutoRead(true);
+
+    assertThat(silentSecondsAfterLastRead()).isEqualTo(10);
+  }
+
+  private void pipeline() {
+    read();
+    holdups.noteEnd();
+    holdups.noteOwingAnswer(true);
+    read();
+    holdups.noteEnd();
+    holdups.noteOwingAnswer(false);
+  }
+
+  private void leaveUnread(long nanos) {
+    holdups.noteReading(false);
+    for (long left = nanos; left > 0; left -= PauseWatch.TICK_NANOS) {
+      pauses.tick(nowNanos += PauseWatch.TICK_NANOS);
+    }
+    holdups.noteReading(true);
   }
 
   /** Reads bytes that have lain in the socket for so long, while the loop was busy. */
