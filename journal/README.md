@@ -110,6 +110,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [Answering as OpenSearch does](opensearch-compatibility.md)
 - [Search defaults, and fields that the mapping lacks](search-defaults-and-unmapped-fields.md)
 - [Paging by score while the statistics move](paging-by-score.md)
+- [Keeping a part from passing for the whole](parts-and-wholes.md)
 
 ## The JVM
 

@@ -22,6 +22,9 @@ final class Call {
   /** Any answer to it will do, a refusal too. */
   private static final Request PROBE = Request.read("/");
 
+  /** Nearly all that the shards get of the standard deadline. */
+  static final long SPENT_NANOS = 175_000_000;
+
   private static final int NOT_FOUND = 404;
   private static final int MISDIRECTED = 421;
   private static final int UNAVAILABLE = 503;
@@ -41,6 +44,10 @@ final class Call {
   private int delivered;
   private boolean givenUp;
   private @Nullable Response refusal;
+
+  /** Whether the refusal is one after which no other coordinator is asked. */
+  private boolean refusalStands;
+
   private @Nullable Future<?> timer;
 
   Call(
@@ -195,8 +202,7 @@ final class Call {
   private void goAround(long nowNanos) {
     if (awaited(nowNanos) == 0) {
       // This moves load and adds none, so it needs no budget.
-      boolean shed = refusal != null && refusal.status() == TOO_MANY_REQUESTS;
-      if ((shed || !keepTrying(nowNanos)) && refusal != null) {
+      if ((refusalStands || !keepTrying(nowNanos)) && refusal != null) {
         end(refusal, nowNanos);
       }
       return;
@@ -302,25 +308,29 @@ final class Call {
       if (isRead() && response.ok()) {
         router.readTook(coordinator, nowNanos - startNanos);
       }
-      // A 429 is never retried, since that would feed the overload, but it does not beat an
-      // attempt that is still awaited.
-      boolean waiting =
-          switch (response.status()) {
-            case UNAVAILABLE -> {
-              refusal = response;
-              yield keepTrying(nowNanos);
-            }
-            case TOO_MANY_REQUESTS -> {
-              refusal = response;
-              yield awaited(nowNanos) > 0;
-            }
-            default -> false;
-          };
+      boolean waiting = false;
+      if (response.status() == UNAVAILABLE || response.status() == TOO_MANY_REQUESTS) {
+        // A 429 is never retried, since that would feed the overload, but it does not beat an
+        // attempt that is still awaited.
+        refusal = response;
+        refusalStands = response.status() == TOO_MANY_REQUESTS || ranOutOfTime(response, nowNanos);
+        waiting = refusalStands ? awaited(nowNanos) > 0 : keepTrying(nowNanos);
+      }
       if (!waiting) {
         end(response, nowNanos);
       } else if (hasAlternative()) {
         probe(nowNanos);
       }
+    }
+
+    /**
+     * Whether a search has spent the cluster's deadline on its shards, so that another attempt
+     * would repeat their work and be late. A coordinator that is cut off refuses sooner.
+     */
+    private boolean ranOutOfTime(Response response, long nowNanos) {
+      return Call.this.elapsedNanos(nowNanos) > SPENT_NANOS
+          && !request.mayNameTimeout()
+          && response.hasCoverage();
     }
 
     @Override

@@ -54,6 +54,15 @@ public record Response(int status, byte[] body) {
     }
   }
 
+  /** Whether it says which shards a search covered, as does a refusal for lack of some. */
+  public boolean hasCoverage() {
+    try {
+      return JSON.readTree(body).has("coverage");
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
   /** The cluster's deadline for a search that names none, which a 429 may give. */
   Optional<Duration> defaultTimeout() {
     try {

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -222,6 +223,28 @@ class ClientTest {
     assertThat(failure).hasMessageContaining("another cluster");
     assertThat(failure.sent()).isFalse();
     assertThat(received).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/archive/_search, 503", "/archive/_search?timeout=1m, 200"})
+  void aSearchThatHasSpentTheClustersDeadlineIsNotSentAgain(String target, int status)
+      throws IOException {
+    var calls = new AtomicInteger();
+    HttpHandler lateAtFirst =
+        exchange -> {
+          if (calls.getAndIncrement() > 0) {
+            status(200).handle(exchange);
+            return;
+          }
+          for (long end = System.nanoTime() + Call.SPENT_NANOS; System.nanoTime() < end; ) {
+            LockSupport.parkNanos(end - System.nanoTime());
+          }
+          reply(503, "{\"coverage\":{\"partial\":true}}").handle(exchange);
+        };
+    var both = List.of(server(lateAtFirst), server(lateAtFirst));
+    client = new Client(ClientOptions.of(both).withHedging(false));
+
+    assertThat(client.send(Request.read(target, SOURCE)).join().status()).isEqualTo(status);
   }
 
   @Test

@@ -24,6 +24,7 @@ import quillstone.model.document.WriteTerms;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Coverage;
+import quillstone.model.search.Gate;
 import quillstone.model.search.Search;
 import quillstone.model.search.Searches;
 import quillstone.model.search.Statistics;
@@ -64,6 +65,10 @@ final class MemoryArchive implements Documents, Searches {
   volatile CompletableFuture<Answer> forcedAnswer;
 
   volatile ShardSet missing = ShardSet.EMPTY;
+
+  /** Whether its gate says that many searches have just been refused. */
+  volatile boolean refusing;
+
   volatile long lastDeadlineNanos;
   volatile boolean lastFresh;
   volatile Search lastSearch;
@@ -138,6 +143,26 @@ final class MemoryArchive implements Documents, Searches {
             bruteForce.rank(new Task.Rank(lastSearch, statistics, 0), visible),
             new Coverage(collection.shardCount(), covered),
             statistics));
+  }
+
+  @Override
+  public Gate gate() {
+    return new Gate() {
+      @Override
+      public boolean admitsSearch(long waitedNanos, long timeoutNanos) {
+        return true;
+      }
+
+      @Override
+      public boolean admitsPut() {
+        return true;
+      }
+
+      @Override
+      public boolean isRefusing() {
+        return refusing;
+      }
+    };
   }
 
   private Outcome apply(Write write) {

@@ -68,6 +68,22 @@ class ConsoleFaultsTest extends InBrowser {
   }
 
   @Test
+  void warnsPlainlyOfAPartialAnswer() throws IOException {
+    store("p", "{'title': 'Partial plover'}");
+    proxy.edit(
+        SEARCH,
+        whole ->
+            whole
+                .replace("\"failed\":0", "\"failed\":1")
+                .replace("\"partial\":false", "\"partial\":true")
+                .replace("\"missing\":\"\"", "\"missing\":\"2\""));
+    find("plover", 1);
+
+    assertThat(text("#search-warning")).startsWith("This answer is partial: 1 of").contains("(2)");
+    screenshot("partial");
+  }
+
+  @Test
   void anOutcomeShowsOnlyWithItsOwnDocument() throws IOException {
     store("a", "{'title': 'Alpha heron'}");
     store("b", "{'title': 'Beta heron'}");

@@ -106,7 +106,7 @@ class ConsoleTest extends InBrowser {
   }
 
   @Test
-  void warnsPlainlyOfAPartialAnswer() throws IOException {
+  void saysPlainlyThatNoShardAnswered() throws IOException {
     cluster
         .names()
         .forEach(
@@ -117,8 +117,10 @@ class ConsoleTest extends InBrowser {
       await(() -> one("#search-warning").isDisplayed());
 
       assertThat(one("#search-warning").getText())
-          .startsWith("This answer is partial: 48 of 48 shards");
-      screenshot("partial");
+          .startsWith("The search failed")
+          .contains("no shard answered in time");
+      assertThat(one("#summary").getText()).doesNotContain("found");
+      screenshot("no-shard");
     } finally {
       cluster.names().forEach(node -> cluster.http(node).send("DELETE", "/_faults", ""));
     }

@@ -32,6 +32,7 @@ import quillstone.client.Response;
     description = "Searches the collection. Exits with 3 if the answer is partial.")
 public final class SearchCommand implements Callable<Integer> {
   private static final int PARTIAL = 3;
+  private static final int UNAVAILABLE = 503;
 
   /** Lets {@code -word} stand among the words, even {@code -V}. */
   static final class MinusWords implements IModelTransformer {
@@ -97,6 +98,10 @@ public final class SearchCommand implements Callable<Integer> {
       String target = client.collectionPath() + "/_search?pretty=" + json;
       response = client.send(Request.read(target, body.toString().getBytes(UTF_8))).join();
     }
+    if (response.status() == UNAVAILABLE && response.hasCoverage()) {
+      System.err.println(Connection.reason(response));
+      return PARTIAL;
+    }
     JsonNode answer = Connection.expectOk(response);
     if (json) {
       System.out.println(response.text().stripTrailing());
@@ -131,9 +136,13 @@ public final class SearchCommand implements Callable<Integer> {
           Terminal.safe(hit.path("_source").path("title").asText()));
     }
     JsonNode shards = answer.path("_shards");
+    JsonNode total = answer.path("hits").path("total");
+    String atLeast = total.path("relation").asText().equals("eq") ? "" : "at least ";
+    long matches = total.path("value").asLong();
     System.out.printf(
-        "%d hits from %d of %d shards in %d ms%n",
+        "%d%s hits from %d of %d shards in %d ms%n",
         hits.size(),
+        matches > hits.size() ? " of " + atLeast + matches : "",
         shards.path("successful").asInt(),
         shards.path("total").asInt(),
         answer.path("took").asInt());

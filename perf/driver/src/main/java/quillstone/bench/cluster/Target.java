@@ -58,7 +58,7 @@ public final class Target implements AutoCloseable {
 
     this.local = local;
     try {
-      String search = admin.collectionPath() + "/_search";
+      String search = admin.collectionPath() + "/_search?timeout=10s";
       byte[] nothing = "{\"size\":0,\"track_total_hits\":false}".getBytes(UTF_8);
       SearchAnswer answer =
           SearchAnswer.parse(

@@ -61,7 +61,7 @@ final class Traffic {
         dueNanos,
         recorder,
         (outcome, answer, sentNanos, latencyNanos) -> {
-          double coverage = 1;
+          double coverage = outcome == Outcome.PARTIAL ? 0 : 1;
           if (answer != null) {
             coverage = answer.successful() / (double) answer.shards();
             if (!answer.hits().isEmpty()) {
@@ -220,7 +220,10 @@ final class Traffic {
       return Outcome.FAILED;
     }
     if (answer == null) {
-      return response.ok() ? Outcome.WRONG : Outcome.REFUSED;
+      // An answer that covers no shard comes as an error, and is no less partial for that.
+      return response.ok()
+          ? Outcome.WRONG
+          : response.status() == 503 && response.hasCoverage() ? Outcome.PARTIAL : Outcome.REFUSED;
     }
     return answer.isComplete() ? timely(latencyNanos) : Outcome.PARTIAL;
   }

@@ -5,7 +5,6 @@ import java.util.Base64;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import quillstone.http.ApiException;
 import quillstone.model.search.Query;
 import quillstone.model.search.ScoredTerms;
@@ -31,11 +30,11 @@ final class ScoreCursor {
 
   private ScoreCursor() {}
 
-  /** The value for these statistics, or null if no score of the search depends on any. */
-  static @Nullable String write(Search search, Statistics statistics) {
+  /** The value for these statistics, which is empty if no score of the search depends on any. */
+  static String write(Search search, Statistics statistics) {
     List<Query.Term> terms = search.sort().isEmpty() ? List.of() : terms(search);
     if (terms.isEmpty()) {
-      return null;
+      return "";
     }
     var out = new WireWriter();
     out.number(hash(terms));

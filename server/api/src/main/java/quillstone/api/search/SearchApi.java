@@ -60,20 +60,19 @@ public final class SearchApi {
             .taking("typed_keys max_concurrent_searches"));
   }
 
-  private static Route route(
-      String name, Route.Handler handler, LongFunction<SearchRequest.Policy> base) {
+  private static Route route(String name, Route.Handler handler, LongFunction<SearchPolicy> base) {
     return Route.of("GET POST", "/{index}/" + name + " /" + name, Access.READ, handler)
         .taking(SearchParser.POLICY_PARAMETERS)
         .in(Lane.SEARCHES)
-        .within((url, elapsed) -> SearchParser.policy(base.apply(elapsed), url).timeout());
+        .within((url, elapsed) -> base.apply(elapsed).overriddenBy(url).timeout());
   }
 
-  private SearchRequest.Policy forSearch(long elapsedMillis) {
+  private SearchPolicy forSearch(long elapsedMillis) {
     return defaults.get().after(elapsedMillis).forSearch();
   }
 
   private CompletableFuture<Response> search(Request request) {
-    SearchRequest.Policy policy = policy(request, forSearch(request.elapsedMillis()));
+    SearchPolicy policy = policy(request, forSearch(request.elapsedMillis()));
     if (runner.turnsAway(request, policy)) {
       return CompletableFuture.completedFuture(turnedAway());
     }
@@ -83,7 +82,7 @@ public final class SearchApi {
   }
 
   private CompletableFuture<Response> count(Request request) {
-    SearchRequest.Policy policy = policy(request, defaults.get().forCount());
+    SearchPolicy policy = policy(request, defaults.get().forCount());
     if (runner.turnsAway(request, policy)) {
       return CompletableFuture.completedFuture(turnedAway());
     }
@@ -117,7 +116,7 @@ public final class SearchApi {
   }
 
   private CompletableFuture<Response> searchMany(Request request) {
-    SearchRequest.Policy shared = policy(request, defaults.get().forSearch());
+    SearchPolicy shared = policy(request, defaults.get().forSearch());
     var lines = new Lines(request.body());
     var heldBytes = new AtomicLong();
     var ended = new CompletableFuture<Void>();
@@ -150,7 +149,7 @@ public final class SearchApi {
   /** It never fails, so the other items are answered, and what they hold is given back. */
   private CompletableFuture<Result> searchOneOfMany(
       Request request,
-      SearchRequest.Policy shared,
+      SearchPolicy shared,
       Options header,
       Options body,
       AtomicLong heldBytes,
@@ -164,7 +163,7 @@ public final class SearchApi {
               Names.IGNORE_UNAVAILABLE,
               request.parameters().flag(Names.IGNORE_UNAVAILABLE, false)));
       var _ = header.node("request_cache");
-      SearchRequest.Policy policy = SearchParser.policy(shared, header);
+      SearchPolicy policy = shared.overriddenBy(header);
       header.finish();
       return run(
               request,
@@ -202,10 +201,10 @@ public final class SearchApi {
     Response.writeTook(json, arrivalNanos);
   }
 
-  private SearchRequest.Policy policy(Request request, SearchRequest.Policy base) {
+  private SearchPolicy policy(Request request, SearchPolicy base) {
     Parameters url = request.parameters();
     Names.requireSelected(collection, url.text("index"), url.flag(Names.IGNORE_UNAVAILABLE, false));
-    return SearchParser.policy(base, url);
+    return base.overriddenBy(url);
   }
 
   private CompletableFuture<Result> run(

@@ -2,6 +2,7 @@ package quillstone.api.search;
 
 import java.time.Duration;
 import java.util.List;
+import quillstone.api.search.SearchPolicy.Partials;
 import quillstone.http.Values;
 
 /** What a search gets where it is silent. An operator sets these for the whole cluster. */
@@ -38,12 +39,13 @@ public record SearchDefaults(Duration timeout, boolean allowPartial) {
         : new SearchDefaults(Duration.ofMillis(leftMillis), allowPartial);
   }
 
-  SearchRequest.Policy forSearch() {
-    return new SearchRequest.Policy(timeout, false, allowPartial);
+  SearchPolicy forSearch() {
+    return new SearchPolicy(
+        timeout, false, false, allowPartial ? Partials.WITH_A_SHARD : Partials.NONE);
   }
 
   /** Clients read a count's number and nothing else, so a partial one would pass for the whole. */
-  SearchRequest.Policy forCount() {
-    return new SearchRequest.Policy(timeout, false, false);
+  SearchPolicy forCount() {
+    return new SearchPolicy(timeout, false, false, Partials.NONE);
   }
 }

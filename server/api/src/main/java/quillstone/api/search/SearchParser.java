@@ -7,6 +7,7 @@ import quillstone.api.input.Options;
 import quillstone.api.input.SourceChoice;
 import quillstone.api.mapping.UnmappedFields;
 import quillstone.api.query.QueryParser;
+import quillstone.api.search.SearchPolicy.Partials;
 import quillstone.http.ApiException;
 import quillstone.http.Parameters;
 import quillstone.http.Values;
@@ -18,7 +19,7 @@ import quillstone.model.search.Search;
 
 /** Reads a search's body and URL. Where both give an option, the URL wins. */
 record SearchParser(Mapping declared) {
-  /** What {@link #policy} reads, and options that cannot change an answer. */
+  /** What {@link SearchPolicy} reads, and options that cannot change an answer. */
   static final String POLICY_PARAMETERS =
       "timeout search_type allow_partial_search_results preference request_cache"
           + " max_concurrent_shard_requests pre_filter_shard_size batched_reduce_size"
@@ -33,35 +34,11 @@ record SearchParser(Mapping declared) {
   private static final int DEFAULT_SIZE = 20;
   private static final int MAX_WINDOW = 10_000;
 
-  /** A search for no hits is after a count, so it gets OpenSearch's usual one. */
-  private static final long COUNT_WITHOUT_HITS = 10_000;
+  private static final long DEFAULT_COUNT = 10_000;
 
   private static final long NO_TOTAL = -1;
 
-  /** The policy, with whatever the options change in it. */
-  static SearchRequest.Policy policy(SearchRequest.Policy base, Values options) {
-    if (options.text("preference", "").startsWith("_shards")) {
-      throw ApiException.badRequest("[preference] cannot choose shards");
-    }
-    // It cannot change which collection answers: any other name is a 404.
-    var _ = options.flag("allow_no_indices", true);
-    String wildcards = options.text("expand_wildcards");
-    if (wildcards != null && !wildcards.matches("(.*,)?(open|all)(,.*)?")) {
-      throw options.invalid("expand_wildcards", "a list with open or all");
-    }
-    boolean fresh =
-        options.text("search_type") == null
-            ? base.freshStatistics()
-            : options
-                .choice("search_type", "query_then_fetch", "dfs_query_then_fetch")
-                .startsWith("dfs");
-    return new SearchRequest.Policy(
-        options.timeout(base.timeout()),
-        fresh,
-        options.flag("allow_partial_search_results", base.allowPartial()));
-  }
-
-  SearchRequest search(Parameters url, Options body, SearchRequest.Policy given) {
+  SearchRequest search(Parameters url, Options body, SearchPolicy given) {
     Mapping mapping = mappingFor(url, body);
     int from = url.count("from", body.count("from", 0, MAX_WINDOW), MAX_WINDOW);
     int size = url.count("size", body.count("size", DEFAULT_SIZE, MAX_WINDOW), MAX_WINDOW);
@@ -77,7 +54,7 @@ record SearchParser(Mapping declared) {
     var facets = new ArrayList<Facet>();
     aggregations.forEach(aggregation -> aggregation.facet().ifPresent(facets::add));
     Fetch fetch = fetch(mapping, url, body);
-    long countUpTo = countUpTo(url, countUpTo(body, size == 0 ? COUNT_WITHOUT_HITS : 0));
+    long countUpTo = countUpTo(url, countUpTo(body, DEFAULT_COUNT));
     var search =
         new Search(
                 query(mapping, url, body),
@@ -88,13 +65,13 @@ record SearchParser(Mapping declared) {
                 facets,
                 fetch)
             .shownFrom(from);
-    if (sorting.cursor() != null) {
-      search = ScoreCursor.resume(search, sorting.cursor());
+    if (!sorting.scoreCursor().isEmpty()) {
+      search = ScoreCursor.resume(search, sorting.scoreCursor());
     }
     // Every hit shows its version, asked for or not.
     var _ = body.flag("version", true);
     var _ = body.choice("explain", "false");
-    var policy = given.withTimeout(url.timeout(body.timeout(given.timeout())));
+    SearchPolicy policy = forWalk(given.timedBy(body).timedBy(url).forPageOf(size), sorting, size);
     body.finish();
     return new SearchRequest(
         search,
@@ -104,6 +81,19 @@ record SearchParser(Mapping declared) {
         aggregations,
         url.flag("typed_keys", false),
         policy);
+  }
+
+  /** The hits that a partial page lacks would be on no later one. */
+  private static SearchPolicy forWalk(SearchPolicy policy, Sorting sorting, int size) {
+    if (sorting.followsPartial() && policy.partials() != Partials.ALL) {
+      throw ApiException.badRequest(
+          "[search_after] is from a partial page, whose missing hits no later page would have:"
+              + " ask for that page again, or set [allow_partial_search_results] to go on without them");
+    }
+    if (sorting.after() != null) {
+      return policy.narrowedTo(Partials.NONE);
+    }
+    return size > 0 && sorting.endsWithId() ? policy.narrowedTo(Partials.WITH_A_HIT) : policy;
   }
 
   /** A search that counts every match and returns none. */

@@ -1,6 +1,5 @@
 package quillstone.api.search;
 
-import java.time.Duration;
 import java.util.List;
 import quillstone.model.search.Search;
 
@@ -16,12 +15,4 @@ record SearchRequest(
     Sorting sorting,
     List<Aggregation> aggregations,
     boolean typedKeys,
-    Policy policy) {
-
-  /** How the search is run. */
-  record Policy(Duration timeout, boolean freshStatistics, boolean allowPartial) {
-    Policy withTimeout(Duration other) {
-      return new Policy(other, freshStatistics, allowPartial);
-    }
-  }
-}
+    SearchPolicy policy) {}

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import quillstone.http.ApiException;
 import quillstone.http.Response;
 import quillstone.model.search.Answer;
@@ -70,11 +69,11 @@ record SearchResult(
       bytes += BUCKET_BYTES * choice.shown() + choice.counts().keys().length;
     }
     String cursor = ScoreCursor.write(request.search(), found.statistics());
+    String suffix = found.coverage().partial() ? Sorting.PARTIAL + cursor : cursor;
     for (Hit hit : page()) {
-      bytes += cursor == null ? 0 : cursor.length();
-      bytes += HIT_FRAME_BYTES + hit.id().length() + hit.textBytes();
+      bytes += HIT_FRAME_BYTES + hit.id().length() + hit.textBytes() + suffix.length();
     }
-    return new Result(200, bytes, json -> write(json, cursor));
+    return new Result(200, bytes, json -> write(json, suffix));
   }
 
   private static ApiException tooManyBuckets(Aggregation last) {
@@ -91,7 +90,7 @@ record SearchResult(
     return hits.subList(Math.min(request.from(), hits.size()), hits.size());
   }
 
-  private void write(JsonGenerator json, @Nullable String cursor) throws IOException {
+  private void write(JsonGenerator json, String suffix) throws IOException {
     CoverageFields.write(json, found.coverage());
     json.writeObjectFieldStart("hits");
     if (request.showTotal()) {
@@ -104,7 +103,7 @@ record SearchResult(
         best.isEmpty() || !request.sorting().bestFirst() ? Float.NaN : best.getFirst().score());
     json.writeArrayFieldStart("hits");
     for (Hit hit : page()) {
-      writeHit(json, hit, cursor);
+      writeHit(json, hit, suffix);
     }
     json.writeEndArray();
     json.writeEndObject();
@@ -126,7 +125,7 @@ record SearchResult(
     json.writeEndObject();
   }
 
-  private void writeHit(JsonGenerator json, Hit hit, @Nullable String cursor) throws IOException {
+  private void writeHit(JsonGenerator json, Hit hit, String suffix) throws IOException {
     json.writeStartObject();
     json.writeFieldName(INDEX);
     json.writeString(index);
@@ -150,7 +149,7 @@ record SearchResult(
       json.writeEndObject();
     }
     if (isSorted()) {
-      request.sorting().writeValues(json, hit.sortValues(), cursor);
+      request.sorting().writeValues(json, hit.sortValues(), suffix);
     }
     json.writeEndObject();
   }

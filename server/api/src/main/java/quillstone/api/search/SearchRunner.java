@@ -34,7 +34,7 @@ record SearchRunner(Searches searches, int shardCount, Allowance room) {
   private static final long HARMLESS_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** Whether to refuse the request unread. A body that may ask for more time is always read. */
-  boolean turnsAway(Request request, SearchRequest.Policy policy) {
+  boolean turnsAway(Request request, SearchPolicy policy) {
     long timeoutNanos = policy.timeout().toNanos();
     long waitedNanos = System.nanoTime() - request.arrivalNanos();
     boolean expired =
@@ -51,7 +51,7 @@ record SearchRunner(Searches searches, int shardCount, Allowance room) {
   CompletableFuture<Result> run(
       Request request,
       Search search,
-      SearchRequest.Policy policy,
+      SearchPolicy policy,
       CompletableFuture<Void> others,
       Function<Answer.Found, Result> present) {
     long timeoutNanos = policy.timeout().toNanos();
@@ -79,21 +79,18 @@ record SearchRunner(Searches searches, int shardCount, Allowance room) {
                 TimeUnit.NANOSECONDS);
     return answer.thenApplyAsync(
         done -> {
-          backstop.cancel(false);
+          boolean behind = !backstop.cancel(false);
           // Half of the margin is for sending. A result that a pause has made late already
           // still gets the usual time to be written, as a refusal would be late too.
           long leftNanos = request.arrivalNanos() + timeoutNanos - System.nanoTime();
           long dueNanos = System.nanoTime() + Math.max(leftNanos - graceNanos, graceNanos);
-          return resultOf(done, policy, present).dueBy(dueNanos);
+          return resultOf(done, policy, behind, present).dueBy(dueNanos);
         },
         request.loop());
   }
 
   private CompletableFuture<Answer> start(
-      Search search,
-      SearchRequest.Policy policy,
-      long cutoffNanos,
-      CompletableFuture<Void> others) {
+      Search search, SearchPolicy policy, long cutoffNanos, CompletableFuture<Void> others) {
     long bytes = SearchWeight.of(search);
     if (bytes <= LIGHT_BYTES) {
       return searches.search(search, policy.freshStatistics(), cutoffNanos);
@@ -115,16 +112,16 @@ record SearchRunner(Searches searches, int shardCount, Allowance room) {
     return new Answer.Found(none, new Coverage(shardCount, ShardSet.EMPTY));
   }
 
-  private static Result resultOf(
-      Answer answer, SearchRequest.Policy policy, Function<Answer.Found, Result> present) {
+  private Result resultOf(
+      Answer answer, SearchPolicy policy, boolean behind, Function<Answer.Found, Result> present) {
     try {
       return switch (answer) {
         case Answer.Overloaded(String detail) -> Result.failed(ApiException.overloaded(detail));
         case Answer.Rejected(String reason) when reason.equals(Finding.Rejected.BUSY.reason()) ->
             Result.failed(ApiException.overloaded(reason));
         case Answer.Rejected(String reason) -> Result.failed(ApiException.badRequest(reason));
-        case Answer.Found found when found.coverage().partial() && !policy.allowPartial() ->
-            refusedAsPartial(found.coverage());
+        case Answer.Found found when !policy.allows(found) ->
+            refusedAsPartial(found.coverage(), behind || searches.gate().isOverloaded());
         case Answer.Found found -> present.apply(found);
       };
     } catch (ApiException error) {
@@ -132,13 +129,17 @@ record SearchRunner(Searches searches, int shardCount, Allowance room) {
     }
   }
 
-  private static Result refusedAsPartial(Coverage coverage) {
-    var error =
-        new ApiException(
-            503,
-            "search_phase_execution_exception",
-            "shards [%s] did not answer in time, and partial results are not allowed"
-                .formatted(coverage.missing()));
+  /** Stock clients send a search again after a 503, which would feed an overload. */
+  private static Result refusedAsPartial(Coverage coverage, boolean overloaded) {
+    String reason =
+        coverage.covered().isEmpty()
+            ? "no shard answered in time"
+            : "shards [%s] did not answer in time, and partial results are not allowed"
+                .formatted(coverage.missing());
+    ApiException error =
+        overloaded
+            ? ApiException.overloaded("the cluster is overloaded: " + reason)
+            : new ApiException(503, "search_phase_execution_exception", reason);
     return new Result(
         error.status(),
         0,

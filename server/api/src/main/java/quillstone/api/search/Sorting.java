@@ -28,9 +28,13 @@ import quillstone.model.search.Value;
  *
  * @param keys as the client gave them, with any that are not indexed
  * @param after a value for each key that is indexed
- * @param cursor the {@link ScoreCursor} that follows the values of {@code search_after}
+ * @param suffix what follows the values of {@code search_after}: {@link #PARTIAL}, a {@link
+ *     ScoreCursor}, both or nothing
  */
-record Sorting(List<Key> keys, @Nullable List<Value> after, @Nullable String cursor) {
+record Sorting(List<Key> keys, @Nullable List<Value> after, String suffix) {
+  /** Marks the hits of a partial page, so that no walk goes on from it unawares. */
+  static final String PARTIAL = "partial.";
+
   private static final int MAX_KEYS = 8;
   private static final List<Key> BY_SCORE =
       List.of(new Key(SortKey.SCORE, true, Mapping.Type.DOUBLE, true));
@@ -64,9 +68,9 @@ record Sorting(List<Key> keys, @Nullable List<Value> after, @Nullable String cur
       throw ApiException.badRequest("[track_scores] is not supported: add [_score] to the sort");
     }
     if (body.node("search_after") == null) {
-      return new Sorting(keys.equals(BY_SCORE) ? List.of() : keys, null, null);
+      return new Sorting(keys.equals(BY_SCORE) ? List.of() : keys, null, "");
     }
-    return new Sorting(keys, null, null).startingAfter(body.nodes("search_after"));
+    return new Sorting(keys, null, "").startingAfter(body.nodes("search_after"));
   }
 
   /** What the shards sort by. */
@@ -80,14 +84,27 @@ record Sorting(List<Key> keys, @Nullable List<Value> after, @Nullable String cur
     return indexed.isEmpty() && !keys.isEmpty() ? List.of(new SortKey(SortKey.ID, false)) : indexed;
   }
 
+  boolean followsPartial() {
+    return suffix.startsWith(PARTIAL);
+  }
+
+  /** The {@link ScoreCursor} of the page before, which is empty if it had none. */
+  String scoreCursor() {
+    return followsPartial() ? suffix.substring(PARTIAL.length()) : suffix;
+  }
+
+  /** Ties go by id anyway, so only a client that means to page names it. */
+  boolean endsWithId() {
+    return !keys.isEmpty() && keys.getLast().field().equals(SortKey.ID);
+  }
+
   /** Whether the first hit has the highest score. */
   boolean bestFirst() {
     return keys.isEmpty() || keys.getFirst().equals(BY_SCORE.getFirst());
   }
 
   /** Writes a hit's {@code sort} field. */
-  void writeValues(JsonGenerator json, List<Value> values, @Nullable String nextCursor)
-      throws IOException {
+  void writeValues(JsonGenerator json, List<Value> values, String nextSuffix) throws IOException {
     json.writeArrayFieldStart("sort");
     Iterator<Value> found = values.iterator();
     for (Key key : keys) {
@@ -102,8 +119,8 @@ record Sorting(List<Key> keys, @Nullable List<Value> after, @Nullable String cur
         case Value.Missing _ -> writeNumber(json, type, lastNumber(key));
       }
     }
-    if (nextCursor != null) {
-      json.writeString(nextCursor);
+    if (!nextSuffix.isEmpty()) {
+      json.writeString(nextSuffix);
     }
     json.writeEndArray();
   }
@@ -156,7 +173,7 @@ record Sorting(List<Key> keys, @Nullable List<Value> after, @Nullable String cur
   }
 
   private Sorting startingAfter(List<JsonNode> nodes) {
-    boolean hasCursor = nodes.size() == keys.size() + 1;
+    boolean hasCursor = nodes.size() == keys.size() + 1 && !nodes.getLast().asText().isEmpty();
     if (keys.isEmpty() || (nodes.size() != keys.size() && !hasCursor)) {
       throw ApiException.badRequest("[search_after] needs a [sort], and one value for each key");
     }
@@ -177,7 +194,7 @@ record Sorting(List<Key> keys, @Nullable List<Value> after, @Nullable String cur
             "[search_after] for [" + keys.get(i).field() + "]: " + e.getMessage());
       }
     }
-    return new Sorting(keys, values, hasCursor ? nodes.getLast().asText() : null);
+    return new Sorting(keys, values, hasCursor ? nodes.getLast().asText() : "");
   }
 
   private static Value valueOf(Key key, JsonNode node) {

@@ -33,4 +33,9 @@ public interface Gate {
 
   /** Whether many searches have just been refused. */
   boolean isRefusing();
+
+  /** Whether a search that has just run out of time did so for want of capacity. */
+  default boolean isOverloaded() {
+    return isRefusing();
+  }
 }

@@ -37,9 +37,9 @@ public final class WarmUp {
   private static final CollectionSpec COLLECTION =
       new CollectionSpec("warm", MiniatureCluster.SHARDS, Mapping.DEFAULT);
 
-  /** Any error but a 429, which is rehearsed too. */
+  /** Any error but a 429 and a search that ran out of time, which are rehearsed too. */
   private static final Pattern FAILURE =
-      Pattern.compile("\"error\":\\{(?!.{0,30}rejected_execution).{0,300}");
+      Pattern.compile("\"error\":\\{(?!.{0,30}(?:rejected_execution|search_phase)).{0,300}");
 
   private WarmUp() {}
 

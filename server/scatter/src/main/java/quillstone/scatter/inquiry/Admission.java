@@ -136,6 +136,11 @@ final class Admission implements Gate {
     return strain.hasJustRefused(loop.nanos());
   }
 
+  @Override
+  public synchronized boolean isOverloaded() {
+    return isRefusing() || window.hasJustSeenQueue(loop.nanos());
+  }
+
   /**
    * Calls one of the two. A query starts on the loop, and is refused there or within this call.
    *

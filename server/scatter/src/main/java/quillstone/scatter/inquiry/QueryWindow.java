@@ -52,6 +52,9 @@ final class QueryWindow {
   /** The longest queue of late, which fades. */
   private double recentQueueNanos;
 
+  /** Until then a query that ends has waited in the last queue that was seen. */
+  private long queuedUntilNanos;
+
   // Queries that ended, each fading with age, and when the last did.
   private double recentlyEnded;
   private long endedNanos;
@@ -61,6 +64,7 @@ final class QueryWindow {
   private long widenedNanos;
 
   QueryWindow(long nowNanos) {
+    queuedUntilNanos = nowNanos;
     widenedNanos = nowNanos;
     endedNanos = nowNanos;
   }
@@ -97,6 +101,10 @@ final class QueryWindow {
     return Math.max((double) queueNanos, recentQueueNanos) < QUEUE_NANOS;
   }
 
+  boolean hasJustSeenQueue(long nowNanos) {
+    return nowNanos - queuedUntilNanos < 0;
+  }
+
   boolean tryStart(long timeoutNanos) {
     boolean room = running.hasRoom(size, timeoutNanos);
     if (room) {
@@ -124,6 +132,9 @@ final class QueryWindow {
     double gapNanos = Math.min((double) (nowNanos - endedNanos), QUEUE_NANOS);
     recentlyEnded = recentlyEnded * (1 - gapNanos / MEMORY_NANOS) + 1;
     endedNanos = nowNanos;
+    if (queueNanos >= QUEUE_NANOS) {
+      queuedUntilNanos = nowNanos + (long) Places.USUAL_NANOS;
+    }
 
     double used = tookNanos / (double) Math.max(1, timeoutNanos);
     double slowness = used / (USED + (USED_IN_OVERLOAD - USED) * strain);

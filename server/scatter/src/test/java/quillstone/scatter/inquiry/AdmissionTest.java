@@ -51,6 +51,19 @@ class AdmissionTest {
   }
 
   @Test
+  void onlyAQueueThatWasJustSeenMakesALateQueryOverload() {
+    takes = _ -> TIMEOUT;
+    for (long queueMillis : new long[] {0, 120, 0}) {
+      queueNanos = queueMillis * MILLIS;
+      offer(1, TIMEOUT);
+      world.runFor(TIMEOUT + MILLIS);
+
+      assertThat(admission.isOverloaded()).isEqualTo(queueMillis > 0);
+    }
+    assertThat(refused).isZero();
+  }
+
+  @Test
   void aQueryWithMoreTimeMayJoinALongerQueue() {
     takes = _ -> 200 * MILLIS;
     offer(1_000, TIMEOUT);

@@ -16,6 +16,10 @@ record Requests(String collection, Documents documents) {
   private static final String ABSENT_WORDS =
       IntStream.range(0, 900).mapToObj(i -> " qabsent" + i).collect(joining());
   private static final String TOTAL = "\"track_total_hits\":true";
+
+  /** With nothing to count the shards skip what cannot be a hit, and that must be checked too. */
+  private static final String LEAST_TOTAL = "\"track_total_hits\":0";
+
   private static final String BY_DATE = "\"sort\":[{\"published\":\"desc\"},\"_id\"]";
   private static final String HIGHLIGHT =
       "\"highlight\":{\"number_of_fragments\":0,\"fields\":{\"body\":{}}}";
@@ -101,17 +105,22 @@ record Requests(String collection, Documents documents) {
         switch (search.shape()) {
           case MATCH, PHRASE, COUNT -> "\"_source\":[\"title\"]";
           case FRESH_STATISTICS, QUERY_STRING -> "\"_source\":true";
-          case IDS -> TOTAL;
+          case IDS -> "\"_source\":true";
           case NEWEST_FIRST -> BY_DATE;
           case SECOND_PAGE ->
               "\"sort\":[\"_id\"],\"search_after\":[" + quotedId(search.firstHitKey() - 1) + "]";
           case SNIPPETS -> HIGHLIGHT;
           case FACETS, COSTLY -> FACET;
-          case PAGE -> String.join(",", HIGHLIGHT, TOTAL, FACET);
-          case NEWEST_FIRST_PAGE -> String.join(",", HIGHLIGHT, TOTAL, FACET, BY_DATE);
+          case PAGE -> String.join(",", HIGHLIGHT, FACET);
+          case NEWEST_FIRST_PAGE -> String.join(",", HIGHLIGHT, FACET, BY_DATE);
         };
-    return "{\"timeout\":\"%dms\",\"size\":%d,\"query\":%s,%s}"
-        .formatted(search.timeoutMillis(), search.size(), query(search), options);
+    return "{\"timeout\":\"%dms\",\"size\":%d,\"query\":%s,%s,%s}"
+        .formatted(
+            search.timeoutMillis(),
+            search.size(),
+            query(search),
+            search.shape().hasExactTotal() ? TOTAL : LEAST_TOTAL,
+            options);
   }
 
   private String query(Search search) {
