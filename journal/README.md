@@ -111,6 +111,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [Search defaults, and fields that the mapping lacks](search-defaults-and-unmapped-fields.md)
 - [Paging by score while the statistics move](paging-by-score.md)
 - [Keeping a part from passing for the whole](parts-and-wholes.md)
+- [Years, wildcards, colons and ids in the search box](reading-the-search-box.md)
 
 ## The JVM
 

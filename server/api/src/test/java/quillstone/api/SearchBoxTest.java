@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -112,6 +114,12 @@ class SearchBoxTest {
         "See section 1(a)-(j)",
         "A \"Star Wars\"-style shield",
         "For the circuit\", \"United States",
+        "News briefs:June 21, 2009",
+        "Workers’ Party:the general didn’t tell (Update:Monday)",
+        "News briefs:21 June",
+        "Obama:\"We will win\"",
+        "M*A*S*H ends",
+        "Why?Because 2*3 is 6",
         "Saved in \"C:\\users\\\""
       })
   void aPastedTitleFindsItsDocument(String title) throws IOException {
@@ -193,6 +201,123 @@ class SearchBoxTest {
     assertThat(String.join(" ", found(words))).isEqualTo(ids);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      textBlock =
+          """
+          published:2019 => h m p
+          published:"2019" => h m p
+          published:2019-06 => m
+          published:2019-12-31 => p
+          published:(2019-01 OR 2020) => h n
+          -published:2019 => n
+          published:[2018 TO 2019] => h m p
+          published:{2018 TO 2020} => h m p
+          published:{2019-01 TO 2019-12} => m
+          published:[2019-06 TO 2019-12-30] => m
+          published:>2019 => n
+          published:>=2019 => h m p n
+          published:<2019 => ''
+          published:<=2019 => h m p
+          published:>2019-06 => p n
+          published:<=2019-06 => h m
+          2019 => ''
+          "2019" => ''
+          2019-06-30 => m
+          """)
+  void aYearOrAMonthInANamedFieldIsAllOfIt(String words, String ids) throws IOException {
+    Map.of(
+            "h", "2019-01-01",
+            "m", "2019-06-30T23:59:59.999Z",
+            "p", "2019-12-31T23:59:59.999Z",
+            "n", "2020-01-01")
+        .forEach((id, date) -> put(id, "{'published':'" + date + "'}"));
+
+    assertThat(String.join(" ", found(words))).isEqualTo(ids);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = "=>",
+      textBlock =
+          """
+          wom*n => h m
+          wom?n => h m
+          Wom?n => h m
+          wom*n, => h m
+          wom*n? => h m
+          body:wom*n, => h m
+          anti-wom*n => m
+          body:anti-wom*n => m
+          w?m*n -anti => h
+          n -wom*n => p
+          h?n1 OR wom*n => h m n
+          ex*e.org => n
+          """)
+  void aWildcardInsideAWordNeedsNoField(String words, String ids) throws IOException {
+    put("h", "{'body':'a woman'}");
+    put("m", "{'body':'anti-women'}");
+    put("p", "{'body':'Wom- en, see n. 3'}");
+    put("n", "{'body':'H5N1 at example.org'}");
+
+    assertThat(String.join(" ", found(words))).isEqualTo(ids);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"scotus-93191", "habeas", "1983", "docket 7/é+1", "-Xy_z", "usc:47", "a*b"})
+  void anIdFindsItsDocumentFirst(String id) throws IOException {
+    String bulk = "{\"index\":{\"_id\":" + quoted(id) + "}}\n{\"kind\":\"record\"}\n";
+    assertThat(served.client.call("POST /archive/_bulk", bulk).body()).contains("created");
+
+    for (String typed : List.of(id, " " + id + "\n", "\"" + id + "\"")) {
+      assertThat(search(typed).at("/hits/hits/0/_id").asText()).as(typed).isEqualTo(id);
+    }
+  }
+
+  @Test
+  void anIdThatIsNoPlainWordMayStandBesideOthers() throws IOException {
+    put("eo-1", "{'kind':'record'}");
+    put("eo-2", "{'kind':'record'}");
+
+    assertThat(found("eo-1 OR eo-2")).containsExactlyInAnyOrder("eo-1", "eo-2");
+    assertThat(found("kind:record -eo-1")).containsExactly("eo-2");
+    assertThat(found("warden h")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "kidn:news",
+        "warden year:1983",
+        "author:\"warden\"",
+        "warden -briefs:June",
+        "NOT (briefs:June)",
+        "habeas OR briefs:June",
+        "briefs:(June)",
+        "briefs:*"
+      })
+  void aNameThatIsNoFieldIsRefusedUnlessEveryHitHasItAsText(String words) throws IOException {
+    put("t", "{'title':'News briefs:June','body':'author warden, in the year 1983'}");
+
+    assertThat(search(words).reason()).contains("the mapping has no field");
+  }
+
+  @Test
+  void soItIsInACountAndInAClauseThatExcludes() throws IOException {
+    put("t", "{'title':'News briefs:June'}");
+    String count = "POST /_count?timeout=1m";
+    String within = "{'query':{'bool':{'%s':{'search_box':{'query':'briefs:%s'}}}}}";
+
+    assertThat(served.client.call(count, within.formatted("filter", "June")).at("/count").asInt())
+        .isEqualTo(1);
+    assertThat(served.client.call(count, within.formatted("filter", "May")).status())
+        .isEqualTo(400);
+    assertThat(served.client.call(count, within.formatted("must_not", "June")).status())
+        .isEqualTo(400);
+  }
+
   @Test
   void theLimitCountsWhatWasTyped() throws IOException {
     String atTheLimit = "habeas" + ".".repeat(32_000 - 6);
@@ -247,6 +372,9 @@ class SearchBoxTest {
         "-published:<2023-02-29",
         "published:\"last June\"",
         "published:2024*",
+        "published:2024-13",
+        "published:>19",
+        "published:201906",
         "pages:ten"
       })
   void aValueThatItsNamedFieldCannotHoldIsRefused(String filter) throws IOException {
@@ -287,6 +415,14 @@ class SearchBoxTest {
     for (int i = 0; i < 300; i++) {
       String typed = random.ints(8, 0, pieces.size()).mapToObj(pieces::get).collect(joining());
       assertThat(found(typed + " kind:filing")).as(typed).isSubsetOf("h", "m", "p", "n");
+    }
+  }
+
+  private void put(String id, String source) {
+    try {
+      assertThat(served.client.call("PUT /archive/_doc/" + id, source).status()).isIn(200, 201);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

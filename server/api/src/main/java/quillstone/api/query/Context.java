@@ -28,7 +28,7 @@ record Context(Mapping mapping, FieldExpansion expansion, TextQueries text, Date
         mapping,
         new FieldExpansion(mapping),
         new TextQueries(),
-        new DateMath(DateFormat.DEFAULT, ZoneOffset.UTC, nowMillis));
+        new DateMath(DateFormat.DEFAULT, ZoneOffset.UTC, nowMillis, /* periods= */ false));
   }
 
   /** The fields that a clause names, or all. With all of them it is lenient by default. */

@@ -19,17 +19,29 @@ import quillstone.model.schema.Mapping;
  * Reads a query's dates, such as {@code 2020-03-01}, {@code now-1y/d} or {@code 2020-03||+1M}.
  *
  * @param format the default stands for each field's own
+ * @param periods whether {@code 2019} is all of that year and {@code 2019-06} all of that month, as
+ *     a person means them. To OpenSearch each is only its first day.
  */
-public record DateMath(DateFormat format, ZoneId zone, long nowMillis) {
+public record DateMath(DateFormat format, ZoneId zone, long nowMillis, boolean periods) {
+  private static final Pattern PERIOD = Pattern.compile("\\d{4}(?:-\\d\\d)?");
+  private static final Pattern SHORT_NUMBER = Pattern.compile("\\d{1,8}");
   private static final Pattern STEP = Pattern.compile("(?:([+-])(\\d{0,9})|/)([yMwdhHms])");
 
   static DateMath of(DateFormat format, @Nullable String timeZone, long nowMillis) {
     try {
       return new DateMath(
-          format, timeZone == null ? ZoneOffset.UTC : ZoneId.of(timeZone), nowMillis);
+          format, timeZone == null ? ZoneOffset.UTC : ZoneId.of(timeZone), nowMillis, false);
     } catch (DateTimeException e) {
       throw ApiException.badRequest("[time_zone] is not valid: " + e.getMessage());
     }
+  }
+
+  static boolean isPeriod(String text) {
+    return PERIOD.matcher(text).matches();
+  }
+
+  DateMath withPeriods() {
+    return new DateMath(format, zone, nowMillis, true);
   }
 
   /** The format that a request names, or else the field's own. */
@@ -47,8 +59,15 @@ public record DateMath(DateFormat format, ZoneId zone, long nowMillis) {
   /** The field's first value that the text stands for or, rounding up, the last. */
   long parse(Mapping.Field field, String text, boolean roundUp) {
     try {
-      return momentOf(format.equals(DateFormat.DEFAULT) ? field.dates() : format, text, roundUp)
-          .toEpochMilli();
+      long millis =
+          momentOf(format.equals(DateFormat.DEFAULT) ? field.dates() : format, text, roundUp)
+              .toEpochMilli();
+      // Nobody who types 19 or 201906 means so many milliseconds of 1970.
+      if (periods && SHORT_NUMBER.matcher(text).matches() && millis == Long.parseLong(text)) {
+        throw new InvalidValueException(
+            "[" + text + "] is not a date: use 2024, 2024-03 or 2024-03-01");
+      }
+      return millis;
     } catch (DateTimeException | ArithmeticException e) {
       throw new InvalidValueException("[" + text + "] is out of range for a date");
     }
@@ -57,6 +76,10 @@ public record DateMath(DateFormat format, ZoneId zone, long nowMillis) {
   private Instant momentOf(DateFormat form, String text, boolean roundUp) {
     if (text.startsWith("now")) {
       return apply(Instant.ofEpochMilli(nowMillis), text.substring("now".length()), roundUp);
+    }
+    if (periods && isPeriod(text)) {
+      Instant first = DateFormat.DEFAULT.parse(text, zone, false);
+      return apply(first, text.contains("-") ? "/M" : "/y", roundUp);
     }
     int bars = text.indexOf("||");
     return bars < 0

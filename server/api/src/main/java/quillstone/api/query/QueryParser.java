@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
 import quillstone.http.ApiException;
 import quillstone.http.Parameters;
@@ -22,6 +23,11 @@ public final class QueryParser {
   private final MatchClauses matches;
   private final ValueClauses values;
 
+  /** How many of the clauses around the one being read need not match in a hit. */
+  private int optionalDepth;
+
+  private @Nullable ApiException refusalIfNoMatch;
+
   /** Starts on a request for which {@code now} is this time. */
   public QueryParser(Mapping mapping, long nowMillis) {
     this.context = new Context(mapping, nowMillis);
@@ -36,6 +42,18 @@ public final class QueryParser {
   /** Reads {@code ?q=}. */
   public Query parse(Parameters url) {
     return QueryLimits.normalized(() -> QueryString.fromUrl(context, url));
+  }
+
+  /** What is wrong with the query that was read, if it proves to match nothing. */
+  public @Nullable ApiException refusalIfNoMatch() {
+    return refusalIfNoMatch;
+  }
+
+  private void refuseIfNoMatch(ApiException refusal) {
+    if (optionalDepth > 0) {
+      throw refusal;
+    }
+    refusalIfNoMatch = refusal;
   }
 
   private Query clause(String place, JsonNode node) {
@@ -56,7 +74,8 @@ public final class QueryParser {
       case "multi_match" -> finished(body, matches.multiMatch(body));
       case "query_string" -> finished(body, QueryString.fromClause(context, body));
       case "simple_query_string" -> finished(body, SimpleQueryString.fromClause(context, body));
-      case "search_box" -> finished(body, SearchBox.fromClause(context, body));
+      case "search_box" ->
+          finished(body, SearchBox.fromClause(context, body, this::refuseIfNoMatch));
       case "bool" -> finished(body, bool(body));
       case "dis_max" ->
           finished(
@@ -100,9 +119,12 @@ public final class QueryParser {
 
   private List<Query> clauses(Options body, String key) {
     var clauses = new ArrayList<Query>();
+    int optional = key.equals("must") || key.equals("filter") ? 0 : 1;
+    optionalDepth += optional;
     for (JsonNode node : body.nodes(key)) {
       clauses.add(clause(key, node));
     }
+    optionalDepth -= optional;
     return clauses;
   }
 }

@@ -38,6 +38,9 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
   private static final Pattern PREFIX_AND_SIGNS =
       Pattern.compile("((?:[^*?\\\\]|\\\\.)++)\\*(?:\\\\" + SearchBox.AFTER_PREFIX + ")++");
 
+  /** Neither a plain word nor a plain number, whatever punctuation ends it. */
+  private static final Pattern CODE = Pattern.compile("(?U)(?!(?:\\p{Alpha}++|\\d++)\\W*+$).+");
+
   private final Context context;
   private final Fields defaultFields;
   private final WordMode mode;
@@ -74,8 +77,9 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     boolean most = options.choice("type", "best_fields", "most_fields").equals("most_fields");
     this.tieBreaker = options.real("tie_breaker", most ? 1 : 0, 1);
     this.quoteSuffix = Context.quoteSuffix(options);
-    this.dates =
+    var plain =
         DateMath.of(DateFormat.DEFAULT, options.text("time_zone"), context.dates().nowMillis());
+    this.dates = typed ? plain.withPeriods() : plain;
     setDefaultOperator(all ? Operator.AND : Operator.OR);
     setSplitOnWhitespace(mode != WordMode.STANDARD);
     setPhraseSlop(options.count("phrase_slop", 0, Context.MAX_SLOP));
@@ -156,6 +160,9 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     if (mode.skips(text, fields)) {
       return null;
     }
+    if (typed && name == null) {
+      return typedWord(text);
+    }
     Query words = best(fields, text.length(), each -> context.text().words(each, text, all, dates));
     run = text.contains(" ") ? words : null;
     return words;
@@ -170,7 +177,31 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
     return best(
         fieldsOf(name).withSuffix(context.mapping(), quoteSuffix),
         text.length(),
-        each -> context.text().phrase(each, text, bounded, dates));
+        each ->
+            isNoDateThere(name, each, text)
+                ? Queries.NONE
+                : context.text().phrase(each, text, bounded, dates));
+  }
+
+  /** A word of a search box, in any field. If it could be a code, it is an id too. */
+  private @Nullable Query typedWord(String text) {
+    var words =
+        defaultFields.best(
+            tieBreaker,
+            text.length(),
+            each ->
+                isNoDateThere(null, each, text)
+                    ? Queries.NONE
+                    : context.text().words(each, text, all, dates));
+    return embed(
+        words == null || !CODE.matcher(text).matches()
+            ? words
+            : Queries.joined(List.of(words, ValueQueries.ids(List.of(text))), false));
+  }
+
+  /** Whoever types {@code § 1983} does not mean all that was published in that year. */
+  private boolean isNoDateThere(@Nullable String name, Field field, String text) {
+    return typed && name == null && field.type() == Mapping.Type.DATE && DateMath.isPeriod(text);
   }
 
   @Override
@@ -208,9 +239,13 @@ final class QueryString extends org.apache.lucene.queryparser.classic.QueryParse
           fieldsOf(name),
           pattern.length(),
           each ->
-              isPrefix && each.type() == Mapping.Type.TEXT
-                  ? context.text().typedPrefix(each, prefix.group(1).replaceAll("\\\\(.)", "$1"))
-                  : ValueQueries.wildcard(each, TextQueries.normalize(each, pattern)));
+              !typed || each.type() != Mapping.Type.TEXT
+                  ? ValueQueries.wildcard(each, TextQueries.normalize(each, pattern))
+                  : isPrefix
+                      ? context
+                          .text()
+                          .typedPrefix(each, prefix.group(1).replaceAll("\\\\(.)", "$1"))
+                      : context.text().typedPattern(each, pattern));
     }
     if (name == null) {
       return best(defaultFields, 0, each -> ValueQueries.exists(context, each.name()));

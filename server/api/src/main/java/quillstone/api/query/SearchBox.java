@@ -1,17 +1,25 @@
 package quillstone.api.query;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import quillstone.api.input.Options;
 import quillstone.http.ApiException;
+import quillstone.model.schema.Mapping;
 import quillstone.model.search.Query;
 
 /**
  * {@code search_box}: what a person types or pastes, for the console and {@code quillstone search}.
  * It becomes a {@code query_string} in which all that is not clearly an operator is escaped, so
  * that no punctuation is an error.
+ *
+ * <p>A name before a colon that is no field may be a slip, as in {@code kidn:news}, or part of a
+ * title. It is searched as text, and refused if no document has that text. Where a hit need not
+ * have it, finding something would prove nothing, so there it is refused at once.
  */
 final class SearchBox {
   /** A sign that a sentence may have after a prefix, as in {@code e-mai*,}. */
@@ -64,20 +72,47 @@ final class SearchBox {
   private static final Pattern SIGN = pattern("(?:\\\\(?=[^\\p{L}\\p{N}]))?([^\\p{L}\\p{N}])");
   private static final Pattern FUZZY = pattern("\\p{L}++~\\d?");
   private static final Pattern FUZZY_VALUE = pattern("[^~]*+(?<=[\\p{L}\\p{N}])~[0-9.]*+");
-  private static final Pattern WILDCARD = pattern("\\p{L}++(?:[*?]++\\p{L}++){1,64}+\\*?");
+
+  /**
+   * A word with a wildcard between its letters, and then the signs of a sentence. No URL is one.
+   */
+  private static final Pattern WILDCARD =
+      pattern(
+          "(?=.{3,64}$)(?=.*\\w[*?]++\\w)(\\w++(?:(?:[*?]++|[-.'’])\\w++)++\\*?)"
+              + AFTER_PREFIX
+              + "*+");
+
+  private static final Pattern SMALL_LETTERS = pattern("[\\P{Alnum}\\p{Ll}]*+");
+  private static final Pattern WORD_AHEAD = pattern("(?=\\p{L})");
+  private static final Pattern TEXT_AHEAD = pattern("(?=[\\p{N}\"'‘])");
   private static final Pattern PREFIX =
       pattern("(?=.*[\\p{L}\\p{N}])(.*[^*\\\\])\\*" + AFTER_PREFIX + "*+");
 
+  private static final String TITLE = "title";
+
+  /** Above any score that words get. */
+  private static final float ID_BOOST = 1000;
+
+  private final Mapping mapping;
   private final String text;
 
   /** No range starts after this, which saves looking for its end at every bracket. */
   private final int lastRangeEnd;
 
   private boolean namesField;
+
+  /** The first name that is no field, and was taken as text. */
+  private @Nullable String strangeName;
+
+  /** Whether a hit may lack the text of such a name. */
+  private boolean strangeIsOptional;
+
+  private int negations;
   private int at;
   private MatchResult taken;
 
-  private SearchBox(String text) {
+  private SearchBox(Mapping mapping, String text) {
+    this.mapping = mapping;
     this.text = text;
     lastRangeEnd = Math.max(text.lastIndexOf(']'), text.lastIndexOf('}'));
     taken = FIELD.matcher(text);
@@ -87,10 +122,23 @@ final class SearchBox {
     return Pattern.compile(regex, Pattern.UNICODE_CHARACTER_CLASS | Pattern.DOTALL);
   }
 
-  static Query fromClause(Context context, Options options) {
+  /** Tells {@code ifNoMatch} what the user is to hear in place of an empty result. */
+  static Query fromClause(Context context, Options options, Consumer<ApiException> ifNoMatch) {
     String typed = QueryLimits.checkedText(options.required("query"), "(");
-    var box = new SearchBox(CurlyQuotes.straighten(typed));
+    var box = new SearchBox(context.mapping(), CurlyQuotes.straighten(typed));
     String text = box.queryString();
+    if (box.strangeName != null) {
+      var refusal =
+          new ApiException(
+              400,
+              "query_shard_exception",
+              "the mapping has no field [%s]: correct the name, or put the text in quotes"
+                  .formatted(box.strangeName));
+      if (box.strangeIsOptional) {
+        throw refusal;
+      }
+      ifNoMatch.accept(refusal);
+    }
     var clause =
         JsonNodeFactory.instance
             .objectNode()
@@ -98,7 +146,20 @@ final class SearchBox {
             .put("default_operator", "and")
             .put("words_in_any_field", true);
     clause.putArray("fields").add("*");
-    return QueryString.fromText(context, Options.of("search_box", clause), text, /* typed= */ true);
+    return orId(
+        QueryString.fromText(context, Options.of("search_box", clause), text, /* typed= */ true),
+        typed.strip());
+  }
+
+  /** Puts first the document whose id is the whole text, with or without quotes. */
+  private static Query orId(Query words, String typed) {
+    boolean quoted = typed.length() > 2 && typed.startsWith("\"") && typed.endsWith("\"");
+    Query id =
+        ValueQueries.ids(
+            quoted ? List.of(typed, typed.substring(1, typed.length() - 1)) : List.of(typed));
+    return id.equals(Queries.NONE) || typed.equals("*")
+        ? words
+        : Queries.joined(List.of(words, Queries.boosted(id, ID_BOOST)), false);
   }
 
   private String queryString() {
@@ -127,9 +188,17 @@ final class SearchBox {
         not = !not;
       } else if (!take(IDLE) && !take(BOOSTED)) {
         String field = take(FIELD) ? taken.group() : "";
-        namesField |= !field.isEmpty();
-        String operand = operand(inField || !field.isEmpty());
+        negations += not ? 1 : 0;
+        String operand = field.isEmpty() ? "" : textWithColon(field);
+        if (operand.isEmpty()) {
+          namesField |= !field.isEmpty();
+          operand = operand(inField || !field.isEmpty());
+        } else {
+          field = "";
+        }
+        negations -= not ? 1 : 0;
         if (!operand.isEmpty()) {
+          strangeIsOptional |= or && !out.isEmpty();
           out.append(out.isEmpty() ? "" : or ? " OR " : " ").append(not ? "-" : "");
           out.append(unspelled(field)).append(operand).append(take(BOOSTED) ? taken.group() : "");
         }
@@ -138,6 +207,31 @@ final class SearchBox {
       }
     }
     return out.toString();
+  }
+
+  /**
+   * The name and what follows it as a phrase, or nothing if it must be taken as a field. A colon
+   * between letters is indexed as part of their word. Before a number or a quote it is not, and
+   * {@code year:1983} would find any "year 1983", so that is looked for only in the title.
+   */
+  private String textWithColon(String nameAndColon) {
+    String name = nameAndColon.substring(0, nameAndColon.length() - 1);
+    if (name.startsWith("_")
+        || mapping.fields().stream()
+            .anyMatch(field -> (field.name() + ".").startsWith(name + "."))) {
+      return "";
+    }
+    boolean oneWord = take(WORD_AHEAD);
+    Mapping.Field title = mapping.field(TITLE);
+    boolean inTitle = title != null && title.type() == Mapping.Type.TEXT && take(TEXT_AHEAD);
+    if (!(oneWord || inTitle) || !(take(PHRASE) || take(WORD))) {
+      return "";
+    }
+    if (strangeName == null && !mapping.ignores(name)) {
+      strangeName = name;
+    }
+    strangeIsOptional |= negations > 0;
+    return (oneWord ? "" : TITLE + ":") + phrase(nameAndColon + taken.group());
   }
 
   private String operand(boolean inField) {
@@ -151,7 +245,7 @@ final class SearchBox {
       // What stands between two pasted quotations is left out, as a word of signs is.
       return !inField && SIGNS_ONLY.matcher(words).matches()
           ? escaped(words, "")
-          : "\"" + escaped(words, " ") + "\"" + slop;
+          : phrase(words) + slop;
     }
     if (inField && at < lastRangeEnd && take(BRACKETED)) {
       return rangeOrPhrase(SPACE.matcher(taken.group()).replaceAll(" "));
@@ -167,18 +261,30 @@ final class SearchBox {
       throw ApiException.badRequest(
           "cannot read " + bracketed + ": write a range as [a TO b], or put the text in quotes");
     }
-    return "\"" + escaped(bracketed, " ") + "\"";
+    return phrase(bracketed);
   }
 
-  private String word(String word, boolean inField) {
+  private static String phrase(String words) {
+    return "\"" + escaped(words, " ") + "\"";
+  }
+
+  private static String word(String word, boolean inField) {
     if (inField) {
       return escaped(word, FUZZY_VALUE.matcher(word).matches() ? "*?~" : "*?");
     }
     if (word.equals("*")) {
       return "*:*";
     }
-    if (FUZZY.matcher(word).matches() || (namesField && WILDCARD.matcher(word).matches())) {
+    if (FUZZY.matcher(word).matches()) {
       return word;
+    }
+    Matcher wildcard = WILDCARD.matcher(word);
+    if (wildcard.matches()) {
+      String pattern = unspelled(escaped(wildcard.group(1), "*?"));
+      // M*A*S*H and 2*3 are more likely to have been pasted.
+      return SMALL_LETTERS.matcher(word).matches()
+          ? pattern
+          : "(" + pattern + " OR " + phrase(word) + ")";
     }
     Matcher prefix = PREFIX.matcher(word);
     return prefix.matches() ? escaped(prefix.group(1), "") + "*" : escaped(word, "");

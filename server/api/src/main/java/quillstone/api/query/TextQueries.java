@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.lucene.search.IndexSearcher;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.schema.Analyzers;
@@ -17,6 +19,11 @@ import quillstone.model.search.Query;
  * One instance serves one request, and stops it as soon as it has too many.
  */
 final class TextQueries {
+  private static final Pattern ESCAPED_WILDCARD = Pattern.compile("\\\\[*?\\\\]");
+
+  /** These signs do not end a word that goes on after them. */
+  private static final Pattern PATTERN_WORD = Pattern.compile("(?U)[\\w*?]++(?:[.:'’][\\w*?]++)*+");
+
   private int termsLeft = IndexSearcher.getMaxClauseCount();
 
   // The same text is as a rule searched in several fields, one after the other.
@@ -83,6 +90,25 @@ final class TextQueries {
     endings.add(ValueQueries.prefix(field, last));
     clauses.add(endings.size() == 1 ? endings.getFirst() : Queries.anyOf(endings));
     return Queries.joined(clauses, true);
+  }
+
+  /**
+   * What a person means by a pattern: each of its words, with or without wildcards.
+   *
+   * @param pattern has a backslash before each sign that is text
+   */
+  @Nullable Query typedPattern(Field field, String pattern) {
+    String plain = ESCAPED_WILDCARD.matcher(pattern).replaceAll(" ").replace("\\", "");
+    var clauses = new ArrayList<Query>();
+    for (Matcher words = PATTERN_WORD.matcher(plain); words.find(); ) {
+      String word = words.group();
+      if (word.contains("*") || word.contains("?")) {
+        clauses.add(ValueQueries.wildcard(field, normalize(field, word)));
+      } else {
+        clauses.addAll(terms(field, word));
+      }
+    }
+    return clauses.isEmpty() ? null : Queries.joined(clauses, true);
   }
 
   /** The text in the field's letter case, neither cut nor stemmed. */

@@ -25,7 +25,6 @@ import quillstone.model.runtime.HeapShare;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.model.search.Answer;
 import quillstone.model.search.Finding;
-import quillstone.model.search.Search;
 import quillstone.model.search.Searches;
 
 /** {@code _search}, {@code _count} and {@code _msearch}. */
@@ -86,10 +85,8 @@ public final class SearchApi {
     if (runner.turnsAway(request, policy)) {
       return CompletableFuture.completedFuture(turnedAway());
     }
-    Search search = parser.count(request.parameters(), Options.parse("count", request.body()));
-    return runner
-        .run(request, search, policy, NO_OTHERS, SearchApi::countOf)
-        .thenApply(Result::toResponse);
+    var search = parser.count(request.parameters(), Options.parse("count", request.body()), policy);
+    return runner.run(request, search, NO_OTHERS, SearchApi::countOf).thenApply(Result::toResponse);
   }
 
   /** It names the cluster's deadline, which our client then keeps for its other searches. */
@@ -214,8 +211,7 @@ public final class SearchApi {
       Consumer<Finding> onFound) {
     return runner.run(
         request,
-        search.search(),
-        search.policy(),
+        search,
         others,
         found -> {
           var result = SearchResult.of(collection.name(), search, found, request.arrivalNanos());

@@ -55,9 +55,10 @@ record SearchParser(Mapping declared) {
     aggregations.forEach(aggregation -> aggregation.facet().ifPresent(facets::add));
     Fetch fetch = fetch(mapping, url, body);
     long countUpTo = countUpTo(url, countUpTo(body, DEFAULT_COUNT));
+    var parser = new QueryParser(mapping, System.currentTimeMillis());
     var search =
         new Search(
-                query(mapping, url, body),
+                query(parser, url, body),
                 size == 0 ? 0 : from + size,
                 sorting.indexedKeys(),
                 sorting.after(),
@@ -80,7 +81,8 @@ record SearchParser(Mapping declared) {
         sorting,
         aggregations,
         url.flag("typed_keys", false),
-        policy);
+        policy,
+        parser.refusalIfNoMatch());
   }
 
   /** The hits that a partial page lacks would be on no later one. */
@@ -97,10 +99,13 @@ record SearchParser(Mapping declared) {
   }
 
   /** A search that counts every match and returns none. */
-  Search count(Parameters url, Options body) {
-    Query query = query(mappingFor(url, body), url, body);
+  SearchRequest count(Parameters url, Options body, SearchPolicy policy) {
+    var parser = new QueryParser(mappingFor(url, body), System.currentTimeMillis());
+    Query query = query(parser, url, body);
     body.finish();
-    return new Search(query, 0, List.of(), null, Long.MAX_VALUE, List.of(), Fetch.NOTHING);
+    var search = new Search(query, 0, List.of(), null, Long.MAX_VALUE, List.of(), Fetch.NOTHING);
+    return new SearchRequest(
+        search, 0, true, Sorting.NONE, List.of(), false, policy, parser.refusalIfNoMatch());
   }
 
   private Mapping mappingFor(Parameters url, Options body) {
@@ -117,8 +122,7 @@ record SearchParser(Mapping declared) {
         Highlights.parse(mapping, body.object("highlight")));
   }
 
-  private static Query query(Mapping mapping, Parameters url, Options body) {
-    var parser = new QueryParser(mapping, System.currentTimeMillis());
+  private static Query query(QueryParser parser, Parameters url, Options body) {
     body.refuseNull("query");
     JsonNode query = body.node("query");
     if (url.text("q") != null) {

@@ -1,6 +1,9 @@
 package quillstone.api.search;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import quillstone.http.ApiException;
+import quillstone.model.search.Answer;
 import quillstone.model.search.Search;
 
 /**
@@ -15,4 +18,19 @@ record SearchRequest(
     Sorting sorting,
     List<Aggregation> aggregations,
     boolean typedKeys,
-    SearchPolicy policy) {}
+    SearchPolicy policy,
+    @Nullable ApiException refusalIfNoMatch) {
+
+  /** Throws if the answer shows that the query was not read as it was meant. */
+  void requireUnderstood(Answer.Found found) {
+    boolean wouldShowAMatch =
+        search.countUpTo() > 0 || (search.limit() > 0 && search.after() == null);
+    if (refusalIfNoMatch != null
+        && wouldShowAMatch
+        && found.ranked().total() == 0
+        && found.ranked().hits().isEmpty()
+        && !found.coverage().partial()) {
+      throw refusalIfNoMatch;
+    }
+  }
+}

@@ -50,10 +50,11 @@ record SearchRunner(Searches searches, int shardCount, Allowance room) {
    */
   CompletableFuture<Result> run(
       Request request,
-      Search search,
-      SearchPolicy policy,
+      SearchRequest parsed,
       CompletableFuture<Void> others,
       Function<Answer.Found, Result> present) {
+    Search search = parsed.search();
+    SearchPolicy policy = parsed.policy();
     long timeoutNanos = policy.timeout().toNanos();
     long marginNanos = Margin.nanos(timeoutNanos);
     long graceNanos = marginNanos / 2;
@@ -84,7 +85,7 @@ record SearchRunner(Searches searches, int shardCount, Allowance room) {
           // still gets the usual time to be written, as a refusal would be late too.
           long leftNanos = request.arrivalNanos() + timeoutNanos - System.nanoTime();
           long dueNanos = System.nanoTime() + Math.max(leftNanos - graceNanos, graceNanos);
-          return resultOf(done, policy, behind, present).dueBy(dueNanos);
+          return resultOf(done, parsed, behind, present).dueBy(dueNanos);
         },
         request.loop());
   }
@@ -113,16 +114,19 @@ record SearchRunner(Searches searches, int shardCount, Allowance room) {
   }
 
   private Result resultOf(
-      Answer answer, SearchPolicy policy, boolean behind, Function<Answer.Found, Result> present) {
+      Answer answer, SearchRequest parsed, boolean behind, Function<Answer.Found, Result> present) {
     try {
       return switch (answer) {
         case Answer.Overloaded(String detail) -> Result.failed(ApiException.overloaded(detail));
         case Answer.Rejected(String reason) when reason.equals(Finding.Rejected.BUSY.reason()) ->
             Result.failed(ApiException.overloaded(reason));
         case Answer.Rejected(String reason) -> Result.failed(ApiException.badRequest(reason));
-        case Answer.Found found when !policy.allows(found) ->
+        case Answer.Found found when !parsed.policy().allows(found) ->
             refusedAsPartial(found.coverage(), behind || searches.gate().isOverloaded());
-        case Answer.Found found -> present.apply(found);
+        case Answer.Found found -> {
+          parsed.requireUnderstood(found);
+          yield present.apply(found);
+        }
       };
     } catch (ApiException error) {
       return Result.failed(error);

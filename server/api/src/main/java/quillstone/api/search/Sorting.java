@@ -35,6 +35,8 @@ record Sorting(List<Key> keys, @Nullable List<Value> after, String suffix) {
   /** Marks the hits of a partial page, so that no walk goes on from it unawares. */
   static final String PARTIAL = "partial.";
 
+  static final Sorting NONE = new Sorting(List.of(), null, "");
+
   private static final int MAX_KEYS = 8;
   private static final List<Key> BY_SCORE =
       List.of(new Key(SortKey.SCORE, true, Mapping.Type.DOUBLE, true));

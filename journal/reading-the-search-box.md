@@ -1,0 +1,39 @@
+# Years, wildcards, colons and ids in the search box
+
+The box turns what a person types into a `query_string`, and so took over OpenSearch's readings. On 11,300 real documents:
+
+| typed | gave | gives |
+| --- | --- | --- |
+| `published:2019` | 0, the documents of 1 January | 109, as the facet has it |
+| `published:[1990 TO 1991]`, `published:>2019` | 6, 209 | 13, 100 |
+| `wom*n` | one document with "Wom-" and "n." | what `body:wom*n` gives, and the titles' |
+| `News briefs:June 21, 2009` | a 400 about the field `briefs` | that document |
+| An id | nothing | that document |
+
+`query_string` keeps OpenSearch's readings.
+
+## A year with no field
+
+Reading a year as all of it in every field would make `42 U.S.C. § 1983` find whatever was published in 1983. It matched the first of January before, which was no better. Now it matches no date.
+
+## A colon
+
+`kidn:news` must stay an error, or `-kidn:news` would exclude nothing in silence. Nothing in the text tells it from `Party:the general`.
+
+| option | why not |
+| --- | --- |
+| Refuse only names that are close to a field's | `author:smith` is close to none, and would find nothing with no word of why. |
+| Take a capital after the colon for a title | One of the five real titles has none, and `author:Smith` has. |
+| **Search for the text, and refuse if nothing has it** | Chosen. The collection decides. |
+
+The tokenizer keeps a colon between letters inside the word, so that text is found only where it really stands. Before a digit or a quote it does not, and
+`year:1983` would find every "year 1983". That form is looked for only in `title`. Under `NOT` or beside `OR` a hit proves nothing, so there the name is refused at once.
+
+## A wildcard
+
+`M*A*S*H` is a title and `col*r` a pattern. Searching both ways always would let `col*r` find "Col. R. Smith". So only a word with a capital or a digit is searched both ways.
+
+## Measured
+
+Each of the 11,300 real titles was pasted whole, and 11,299 found their document. The other has `men's -49kg`, which reads as an exclusion.
+Of every tenth id, all 1,130 came first. The added clause for an id costs nothing that shows: 2.0 ms a search with it and without, through HTTP on 136,000 documents.
