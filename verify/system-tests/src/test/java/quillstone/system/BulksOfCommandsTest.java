@@ -22,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import quillstone.cli.client.Patience;
+import quillstone.system.harness.MappingAnswer;
 import quillstone.system.harness.Program;
 
 /** What a command does when one of its bulks is too large for a proxy, or hangs. */
@@ -47,8 +48,23 @@ class BulksOfCommandsTest {
   @Test
   void aLoadSplitsABulkAndNamesTheLineThatIsTooLong() throws IOException {
     Path file = file("{\"id\":\"long\",\"body\":\"" + "x".repeat(BODY_LIMIT) + "\"}\n", "id");
+    server.createContext("/archive", MappingAnswer.withTextField("reason"));
+    server.createContext("/archive/_bulk", this::answer);
 
     assertThat(run("load", file).output()).contains("line 1: ", "413", "200 loaded, 1 failed");
+  }
+
+  @Test
+  void aLoadSaysWhatToDoWhenABulkGetsNoAnswer() throws IOException {
+    server.createContext("/archive", MappingAnswer.withTextField("reason"));
+    server.createContext("/archive/_bulk", HttpExchange::close);
+    // A repeated id starts a new bulk, so the failure is met in the middle of the file.
+    Path file = Files.writeString(folder.resolve("same.ndjson"), "{\"id\": \"f1\"}\n".repeat(3));
+
+    var result = run("load", file);
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.output()).contains("0 loaded", "a bulk got no answer, so run this again");
   }
 
   @Test

@@ -27,7 +27,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.cli.text.LockFile;
 import quillstone.client.Request;
-import quillstone.system.harness.FreePorts;
 import quillstone.system.harness.Http;
 import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
@@ -301,14 +300,33 @@ class CommandLineTest {
   }
 
   @Test
-  void loadSaysWhatToDoWhenABulkGetsNoAnswer() throws IOException {
-    // A repeated id starts a new bulk, so the failure is met in the middle of the file.
-    Path file = Files.writeString(scratch.resolve("same.ndjson"), "{\"id\": \"f1\"}\n".repeat(3));
+  void loadCountsAsLoadedOnlyWhatAWordWillFind() throws IOException {
+    Path file =
+        Files.writeString(
+            scratch.resolve("courts.json"),
+            """
+            [{"id": "cv-7", "title": "narwhal north"}, {"id": "cv-7", "title": "narwhal south"},
+             {"id": "cv-8", "kind": "filing", "text": "narwhal"},
+             {"_id": "cv-9", "_source": {"body": "narwhal", "published": 19200105}}]
+            """);
 
-    var result = quillstone("load", "--url", "http://127.0.0.1:" + FreePorts.block(), file);
+    assertThat(quillstone("load", "--dir", cluster.folder(), file).expectSuccess())
+        .contains(
+            "line 1, record 2: overwrites an earlier record with the id [cv-7]",
+            "line 2, record 3: no word finds this document",
+            "2 loaded, 1 stored with no word to find them by, 1 overwritten");
+    assertThat(api.get("/archive/_search?timeout=20s&q=narwhal").ids())
+        .containsExactlyInAnyOrder("cv-7", "cv-9");
+  }
+
+  @Test
+  void loadFailsIfAllTheTextIsInOtherFields() throws IOException {
+    Path file = Files.writeString(scratch.resolve("a.json"), "{\"id\":\"t1\",\"text\":\"a\"}");
+
+    var result = quillstone("load", "--dir", cluster.folder(), file);
 
     assertThat(result.exitCode()).isEqualTo(1);
-    assertThat(result.output()).contains("0 loaded", "a bulk got no answer, so run this again");
+    assertThat(result.output()).contains("0 loaded", "the mapping lacks the fields [text]");
   }
 
   @Test

@@ -68,7 +68,8 @@ class HeavyRequestsTest {
   void loadSkipsALineThatIsLongerThanAWholeBulkMayBe(@TempDir Path folder) throws IOException {
     String longest = "{\"id\":\"longest\",\"x\":\"" + "x".repeat((32 << 20) - 30) + "\"}\n";
     Path file = folder.resolve("long.ndjson");
-    Files.writeString(file, longest + each(20_000, "{\"id\":\"after%d\"}\n"::formatted, ""));
+    Files.writeString(
+        file, longest + each(20_000, "{\"id\":\"after%d\",\"kind\":\"a\"}\n"::formatted, ""));
 
     var result = quillstone("load", "--dir", cluster.folder(), file);
 

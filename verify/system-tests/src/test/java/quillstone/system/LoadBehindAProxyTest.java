@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import quillstone.system.harness.MappingAnswer;
 
 /** A proxy has a limit of its own for bodies, and its refusal is not JSON. */
 class LoadBehindAProxyTest {
@@ -22,9 +23,13 @@ class LoadBehindAProxyTest {
   void aLineThatTheProxyRefusesIsNamedAndSkipped(@TempDir Path folder) throws IOException {
     Path file = folder.resolve("long.ndjson");
     Files.writeString(
-        file, "{\"id\":\"long\",\"x\":\"" + "x".repeat(LIMIT_BYTES) + "\"}\n{\"id\":\"short\"}\n");
+        file,
+        "{\"id\":\"long\",\"x\":\""
+            + "x".repeat(LIMIT_BYTES)
+            + "\"}\n{\"id\":\"short\",\"x\":\"a\"}\n");
     var proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    proxy.createContext("/", LoadBehindAProxyTest::answer);
+    proxy.createContext("/", MappingAnswer.withTextField("x"));
+    proxy.createContext("/archive/_bulk", LoadBehindAProxyTest::answer);
     proxy.start();
     try {
       var result =

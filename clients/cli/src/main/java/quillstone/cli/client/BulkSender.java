@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,7 +30,12 @@ public final class BulkSender implements AutoCloseable {
   /** A node that is full of other bulks leaves this one unread, and its timeout has not begun. */
   private static final Duration LONGEST_WAIT = Duration.ofMinutes(5);
 
-  private record Item(String lines, String place) {}
+  /** Is told of an acknowledged put, on any thread. */
+  public interface Listener {
+    void stored(boolean replacedDocument);
+  }
+
+  private record Item(String lines, String place, Listener listener) {}
 
   private final Client client;
   private final Tally tally;
@@ -52,9 +58,12 @@ public final class BulkSender implements AutoCloseable {
     return List.of(items.subList(0, middle), items.subList(middle, items.size()));
   }
 
-  /** Queues an action's lines. The place names it in a message. */
-  public void add(String id, String lines, String place) throws IOException {
-    lanes.add(id, new Item(lines, place), lines.length());
+  /** Queues a put of a source that is on one line. The place names it in a message. */
+  public void put(String id, String source, String place, Listener listener) throws IOException {
+    var action = JsonNodeFactory.instance.objectNode();
+    action.putObject("index").put("_id", id);
+    String lines = action + "\n" + source + "\n";
+    lanes.add(id, new Item(lines, place, listener), lines.length());
   }
 
   /** Sends the rest, and waits for every answer. */
@@ -121,7 +130,7 @@ public final class BulkSender implements AutoCloseable {
       } else if (result.has("error")) {
         tally.failed(items.get(i).place, Connection.reason(status, result));
       } else {
-        tally.done(1);
+        items.get(i).listener.stored(result.path("result").asText().equals("updated"));
       }
     }
     return again;

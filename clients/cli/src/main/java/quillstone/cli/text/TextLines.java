@@ -1,28 +1,25 @@
 package quillstone.cli.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNullElse;
 
-import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.zip.GZIPInputStream;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The lines of a UTF-8 file, plain or gzipped, that end with LF, CRLF or CR. A bad line can be
+ * The lines of a UTF-8 file, plain or compressed, that end with LF, CRLF or CR. A bad line can be
  * named, and the next one still read.
  */
 public final class TextLines implements AutoCloseable {
-  private static final int MAX_LINE_BYTES = 32 << 20;
+  public static final int MAX_LINE_BYTES = 32 << 20;
+  public static final String NOT_UTF_8 = "the text is not UTF-8: save the file as UTF-8";
+
   private static final int BUFFER_BYTES = 1 << 16;
 
   /** A line that cannot be used, and why. */
@@ -49,24 +46,13 @@ public final class TextLines implements AutoCloseable {
 
   /** The name {@code -} stands for standard input. */
   public TextLines(Path file) throws IOException {
+    this(file, InputFile.open(file));
+  }
+
+  /** Reads a file that is already open, and closes it. */
+  public TextLines(Path file, InputStream in) {
     this.file = file;
-    if (Files.isDirectory(file)) {
-      throw new IOException(file + " is a folder, not a file");
-    }
-    var raw =
-        new BufferedInputStream(
-            file.toString().equals("-") ? System.in : Files.newInputStream(file));
-    raw.mark(2);
-    boolean gzipped = (raw.read() | raw.read() << 8) == GZIPInputStream.GZIP_MAGIC;
-    raw.reset();
-    // The JDK's own reader takes anything unreadable after a member for the end of the input.
-    in =
-        gzipped
-            ? GzipCompressorInputStream.builder()
-                .setInputStream(raw)
-                .setDecompressConcatenated(true)
-                .get()
-            : raw;
+    this.in = in;
   }
 
   /** Every line of a small file, or a failure that names the first bad one. */
@@ -123,12 +109,7 @@ public final class TextLines implements AutoCloseable {
       try {
         limit = Math.max(0, in.read(buffer));
       } catch (IOException e) {
-        throw new IOException(
-            "cannot read past "
-                + place()
-                + ": "
-                + requireNonNullElse(e.getMessage(), "the file is cut off"),
-            e);
+        throw InputFile.unreadable(place(), e);
       }
       position = 0;
     }
@@ -143,7 +124,7 @@ public final class TextLines implements AutoCloseable {
       String line = UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes.toByteArray())).toString();
       return line.startsWith("\uFEFF") ? line.substring(1) : line;
     } catch (CharacterCodingException _) {
-      throw new BadLineException("the text is not UTF-8: save the file as UTF-8");
+      throw new BadLineException(NOT_UTF_8);
     }
   }
 }

@@ -126,8 +126,12 @@ public record Mapping(
 
   /** Whether a search may name this, though it is not indexed and so matches nothing. */
   public boolean ignores(String name) {
-    return allowsUnmapped
-        || disabled.stream().anyMatch(path -> (name + ".").startsWith(path + "."));
+    return allowsUnmapped || disables(name);
+  }
+
+  /** Whether this is, or is inside, an object that is declared and not indexed. */
+  public boolean disables(String name) {
+    return disabled.stream().anyMatch(path -> (name + ".").startsWith(path + "."));
   }
 
   /** The field's place in the mapping, or -1. */

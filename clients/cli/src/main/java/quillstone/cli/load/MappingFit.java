@@ -1,0 +1,152 @@
+package quillstone.cli.load;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import quillstone.cli.text.TextLines.BadLineException;
+import quillstone.model.schema.Analyzers;
+import quillstone.model.schema.InvalidValueException;
+import quillstone.model.schema.Json;
+import quillstone.model.schema.Mapping;
+import quillstone.model.schema.Mapping.Field;
+
+/** Finds what a collection would take from a source without complaint, and yet misread or miss. */
+final class MappingFit {
+  private static final Pattern NUMBER = Pattern.compile("(-?\\d{1,18})(\\.\\d+)?");
+
+  /** As milliseconds, 19200105 and a count of seconds are below this. */
+  private static final long FOUR_MONTHS_MILLIS = 10_000_000_000L;
+
+  /** And 19200105093000 and a count of microseconds are above this. */
+  private static final long YEAR_2286_MILLIS = 10_000_000_000_000L;
+
+  /** A day of early 1970 starts at such a time in any zone. */
+  private static final long HALF_HOUR_MILLIS = Duration.ofMinutes(30).toMillis();
+
+  /** Databases date what has no end in this year. */
+  private static final int LAST_YEAR = 9999;
+
+  /**
+   * What a source holds.
+   *
+   * @param findable whether it has an indexed word. A keyword such as its kind does not do, if its
+   *     text is somewhere else.
+   * @param unindexed its fields that have words and that the mapping lacks
+   */
+  record Words(boolean findable, Set<String> unindexed) {}
+
+  private final Mapping mapping;
+  private final String idField;
+  private final Map<String, List<Field>> fieldsByPath;
+
+  MappingFit(Mapping mapping, String idField) {
+    this.mapping = mapping;
+    this.idField = idField;
+    fieldsByPath = mapping.fields().stream().collect(groupingBy(Field::path));
+  }
+
+  /** Where a source's text must be. */
+  List<String> textPaths() {
+    return mapping.fields().stream()
+        .filter(field -> field.type() == Mapping.Type.TEXT)
+        .map(Field::path)
+        .distinct()
+        .toList();
+  }
+
+  /** Refuses a source with a date that would be misread. */
+  Words check(String source) throws IOException {
+    try (JsonParser json = Json.VALIDATED.createParser(source)) {
+      var walk = new Walk(json);
+      json.nextToken();
+      walk.value("");
+      boolean keywordsDo = walk.hasKeyword && (walk.unindexed.isEmpty() || textPaths().isEmpty());
+      return new Words(walk.hasText || keywordsDo, walk.unindexed);
+    } catch (JacksonException e) {
+      throw FileDocument.notJson(e);
+    }
+  }
+
+  private final class Walk {
+    private final JsonParser json;
+    private final Set<String> unindexed = new LinkedHashSet<>();
+    private boolean hasText;
+    private boolean hasKeyword;
+
+    Walk(JsonParser json) {
+      this.json = json;
+    }
+
+    void value(String path) throws IOException {
+      if (json.hasToken(JsonToken.START_OBJECT)) {
+        while (json.nextToken() == JsonToken.FIELD_NAME) {
+          String inner = path.isEmpty() ? json.currentName() : path + "." + json.currentName();
+          json.nextToken();
+          value(inner);
+        }
+      } else if (json.hasToken(JsonToken.START_ARRAY)) {
+        while (json.nextToken() != JsonToken.END_ARRAY) {
+          value(path);
+        }
+      } else if (!json.hasToken(JsonToken.VALUE_NULL)) {
+        scalar(path);
+      }
+    }
+
+    private void scalar(String path) throws IOException {
+      List<Field> fields = fieldsByPath.getOrDefault(path, List.of());
+      for (Field field : fields) {
+        if (field.type() == Mapping.Type.TEXT) {
+          hasText = hasText || !Analyzers.tokens(field.analysis(), json.getText(), 1).isEmpty();
+        } else if (field.type() == Mapping.Type.KEYWORD) {
+          hasKeyword = hasKeyword || !json.getText().isBlank();
+        } else if (field.type() == Mapping.Type.DATE) {
+          checkDate(field, json.getText());
+        }
+      }
+      if (fields.isEmpty()
+          && json.hasToken(JsonToken.VALUE_STRING)
+          && !path.equals(idField)
+          && !mapping.disables(path)
+          && json.getText().codePoints().anyMatch(Character::isLetter)) {
+        unindexed.add(path);
+      }
+    }
+  }
+
+  private static void checkDate(Field field, String text) throws BadLineException {
+    Matcher number = NUMBER.matcher(text);
+    if (!number.matches() || field.format().equals("epoch_millis")) {
+      return;
+    }
+    Instant read;
+    try {
+      read = field.dates().parse(text, ZoneOffset.UTC, false);
+    } catch (InvalidValueException _) {
+      return; // The cluster says why.
+    }
+    long millis = Long.parseLong(number.group(1));
+    boolean doubtful =
+        Math.abs(millis) < FOUR_MONTHS_MILLIS
+            ? millis % HALF_HOUR_MILLIS != 0
+            : Math.abs(millis) >= YEAR_2286_MILLIS
+                && read.atZone(ZoneOffset.UTC).getYear() != LAST_YEAR;
+    if (doubtful && Duration.between(Instant.ofEpochMilli(millis), read).abs().toSeconds() == 0) {
+      throw new BadLineException(
+          "field [%s] would take %s for epoch milliseconds, and date it %s: write it as 2024-03-01, or give the field a [format] in the mapping"
+              .formatted(field.name(), text, read));
+    }
+  }
+}

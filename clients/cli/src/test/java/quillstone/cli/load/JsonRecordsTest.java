@@ -1,0 +1,126 @@
+package quillstone.cli.load;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
+import org.apache.commons.compress.archivers.tar.TarArchiveOutputStream;
+import org.apache.commons.compress.compressors.CompressorStreamFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class JsonRecordsTest {
+  private static final String A = "{\"id\":\"é\",\"n\":[1.50,1e400,[]],\"half\":\"\\uD800\"}";
+  private static final String B = "{\"id\":2}";
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "A\nB",
+        "\uFEFFA\r\n\r\nB\r\n",
+        "[A,B]",
+        "\uFEFF[\r\n A,\r\n B\r\n]\r\n",
+        "[A]\n[]\n[B]"
+      })
+  void linesAndArraysGiveTheSameRecords(String layout) throws IOException {
+    assertThat(read(layout.replace("A", A).replace("B", B).getBytes(UTF_8))).containsExactly(A, B);
+  }
+
+  @Test
+  void anObjectMaySpanLines() throws IOException {
+    assertThat(read("{\n  \"id\": 2\n}\n".repeat(2).getBytes(UTF_8))).containsExactly(B, B);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          [{"id":1},{"id":2} | cut off
+          [{"id":1},{"id":"a | cut off
+          [{"id":1}{"id":2}] | line 1: this is not JSON
+          [{"id":"é"}] | not UTF-8
+          """)
+  void anArrayStopsAtWhatIsWrongWithIt(String text, String cause) {
+    assertThatIOException()
+        .isThrownBy(() -> read(text.getBytes(ISO_8859_1)))
+        .withMessageContaining(cause);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gz", "bzip2", "zstd"})
+  void aCompressedFileIsReadWholeOrRefused(String compression) throws IOException {
+    var file = new ByteArrayOutputStream();
+    file.write(compressed(compression, (A + "\n").getBytes(UTF_8)));
+    file.write(compressed(compression, B.getBytes(UTF_8)));
+
+    assertThat(read(file.toByteArray())).containsExactly(A, B);
+    assertThatIOException()
+        .isThrownBy(() -> read(Arrays.copyOf(file.toByteArray(), file.size() - 3)))
+        .withMessageContaining("cannot read past");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "fd377a585a000004e6d6b446, xz",
+    "504b03041400000008000000, zip",
+    "377abcaf271c0004aabbccdd, 7z",
+    "04224d186440a70100008000, lz4"
+  })
+  void anyOtherCompressionIsNamed(String head, String name) {
+    assertThatIOException()
+        .isThrownBy(() -> read(HexFormat.of().parseHex(head)))
+        .withMessageContaining("(" + name);
+  }
+
+  @Test
+  void soIsAnArchiveInsideGzip() throws IOException {
+    var tar = new ByteArrayOutputStream();
+    try (var entries = new TarArchiveOutputStream(tar)) {
+      entries.putArchiveEntry(new TarArchiveEntry("filings.ndjson"));
+      entries.closeArchiveEntry();
+    }
+
+    assertThatIOException()
+        .isThrownBy(() -> read(compressed("gz", tar.toByteArray())))
+        .withMessageContaining("(tar)");
+  }
+
+  @Test
+  void textThatStartsLikeASignatureIsText() throws IOException {
+    assertThat(read("BZh91\n".getBytes(UTF_8))).containsExactly("BZh91");
+  }
+
+  private static byte[] compressed(String compression, byte[] content) throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    try (var out = new CompressorStreamFactory().createCompressorOutputStream(compression, bytes)) {
+      out.write(content);
+    }
+    return bytes.toByteArray();
+  }
+
+  private List<String> read(byte[] content) throws IOException {
+    try (var records = JsonRecords.open(Files.write(folder.resolve("file"), content))) {
+      var all = new ArrayList<String>();
+      for (String record = records.next(); record != null; record = records.next()) {
+        all.add(record);
+      }
+      return all;
+    }
+  }
+}
