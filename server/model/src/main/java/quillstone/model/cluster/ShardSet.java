@@ -29,6 +29,9 @@ public final class ShardSet implements Iterable<Integer> {
   /** Runs of neighbours, so that a copyset's shards take a few bytes. */
   public static final Codec<ShardSet> CODEC = Codec.of(ShardSet::write, ShardSet::read);
 
+  /** Eight runs. */
+  private static final int LEAP = 16;
+
   /** Where each run starts, and the number after its last. They rise strictly. */
   private final int[] edges;
 
@@ -121,23 +124,28 @@ public final class ShardSet implements Iterable<Integer> {
     if (other == this || other.size > size) {
       return other == this;
     }
-    for (int shard = other.next(0); shard >= 0; ) {
-      int absent = nextAbsent(shard);
-      if (absent == shard) {
+    int[] theirs = other.edges;
+    int ours = 0;
+    for (int i = 0; i < theirs.length; i += 2) {
+      ours = runEndingAfter(edges, ours, theirs[i]);
+      if (ours == edges.length || edges[ours] > theirs[i] || edges[ours + 1] < theirs[i + 1]) {
         return false;
       }
-      shard = other.next(absent);
+      if (edges[ours + 1] >= theirs[theirs.length - 1]) {
+        break;
+      }
     }
     return true;
   }
 
   public boolean intersects(ShardSet other) {
-    for (int theirs = other.next(0); theirs >= 0; ) {
-      int ours = next(theirs);
-      if (ours < 0 || ours == theirs) {
-        return ours >= 0;
+    int[] few = edges.length < other.edges.length ? edges : other.edges;
+    int[] many = edges.length < other.edges.length ? other.edges : edges;
+    for (int i = 0, run = 0; i < few.length && run < many.length; i += 2) {
+      run = runEndingAfter(many, run, few[i]);
+      if (run < many.length && many[run] < few[i + 1]) {
+        return true;
       }
-      theirs = other.next(ours);
     }
     return false;
   }
@@ -254,6 +262,20 @@ public final class ShardSet implements Iterable<Integer> {
       text.add(last == edges[i] ? Integer.toString(last) : edges[i] + "-" + last);
     }
     return text.toString();
+  }
+
+  /**
+   * The place of the first run from {@code run} on that ends after the number. Walks over scattered
+   * sets mostly find it in a step or two, where a binary search took three times as long.
+   */
+  private static int runEndingAfter(int[] edges, int run, int number) {
+    while (run + LEAP < edges.length && edges[run + LEAP - 1] <= number) {
+      run += LEAP;
+    }
+    while (run < edges.length && edges[run + 1] <= number) {
+      run += 2;
+    }
+    return run;
   }
 
   /** How many edges are at or below the number. That is odd inside a run. */

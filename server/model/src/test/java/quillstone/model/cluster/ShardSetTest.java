@@ -84,6 +84,8 @@ class ShardSetTest {
       assertSame(set.intersect(other), a, bits -> bits.and(b));
       assertSame(set.minus(other), a, bits -> bits.andNot(b));
       assertSame(set.filter(b::get), a, bits -> bits.and(b));
+      assertThat(set.intersects(other)).isEqualTo(a.intersects(b));
+      assertThat(set.containsAll(other)).isEqualTo(b.stream().allMatch(a::get));
       assertThat(set.equals(other)).isEqualTo(a.equals(b));
       assertThat(set.contains(from)).isEqualTo(a.get(from));
       assertThat(set.next(from)).isEqualTo(a.nextSetBit(from));
@@ -91,9 +93,12 @@ class ShardSetTest {
     }
   }
 
-  /** They mostly start and end at the edge of a word. */
+  /** Some are scattered, and the others mostly start and end at the edge of a word. */
   private static BitSet runs(Random random) {
     var bits = new BitSet();
+    if (random.nextInt(4) == 0) {
+      random.ints(random.nextInt(100), 0, 300).forEach(bits::set);
+    }
     for (int left = random.nextInt(4); left > 0; left--) {
       int from = 64 * random.nextInt(3) + random.nextInt(3) / 2;
       bits.flip(from, from + (random.nextBoolean() ? 64 : random.nextInt(130)));
