@@ -6,9 +6,13 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import quillstone.api.RawClient.Reply;
 import quillstone.api.status.ClusterStatus;
 import quillstone.api.status.ClusterStatus.Node;
@@ -48,6 +52,31 @@ class StatusApiTest {
     assertThat(client.call("GET /").status()).isEqualTo(503);
     served.server.ready();
     assertThat(client.call("GET /").at("/name").asText()).isEqualTo("n1");
+  }
+
+  /** HAProxy's check is an OPTIONS over HTTP/1.0, of the root or of the path that it is given. */
+  @ParameterizedTest
+  @CsvSource({
+    "/, 'GET,HEAD'",
+    "/_cluster/health?local=true, 'GET,HEAD'",
+    "/archive/_takedown/1, POST"
+  })
+  void optionsIsAnsweredWheneverTheRootIs(String path, String allowed) throws IOException {
+    assertThat(client.call("OPTIONS " + path).status()).isEqualTo(503);
+    served.server.ready();
+    try (var balancer = served.connect()) {
+      balancer.write("OPTIONS " + path + " HTTP/1.0\r\n\r\n");
+      Reply reply = balancer.read();
+      assertThat(reply.status()).isEqualTo(200);
+      assertThat(reply.headers()).containsEntry("allow", allowed);
+    }
+    assertThat(client.call("OPTIONS *").status()).isEqualTo(200);
+    assertThat(client.call("OPTIONS /_no/such/path").status()).isEqualTo(400);
+    assertThat(served.collection.size()).isZero();
+
+    var cutOff = CompletableFuture.completedFuture(Optional.of("cut off"));
+    served.server.serve(List.of(StatusApi.root(new NodeId("n1"), () -> cutOff)));
+    assertThat(client.call("OPTIONS " + path).status()).isEqualTo(503);
   }
 
   @Test

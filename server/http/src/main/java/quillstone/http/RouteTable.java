@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class RouteTable {
+  private static final String ALLOW = "allow";
   private static final Set<String> ALWAYS_ACCEPTED = Set.of("pretty", "human", "error_trace");
   private static final Duration[] LATENCY_BUCKETS =
       LongStream.of(1, 2, 5, 10, 25, 50, 100, 250, 500, 1000, 2000)
@@ -28,6 +30,10 @@ final class RouteTable {
   private final Map<Integer, List<Endpoint>> endpoints = new ConcurrentHashMap<>();
 
   private final MeterRegistry meters;
+
+  /** Stands for every path that has a route. */
+  private final Endpoint options =
+      new Endpoint(Route.of("OPTIONS", "*", Access.PUBLIC, this::options), "*");
 
   /** One path of a route. */
   final class Endpoint {
@@ -47,6 +53,9 @@ final class RouteTable {
     }
 
     Parameters bind(Target target) {
+      if (this == options) {
+        return new Parameters(Map.of(ALLOW, String.join(",", methodsOf(target))));
+      }
       if (path.endsWith("{id}") && target.path().endsWith("/")) {
         throw Target.unescapedSlash(target.path());
       }
@@ -115,7 +124,29 @@ final class RouteTable {
         return endpoint;
       }
     }
-    return null;
+    boolean asksForOptions =
+        method.equals("OPTIONS") && (target.path().equals("*") || !methodsOf(target).isEmpty());
+    return asksForOptions ? options : null;
+  }
+
+  /** Load balancers check a node in this way, so it fails whenever {@code GET /} does. */
+  private CompletableFuture<Response> options(Request request) {
+    Response allowed = Response.text("").withHeader(ALLOW, request.parameters().text(ALLOW, ""));
+    Endpoint root = find("GET", Target.parse("/"));
+    return root == null
+        ? CompletableFuture.completedFuture(allowed)
+        : root.route
+            .handler()
+            .handle(request)
+            .thenApply(got -> got.status() == 200 ? allowed : got);
+  }
+
+  private List<String> methodsOf(Target target) {
+    return asLongAs(target).stream()
+        .filter(endpoint -> endpoint.fits(target.segments()))
+        .flatMap(endpoint -> endpoint.route.methods().stream())
+        .distinct()
+        .toList();
   }
 
   private List<Endpoint> asLongAs(Target target) {
@@ -124,11 +155,7 @@ final class RouteTable {
 
   /** Explains why {@link #find} found nothing. */
   ApiException miss(String method, Target target) {
-    List<String> allowed =
-        asLongAs(target).stream()
-            .filter(endpoint -> endpoint.fits(target.segments()))
-            .flatMap(endpoint -> endpoint.route.methods().stream())
-            .toList();
+    List<String> allowed = methodsOf(target);
     String request = "uri [" + target.path() + "] and method [" + method + "]";
     return allowed.isEmpty()
         ? ApiException.badRequest("no handler found for " + request)
