@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import quillstone.testkit.KnownBug;
@@ -122,7 +123,7 @@ class HangUpTest {
   }
 
   @Test
-  @KnownBug("a-clients-own-gaps-get-its-put-a-429")
+  @EnabledIf("io.netty.channel.epoll.Epoll#isAvailable")
   void aPutThatItsClientSendsInBurstsIsStored() throws Exception {
     try (var served = Served.ready()) {
       served.client.write("PUT /archive/_doc/1?timeout=8s HTTP/1.1\r\nContent-Length: 4\r\n\r\n");

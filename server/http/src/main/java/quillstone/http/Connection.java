@@ -267,7 +267,8 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         exchange.admitted().upload().add(content.content(), last);
         if (last) {
           long arrivalNanos = arrivalClock.nanos();
-          exchange.arrive(new Waiting(arrivalNanos, Math.min(arrivalNanos, holdups.sinceNanos())));
+          long silentSinceNanos = Math.min(arrivalNanos, holdups.sinceNanos());
+          exchange.arrive(new Waiting(arrivalNanos, silentSinceNanos, holdups.chosenNanos()));
           watchfulWrites += exchange.mustSeeHangUp() ? 1 : 0;
         }
       } catch (ApiException refusal) {
@@ -468,7 +469,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
    */
   private Waiting timed(Route route, Waiting arrival) {
     return isSingleWrite(route)
-        ? new Waiting(Math.max(arrival.arrivalNanos(), turnNanos), arrival.silentSinceNanos())
+        ? new Waiting(
+            Math.max(arrival.arrivalNanos(), turnNanos),
+            arrival.silentSinceNanos(),
+            arrival.chosenNanos())
         : arrival;
   }
 

@@ -20,7 +20,12 @@ final class Exchange {
 
   record Receiving() implements Stage {}
 
-  record Waiting(long arrivalNanos, long silentSinceNanos) implements Stage {}
+  /**
+   * It is whole, and waits for its turn.
+   *
+   * @param chosenNanos of its silence, {@linkplain Holdups#chosenNanos what its client chose}
+   */
+  record Waiting(long arrivalNanos, long silentSinceNanos, long chosenNanos) implements Stage {}
 
   record Running() implements Stage {}
 

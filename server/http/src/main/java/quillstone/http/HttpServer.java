@@ -169,7 +169,8 @@ public final class HttpServer implements AutoCloseable {
           new Holdups(
               resources.paced(channel.eventLoop()).pauses,
               System::nanoTime,
-              new ArrivalClock(channel)::nanos);
+              new ArrivalClock(channel)::nanos,
+              new LinkWatch(channel, System::nanoTime));
       channel
           .pipeline()
           .addLast(

@@ -23,10 +23,11 @@ public final class Sender implements Requester {
   private final CompletableFuture<Void> hungUp = new CompletableFuture<>();
   private volatile boolean keptWaiting;
 
-  Sender(Channel channel, Exchange exchange, long silentSinceNanos) {
+  Sender(Channel channel, Exchange exchange, Exchange.Waiting arrival) {
     this.channel = channel;
-    this.silentSinceNanos = silentSinceNanos;
-    this.earlyAnswer = new EarlyAnswer(channel, exchange, silentSinceNanos);
+    this.silentSinceNanos = arrival.silentSinceNanos() + arrival.chosenNanos();
+    // An early answer can find out whether the client is there, so it need excuse no gap.
+    this.earlyAnswer = new EarlyAnswer(channel, exchange, arrival.silentSinceNanos());
     this.peer = new PeerState(channel, exchange, earlyAnswer);
   }
 
