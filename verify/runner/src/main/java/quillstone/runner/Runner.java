@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -45,6 +46,8 @@ final class Runner {
     Path logs = home.resolve("target/test-logs");
     // Short, because Chromium's sockets go here, and a socket's path has at most 107 bytes.
     Path scratch = Files.createTempDirectory("qs");
+    // Some tests act as other users, and are skipped if those cannot reach their files.
+    Files.setPosixFilePermissions(scratch, PosixFilePermissions.fromString("rwx--x--x"));
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopAll(scratch)));
     CorePool pool = CorePool.ofThisMachine();
     System.out.printf(
