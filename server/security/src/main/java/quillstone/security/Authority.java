@@ -10,6 +10,7 @@ import java.security.PrivateKey;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.Date;
 import java.util.UUID;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
@@ -31,7 +32,6 @@ import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
-import org.bouncycastle.util.IPAddress;
 
 /** A cluster's certificate authority, on P-256 keys. */
 final class Authority {
@@ -79,19 +79,19 @@ final class Authority {
     return own;
   }
 
-  /** An identity that names the node to its peers, and the host to clients. */
-  Identity issue(String node, String host) throws IOException {
+  /** An identity that names the node to its peers, and the hosts to clients. */
+  Identity issue(String node, Collection<GeneralName> hosts) throws IOException {
     KeyPair keys = newKeys();
-    var address =
-        new GeneralName(
-            IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host);
     var uses = new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     var certificate =
         begin(own.certificate.getSubject(), named(node), keys)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
             .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(uses))
-            .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(address))
+            .addExtension(
+                Extension.subjectAlternativeName,
+                false,
+                new GeneralNames(hosts.toArray(GeneralName[]::new)))
             .addExtension(
                 Extension.authorityKeyIdentifier,
                 false,

@@ -7,8 +7,12 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.cert.X509CertificateHolder;
 import quillstone.model.runtime.OperatorFiles;
 
 /**
@@ -60,10 +64,18 @@ public final class Keyring {
     OperatorFiles.replace(authorityCertificate(), authority.certificatePem());
   }
 
-  /** Gives the node a new certificate, for clients that call it at this host. */
-  public void addNode(String node, String host) throws IOException {
+  /**
+   * Gives the node a new certificate, for clients that call it at these hosts or its earlier ones.
+   */
+  public void addNode(String node, String... hosts) throws IOException {
+    var names = new LinkedHashSet<GeneralName>();
+    Path earlier = nodeFolder(node).resolve(NodeCredentials.CERTIFICATE);
+    if (Files.exists(earlier)) {
+      names.addAll(HostNames.in(Pem.read(earlier, X509CertificateHolder.class)));
+    }
+    Stream.of(hosts).map(HostNames::of).forEach(names::add);
     Authority.Identity identity =
-        Authority.read(authorityCertificate(), authorityKey()).issue(node, host);
+        Authority.read(authorityCertificate(), authorityKey()).issue(node, names);
     Path own = privateFolder(nodeFolder(node));
     OperatorFiles.replaceSecret(own.resolve(NodeCredentials.KEY), identity.keyPem());
     OperatorFiles.replace(own.resolve(NodeCredentials.CERTIFICATE), identity.certificatePem());

@@ -7,11 +7,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.system.harness.Program;
 import quillstone.system.harness.RunningCluster;
 
@@ -46,6 +51,34 @@ class RewrittenFilesTest {
   }
 
   @Test
+  void aCertificateHasEveryNameThatItsNodeWasEverGiven() throws IOException, CertificateException {
+    credentials("--node", "n1=search-01,n2=b", "--node", "n1=Search.example.org").expectSuccess();
+    credentials("--node", "n1=10.0.0.1,n1=search-01").expectSuccess();
+
+    try (var pem = Files.newInputStream(folder.resolve("nodes/n1/node.pem"))) {
+      var certificate =
+          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem);
+      assertThat(certificate.getSubjectAlternativeNames())
+          .<Object>map(List::getLast)
+          .containsExactly("search-01", "search.example.org", "10.0.0.1");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "--node n1=https://a:9400",
+        "--node n1=a:9400",
+        "--node n1=a,b",
+        "--node n1=",
+        "--key k=read --key k=admin"
+      })
+  void credentialsThatWouldNotBeWhatWasMeantAreNotMade(String options) {
+    assertThat(credentials(options.split(" ")).exitCode()).isEqualTo(1);
+    assertThat(folder).isEmptyDirectory();
+  }
+
+  @Test
   void aNodeCanStillReadItsCredentials() throws IOException {
     credentials("--node", "n1=a").expectSuccess();
     Path key = folder.resolve("nodes/n1/node.key");
@@ -72,6 +105,23 @@ class RewrittenFilesTest {
       assertThat(access(list)).isEqualTo(before);
       assertThat(Files.getPosixFilePermissions(folder.resolve(".list.lock")))
           .isEqualTo(PosixFilePermissions.fromString("rw-r--r--"));
+
+      Path fresh = folder.resolve("fresh");
+      Program.run(
+              "sh",
+              "-c",
+              "umask 022 && exec \"$@\"",
+              "sh",
+              Program.HOME.resolve("bin/quillstone"),
+              "receipts",
+              "--dir",
+              cluster.folder(),
+              "--out",
+              fresh)
+          .expectSuccess();
+      assertThat(Files.getPosixFilePermissions(fresh))
+          .as("a new list")
+          .isEqualTo(PosixFilePermissions.fromString("rw-r-----"));
     }
   }
 

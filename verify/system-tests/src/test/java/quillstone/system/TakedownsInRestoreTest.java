@@ -56,6 +56,9 @@ class TakedownsInRestoreTest {
       Http api = lost.http("n1");
       Stream.of("kept", "early", "listed", "before", "during").forEach(id -> api.put(id, "filing"));
       api.takedown("early");
+      configure(
+          api,
+          "\"search.default_allow_partial_results\": false, \"search.default_search_timeout\": \"9s\"");
       run(lost, "backup", backup).expectSuccess();
       api.takedown("listed");
       run(lost, "receipts", "--out", list).expectSuccess();
@@ -82,7 +85,15 @@ class TakedownsInRestoreTest {
       expectFailure(run(first, "backup", folder.resolve("half")), "being restored");
     }
     try (var next = restoring("next", backup.resolve("mapping.json"))) {
-      run(next, "restore", backup, "--takedowns", latest, "--list-of-successor").expectSuccess();
+      configure(next.http("n1"), "\"search.default_search_timeout\": \"7s\"");
+      assertThat(
+              run(next, "restore", backup, "--takedowns", latest, "--list-of-successor")
+                  .expectSuccess())
+          .contains("where the backup has 9s");
+      assertThat(
+              next.http("n2").get("/_cluster/settings?flat_settings=true").json().get("persistent"))
+          .hasToString(
+              "{\"search.default_allow_partial_results\":\"false\",\"search.default_search_timeout\":\"7s\"}");
       assertThat(next.http("n1").match("filing", "20s").ids()).containsExactly("kept");
     }
   }
@@ -218,6 +229,12 @@ class TakedownsInRestoreTest {
       expectFailure(
           quillstone("restore", backup, "--takedowns", list, "--url", proxy.url()), "cut short");
     }
+  }
+
+  private static void configure(Http api, String settings) {
+    assertThat(
+            api.send("PUT", "/_cluster/settings", "{\"persistent\": {" + settings + "}}").status())
+        .isEqualTo(200);
   }
 
   private RunningCluster restoring(String name, Path mapping) {

@@ -7,9 +7,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import quillstone.cli.text.LockFile;
+import quillstone.security.HostNames;
 import quillstone.security.Keyring;
 import quillstone.security.Scope;
 
@@ -32,22 +34,26 @@ public final class CredentialsCommand implements Callable<Integer> {
       names = "--node",
       split = ",",
       paramLabel = "NAME=HOST",
-      description = "Make FOLDER/nodes/NAME, for that node's --credentials.")
-  Map<String, String> nodes = new LinkedHashMap<>();
+      description =
+          "Make FOLDER/nodes/NAME, for that node's --credentials. Give a NAME again to add another host to its certificate.")
+  List<String> nodes = new ArrayList<>();
 
   @Option(
       names = "--key",
       paramLabel = "NAME=SCOPE",
       description = "Make FOLDER/keys/NAME.key, to read, write, takedown or admin.")
-  Map<String, Scope> keys = new LinkedHashMap<>();
+  List<String> keys = new ArrayList<>();
 
   @Option(names = "--revoke", paramLabel = "NAME", description = "Withdraw that API key.")
   List<String> revoked = new ArrayList<>();
 
   @Override
   public Integer call() throws IOException {
-    nodes.keySet().forEach(NodeOptions::requireName);
-    keys.keySet().forEach(NodeOptions::requireName);
+    Map<String, List<String>> hosts = byName("--node NAME=HOST", nodes);
+    hosts.values().forEach(ofNode -> ofNode.forEach(HostNames::require));
+    var scopes = new LinkedHashMap<String, Scope>();
+    byName("--key NAME=SCOPE", keys)
+        .forEach((name, given) -> scopes.put(name, scopeOf(name, given)));
     revoked.forEach(NodeOptions::requireName);
     var keyring = new Keyring(out);
     boolean existed = keyring.exists();
@@ -59,11 +65,11 @@ public final class CredentialsCommand implements Callable<Integer> {
       if (!revoked.isEmpty()) {
         keyring.revokeKeys(revoked);
       }
-      for (var key : keys.entrySet()) {
+      for (var key : scopes.entrySet()) {
         keyring.addKey(key.getKey(), key.getValue());
       }
-      for (var node : nodes.entrySet()) {
-        keyring.addNode(node.getKey(), node.getValue());
+      for (var node : hosts.entrySet()) {
+        keyring.addNode(node.getKey(), node.getValue().toArray(String[]::new));
       }
     }
     System.out.println("The credentials are in " + out + ".");
@@ -71,5 +77,30 @@ public final class CredentialsCommand implements Callable<Integer> {
       System.out.println("A node learns of the change once its copy of api-keys.json is replaced.");
     }
     return 0;
+  }
+
+  /** An option that is a map would keep only the last value of a name. */
+  private static Map<String, List<String>> byName(String form, List<String> pairs) {
+    var values = new LinkedHashMap<String, List<String>>();
+    for (String pair : pairs) {
+      String[] parts = pair.split("=", 2);
+      if (parts.length < 2) {
+        throw new IllegalArgumentException("expected " + form + ", not [" + pair + "]");
+      }
+      NodeOptions.requireName(parts[0]);
+      values.computeIfAbsent(parts[0], _ -> new ArrayList<>()).add(parts[1]);
+    }
+    return values;
+  }
+
+  private static Scope scopeOf(String key, List<String> given) {
+    return Stream.of(Scope.values())
+        .filter(scope -> given.stream().allMatch(scope.name()::equalsIgnoreCase))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "the key %s needs one scope of read, write, takedown and admin, not %s"
+                        .formatted(key, given)));
   }
 }

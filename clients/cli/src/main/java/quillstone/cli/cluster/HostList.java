@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quillstone.cli.text.Terminal;
@@ -23,6 +24,15 @@ import quillstone.model.cluster.Role;
  * @param roles of those places whose line names any
  */
 record HostList(List<Layout.Place> places, Map<Layout.Place, Set<Role>> roles) {
+  private static final Pattern HOST_HEADING =
+      heading("host|server|machine|node|instance|name|address|ip|fqdn");
+  private static final Pattern RACK_HEADING =
+      heading("rack|cabinet|location|zone|az|site|region|dc|data[_-]?cent(er|re)|room");
+
+  private static Pattern heading(String words) {
+    return Pattern.compile("(?i)(" + words + ")s?([_.-]?(name|id|address))?");
+  }
+
   /** Each node of a host takes the next two ports from {@code firstPort}. */
   static HostList read(Path file, int firstPort) throws IOException {
     var places = new ArrayList<Layout.Place>();
@@ -30,6 +40,7 @@ record HostList(List<Layout.Place> places, Map<Layout.Place, Set<Role>> roles) {
     var nodesOnHost = new HashMap<String, Integer>();
     var racks = new TreeMap<String, String>(String.CASE_INSENSITIVE_ORDER);
     var firstOnHost = new TreeMap<String, Layout.Place>(String.CASE_INSENSITIVE_ORDER);
+    String firstLine = "";
     List<String> lines = TextLines.readAll(file);
     for (int i = 0; i < lines.size(); i++) {
       String line = lines.get(i).strip();
@@ -55,9 +66,10 @@ record HostList(List<Layout.Place> places, Map<Layout.Place, Set<Role>> roles) {
       if (earlier != null && !earlier.equals(rack)) {
         throw new IOException(where + "the rack " + rack + " was spelled " + earlier + " above");
       }
-      if (host.matches("(?i)host(s|_?name)?") && rack.matches("(?i)racks?")) {
+      if (HOST_HEADING.matcher(host).matches() && RACK_HEADING.matcher(rack).matches()) {
         throw new IOException(where + "this looks like a heading: start it with #");
       }
+      firstLine = places.isEmpty() ? where : firstLine;
       requireOneRack(firstOnHost.get(host), host, rack, where);
       int nth = nodesOnHost.merge(host, 1, Integer::sum);
       int port = firstPort + 2 * (nth - 1);
@@ -70,7 +82,36 @@ record HostList(List<Layout.Place> places, Map<Layout.Place, Set<Role>> roles) {
         roles.put(places.getLast(), parseRoles(words[2], where));
       }
     }
+    if (startsWithHeading(places)) {
+      throw new IOException(
+          firstLine
+              + "this looks like a heading: start it with #. If it is a host, put it after another");
+    }
     return new HostList(places, roles);
+  }
+
+  /**
+   * A heading may be in any words. It has a rack to itself, and either a usual word for a column,
+   * or two plain words above hosts that are all numbered.
+   */
+  private static boolean startsWithHeading(List<Layout.Place> places) {
+    if (places.size() < 2) {
+      return false;
+    }
+    Layout.Place first = places.getFirst();
+    List<Layout.Place> rest = places.subList(1, places.size());
+    boolean standsOut =
+        (first.host() + first.rack()).matches("[A-Za-z_]+")
+            && !isLoopback(first.host())
+            && rest.stream().allMatch(place -> place.host().matches(".*[0-9.].*"));
+    return rest.stream().noneMatch(place -> place.rack().equals(first.rack()))
+        && (standsOut
+            || HOST_HEADING.matcher(first.host()).matches()
+            || RACK_HEADING.matcher(first.rack()).matches());
+  }
+
+  private static boolean isLoopback(String host) {
+    return host.matches("localhost|127(\\.\\d+){3}");
   }
 
   /** One machine in two racks would hold two replicas of a shard. Loopback is only for trials. */
@@ -83,7 +124,7 @@ record HostList(List<Layout.Place> places, Map<Layout.Place, Set<Role>> roles) {
       throw new IOException(
           where + "the host " + host + " was spelled " + earlier.host() + " above");
     }
-    if (!earlier.rack().equals(rack) && !host.matches("localhost|127(\\.\\d+){3}")) {
+    if (!earlier.rack().equals(rack) && !isLoopback(host)) {
       throw new IOException(
           where
               + "the host %s is in %s above, and a machine is in one rack"

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,6 +39,16 @@ final class Layout {
    * @param relayCount how many of the others are relays too
    */
   Layout(List<Place> places, Map<Place, Set<Role>> given, int coordinatorCount, int relayCount) {
+    this(places, given, List.of(), coordinatorCount, relayCount);
+  }
+
+  /** The same, for a cluster that may have its controllers already. */
+  Layout(
+      List<Place> places,
+      Map<Place, Set<Role>> given,
+      List<Place> controllers,
+      int coordinatorCount,
+      int relayCount) {
     if (relayCount < 0) {
       throw new IllegalArgumentException("a cluster cannot have " + relayCount + " relays");
     }
@@ -54,7 +65,11 @@ final class Layout {
           role,
           switch (role) {
             case DATA -> Stream.concat(chosen.stream(), free.stream()).toList();
-            case CONTROLLER -> chosen.isEmpty() ? controllersAmong(free) : chosen;
+            case CONTROLLER -> {
+              List<Place> named =
+                  Stream.concat(controllers.stream(), chosen.stream()).distinct().toList();
+              yield named.isEmpty() ? controllersAmong(free) : named;
+            }
             // From the far end, so that a large cluster's controllers have no clients to serve.
             case COORDINATOR ->
                 chosen.isEmpty()
@@ -72,6 +87,28 @@ final class Layout {
     }
     if (with(Role.COORDINATOR).isEmpty()) {
       throw new IllegalArgumentException("a cluster needs at least 1 coordinator");
+    }
+  }
+
+  /** Fails if the loss of one rack could take two replicas of a shard. */
+  void requireReplicasSpread() {
+    List<String> racks = with(Role.DATA).stream().map(Place::rack).distinct().sorted().toList();
+    if (racks.size() < Group.REPLICAS) {
+      throw new IllegalArgumentException(
+          "the nodes that hold data are only in %s, and need 3 racks or more, or the loss of one takes two replicas of a shard. A rack is any set of machines that fail together: if you have fewer, divide them into three"
+              .formatted(racks));
+    }
+  }
+
+  /** Fails if the loss of one rack would leave no majority of the controllers. */
+  void requireControllersSpread() {
+    List<String> racks = with(Role.CONTROLLER).stream().map(Place::rack).toList();
+    for (String rack : racks) {
+      if (Collections.frequency(racks, rack) > racks.size() / 2) {
+        throw new IllegalArgumentException(
+            "most controllers would be in %s, so its loss would stop takedowns: give the role controller to nodes in 3 racks or more"
+                .formatted(rack));
+      }
     }
   }
 

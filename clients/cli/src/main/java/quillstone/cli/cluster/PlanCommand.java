@@ -1,5 +1,6 @@
 package quillstone.cli.cluster;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -24,6 +25,8 @@ import picocli.CommandLine.Option;
         "Writes a file for `node --config` for each line of a host list, the cluster's credentials, and coordinators.txt with the URLs for clients.")
 @SuppressWarnings("NullAway.Init") // Required options are set by picocli.
 final class PlanCommand implements Callable<Integer> {
+  private static final String MAPPING = "mapping.json";
+
   @Option(
       names = "--hosts",
       required = true,
@@ -77,25 +80,34 @@ final class PlanCommand implements Callable<Integer> {
     NodeOptions.requireKnown(extra);
     HostList list = HostList.read(hosts, port);
     List<Layout.Place> places = list.places();
-    var layout = new Layout(places, list.roles(), coordinators, 0);
+    EarlierPlan earlier = EarlierPlan.in(out);
+    List<Layout.Place> controllers = earlier.controllersAmong(list);
+    var layout = new Layout(places, list.roles(), controllers, coordinators, 0);
+    layout.requireReplicasSpread();
+    if (controllers.isEmpty()) {
+      layout.requireControllersSpread();
+    }
+    var planned = new LinkedHashMap<String, Map<String, String>>();
+    for (Layout.Place place : places) {
+      Map<String, String> settings = settingsOf(place, layout);
+      earlier.requireFit(place.name(), settings);
+      planned.put(place.name(), settings);
+    }
     Files.createDirectories(out);
     if (collection.mapping != null) {
-      Files.write(out.resolve("mapping.json"), collection.mappingJson(collection.mapping));
+      if (!controllers.isEmpty() && !collection.hasMappingOf(out.resolve(MAPPING))) {
+        throw earlier.refusal("its " + MAPPING + " has other fields than --mapping");
+      }
+      Files.write(out.resolve(MAPPING), collection.mappingJson(collection.mapping));
     }
     var urls = new ArrayList<String>();
     for (Layout.Place place : places) {
-      Map<String, String> settings = layout.settings(place, collection);
-      settings.put("data", data.resolve(place.name()).toString());
-      if (collection.mapping != null) {
-        settings.put("mapping", "mapping.json");
-      }
-      if (insecure) {
-        settings.put("insecure", "true");
-      } else {
+      Map<String, String> settings = requireNonNull(planned.get(place.name()));
+      if (!insecure) {
         ClusterFile.keyring(out).createIfAbsent();
         Layout.secure(out, place, settings);
+        settings.putAll(extra);
       }
-      settings.putAll(extra);
       NodeFile.write(out.resolve(place.name() + ".properties"), settings);
       if (settings.getOrDefault("roles", "").contains("coordinator")) {
         urls.add(Layout.url(settings));
@@ -106,6 +118,7 @@ final class PlanCommand implements Callable<Integer> {
     System.out.println(
         "Nodes in each rack: "
             + places.stream().collect(groupingBy(Layout.Place::rack, TreeMap::new, counting())));
+    earlier.changesIn(planned).forEach(System.out::println);
     if (layout.relays() < layout.relaysNeeded()) {
       System.out.printf(
           "A cluster of this size needs %d relays, and the list has %d. Add hosts in different"
@@ -113,5 +126,19 @@ final class PlanCommand implements Callable<Integer> {
           layout.relaysNeeded(), layout.relays());
     }
     return 0;
+  }
+
+  /** All but its credentials, which are made only once the whole plan is sound. */
+  private Map<String, String> settingsOf(Layout.Place place, Layout layout) {
+    Map<String, String> settings = layout.settings(place, collection);
+    settings.put("data", data.resolve(place.name()).toString());
+    if (collection.mapping != null) {
+      settings.put("mapping", MAPPING);
+    }
+    if (insecure) {
+      settings.put("insecure", "true");
+    }
+    settings.putAll(extra);
+    return settings;
   }
 }

@@ -66,6 +66,7 @@ public final class BackupCommand implements Callable<Integer> {
               began.toString(),
               shards,
               session.mapping(),
+              session.clusterSettings(),
               List.of(parts));
       folder.seal(manifest);
       System.out.printf(

@@ -27,6 +27,8 @@ final class IdList {
   private static final ObjectMapper JSON =
       new ObjectMapper(Json.FACTORY.copy()).enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
+  private static final Pattern BLANK = Pattern.compile("[\\s\\p{Z}\\p{Cf}]*");
+
   private record Doubt(Pattern pattern, String what) {
     Doubt(String pattern, String what) {
       this(Pattern.compile(pattern), what);
@@ -133,7 +135,13 @@ final class IdList {
     if (fields.hasNonNull("reason") && !fields.get("reason").isTextual()) {
       throw new BadLineException("its reason is not text: put it in quotes");
     }
-    entries.add(new Entry(id, fields.path("reason").textValue(), null, receiptIn(fields), place));
+    entries.add(new Entry(id, reasonIn(fields), null, receiptIn(fields), place));
+  }
+
+  /** A spreadsheet gives an empty cell as empty text, or as spaces. */
+  private static @Nullable String reasonIn(JsonNode fields) {
+    String reason = fields.path("reason").textValue();
+    return reason == null || BLANK.matcher(reason).matches() ? null : reason;
   }
 
   /** A docket may have a time and an author of its own, but not all that a receipt has. */

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quillstone.cli.client.Connection;
 import quillstone.cli.client.Tally;
+import quillstone.cli.text.Terminal;
 import quillstone.model.document.Action;
 import quillstone.model.document.Write;
 import quillstone.records.backup.BackupFolder;
@@ -87,6 +89,7 @@ public final class RestoreCommand implements Callable<Integer> {
       requireAllFromBackup(session.unboundWrites(), folder, manifest);
       Instant listAsOf = list == null ? null : list.asOf();
       var _ = session.beginRestore(manifest, listAsOf, false);
+      restoreSettings(session, manifest.settings());
       // Once these are acknowledged the cluster refuses their documents, and never stores the text.
       restoreTakedowns(session, list == null ? List.of() : list.takedowns(), "list");
       restoreTakedowns(session, List.copyOf(ofBackup), "backup");
@@ -167,6 +170,35 @@ public final class RestoreCommand implements Callable<Integer> {
           "this cluster has begun to restore another backup, since %s lacks %d of its restored documents and deletions: finish that one, or export its takedowns with `quillstone receipts --incomplete` and discard it"
               .formatted(path, digests.length - found.cardinality()));
     }
+  }
+
+  /** Before any document, since searches see those. What the operator has set here since stays. */
+  private static void restoreSettings(Session session, @Nullable Map<String, String> ofBackup)
+      throws IOException, InterruptedException {
+    if (ofBackup == null) {
+      System.out.println(
+          "This backup is of an earlier release, and lacks the cluster's settings. If you had set any, such as search.default_allow_partial_results, set them again.");
+      return;
+    }
+    Map<String, String> own = session.clusterSettings();
+    var lacking = new TreeMap<>(ofBackup);
+    lacking.keySet().removeAll(own.keySet());
+    if (!lacking.isEmpty()) {
+      session.configure(lacking);
+    }
+    ofBackup.forEach(
+        (name, value) -> {
+          String set = own.getOrDefault(name, value);
+          System.out.println(
+              Terminal.safe(
+                  "The setting %s is %s, %s."
+                      .formatted(
+                          name,
+                          set,
+                          set.equals(value)
+                              ? "as in the backup"
+                              : "as it was set here, where the backup has " + value)));
+        });
   }
 
   private static void restoreTakedowns(Session session, List<Write> receipts, String source)

@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
@@ -37,6 +39,7 @@ final class Session implements AutoCloseable {
 
   static final int MAX_PARALLEL = 32;
 
+  private static final String SETTINGS = "/_cluster/settings";
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** The work on one of many items. */
@@ -71,6 +74,20 @@ final class Session implements AutoCloseable {
 
   int dataNodes() throws IOException, InterruptedException {
     return insist(Request.read("/_cluster/health")).json().path("number_of_data_nodes").asInt();
+  }
+
+  /** Those that an operator has set. */
+  Map<String, String> clusterSettings() throws IOException, InterruptedException {
+    var settings = new TreeMap<String, String>();
+    insist(Request.read(SETTINGS + "?flat_settings=true"))
+        .json()
+        .required("persistent")
+        .forEachEntry((name, value) -> settings.put(name, value.asText()));
+    return settings;
+  }
+
+  void configure(Map<String, String> settings) throws IOException, InterruptedException {
+    insist(Request.write("PUT", SETTINGS, JSON.writeValueAsBytes(Map.of("persistent", settings))));
   }
 
   String collection() {

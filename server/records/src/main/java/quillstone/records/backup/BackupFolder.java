@@ -111,12 +111,16 @@ public final class BackupFolder {
     try {
       JsonNode fields = JSON.readTree(Files.readAllBytes(file));
       int format = fields.path("format").asInt();
-      if (format == 1) {
-        ((ObjectNode) fields).putNull("origin");
-      } else if (format != Manifest.FORMAT) {
+      if (format < 1 || format > Manifest.FORMAT) {
         throw new IOException(
             "%s is in format %s, and this program reads only formats up to %d"
                 .formatted(file, fields.get("format"), Manifest.FORMAT));
+      }
+      if (format < 2) {
+        ((ObjectNode) fields).putNull("origin");
+      }
+      if (format < 3) {
+        ((ObjectNode) fields).putNull("settings");
       }
       Manifest manifest = JSON.treeToValue(fields, Manifest.class);
       if (manifest.parts().size() != manifest.shards()) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param origin null in format 1
  * @param began every write acknowledged before this time is in the backup
+ * @param settings those of the cluster that an operator had set. Null before format 3
  * @param parts one for each shard, in order
  */
 public record Manifest(
@@ -22,8 +24,9 @@ public record Manifest(
     String began,
     int shards,
     JsonNode mapping,
+    @Nullable Map<String, String> settings,
     List<Part> parts) {
-  public static final int FORMAT = 2;
+  public static final int FORMAT = 3;
 
   /** One shard's file. */
   public record Part(String sha256, long documents, long deletions, long takedowns) {}

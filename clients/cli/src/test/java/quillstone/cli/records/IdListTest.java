@@ -1,0 +1,30 @@
+package quillstone.cli.records;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class IdListTest {
+  @Test
+  void anEmptyCellIsNoReason(@TempDir Path folder) throws IOException {
+    String docket =
+        """
+        {"_id":"a","reason":""}
+        {"_id":"b","reason":" \\t\\u00a0\\u200b"}
+        {"_id":"c","reason":null}
+        {"_id":"d","reason":" Order 7"}
+        """;
+    var list = new IdList("archive", (_, why) -> fail(why));
+
+    list.addFile(Files.writeString(folder.resolve("docket"), docket));
+
+    assertThat(list.entries())
+        .extracting(IdList.Entry::reason)
+        .containsExactly(null, null, null, " Order 7");
+  }
+}
