@@ -10,8 +10,9 @@ Case: `takedown-over-slow-links`. A lead from a tester, a model, shown by the de
 
 **Cost.** None.
 
-**Still open.** While a replica may lack a large document, its look-up over such links can still fail. `--include-absent` looks nothing up.
-The command promises to take down every id that a document has. But a read may only show a version that it has stored on a majority, and that takes the source.
-`SlowAnswersTest.norDoesItWhileAReplicaLacksTheDocument` shows it, and is marked `@KnownBug`.
+**While a replica lacked the document,** the look-up still failed, since a read may only show a version that it has stored on a majority, and that takes the source.
+But the command needs no settled version, only a sign that the id is no typing mistake. So it now searches for the ids first, which sends no source, and reads only those that have no hit.
+That costs one search for every 100 ids. The other option was a new message by which two replicas confirm a version without its source. It would also help `_mget`, but adds a way to settle a version to the protocol.
+A read by id without sources therefore still copies a document that a replica lacks. `TakedownLookupTest` has the command's case.
 
 **Test.** `SlowAnswersTest.aReadWithoutSourcesWaitsForNone`.

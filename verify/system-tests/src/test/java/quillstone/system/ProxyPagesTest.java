@@ -24,7 +24,8 @@ class ProxyPagesTest {
           "/archive/_takedowns/origin", "{\"cluster_uuid\":\"c\",\"restored_from\":[]}",
           "/archive/_takedowns", "{\"receipts\":[],\"next\":null}",
           "/archive/_mget", "{\"docs\":[{\"found\":false}]}",
-          "/archive/_takedown/a", "{\"_id\":\"a\",\"found\":true}");
+          "/archive/_search", "{\"hits\":{\"hits\":[]}}",
+          "/archive/_takedown?id=a", "{\"_id\":\"a\",\"found\":true}");
 
   private final Map<String, String> answers = new ConcurrentHashMap<>(ANSWERS);
   private final Map<String, Integer> tries = new ConcurrentHashMap<>();
@@ -54,12 +55,13 @@ class ProxyPagesTest {
 
   @Test
   void theReceiptOfAnotherIdDoesNotCount() {
+    answers.put("/archive/_takedown?id=/a", "{\"_id\":\"a\",\"found\":true}");
+
     assertThat(quillstone("takedown", "/a", url).output()).contains("no document has the id [/a]");
   }
 
   @Test
   void aTakedownOfAnIdWithASlashCanBeRepeated() {
-    answers.put("/archive/_takedown/b", "{\"_id\":\"b\",\"found\":false}");
     answers.put("/archive/_takedown?id=/b", "{\"_id\":\"/b\",\"found\":true}");
 
     assertThat(quillstone("takedown", "/b", url).output()).contains("/b is taken down");
@@ -68,14 +70,6 @@ class ProxyPagesTest {
   @Test
   void aReceiptThatIsRefusedHoldsUpNoOtherId() {
     answers.put("/archive/_mget", "{\"docs\":[{\"found\":false},{\"found\":false}]}");
-    server.createContext(
-        "/archive/_takedown/barred",
-        exchange -> {
-          try (exchange) {
-            exchange.sendResponseHeaders(404, 0);
-            exchange.getResponseBody().write("<html>".getBytes(UTF_8));
-          }
-        });
 
     assertThat(quillstone("takedown", "barred", "a", url).output())
         .contains("a is taken down", "[barred] was left", "404");
@@ -86,11 +80,11 @@ class ProxyPagesTest {
       String path = exchange.getRequestURI().getPath().replace("//", "/");
       if (path.endsWith("/_takedown")) {
         path += "?" + exchange.getRequestURI().getQuery();
-        if (!answers.containsKey(path)) {
-          // As a node of an earlier release does.
-          exchange.sendResponseHeaders(400, -1);
-          return;
-        }
+      }
+      if (!answers.containsKey(path)) {
+        exchange.sendResponseHeaders(404, 0);
+        exchange.getResponseBody().write("<html>".getBytes(UTF_8));
+        return;
       }
       int earlier = tries.merge(path, 1, Integer::sum) - 1;
       boolean page = earlier < PAGES.size();

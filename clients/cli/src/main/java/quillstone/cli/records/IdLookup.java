@@ -1,6 +1,7 @@
 package quillstone.cli.records;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -9,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import quillstone.cli.client.Connection;
@@ -22,7 +24,7 @@ record IdLookup(Client client) {
   /** Each id that is absent takes a request of its own, so a batch is kept small. */
   static final int BATCH = 100;
 
-  private static final int BAD_REQUEST = 400;
+  private static final Finding LIVE = new Finding(State.LIVE);
 
   enum State {
     LIVE,
@@ -42,6 +44,40 @@ record IdLookup(Client client) {
 
   /** The state of each of at most {@link #BATCH} ids. One receipt's failure is only that id's. */
   List<Finding> find(List<String> ids) throws IOException {
+    Set<String> hits = search(ids);
+    List<String> rest = ids.stream().filter(id -> !hits.contains(id)).toList();
+    var others = (rest.isEmpty() ? List.<Finding>of() : read(rest)).iterator();
+    return ids.stream().map(id -> hits.contains(id) ? LIVE : others.next()).toList();
+  }
+
+  /**
+   * A hit shows that a document has the id, and no source travels for it. A read by id must first
+   * copy the document if a replica lacks it. But only a read shows that there is none.
+   */
+  private Set<String> search(List<String> ids) {
+    var body =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("size", ids.size())
+            .put("_source", false)
+            .put("track_total_hits", false);
+    ids.forEach(body.putObject("query").putObject("ids").putArray("values")::add);
+    String target =
+        client.collectionPath() + "/_search?timeout=2s&allow_partial_search_results=true";
+    try {
+      JsonNode answer =
+          client.send(Request.read(target, body.toString().getBytes(UTF_8))).join().json();
+      return answer
+          .at("/hits/hits")
+          .valueStream()
+          .map(hit -> hit.path("_id").asText())
+          .collect(toSet());
+    } catch (CompletionException | UncheckedIOException _) {
+      return Set.of(); // No takedown waits for searches to work.
+    }
+  }
+
+  private List<Finding> read(List<String> ids) throws IOException {
     var body = JsonNodeFactory.instance.objectNode();
     ids.forEach(body.putArray("ids")::add);
     String target = client.collectionPath() + "/_mget?_source=false";
@@ -69,20 +105,10 @@ record IdLookup(Client client) {
     return findings;
   }
 
-  /** A proxy may decode and tidy a path, but leaves a query alone. Older nodes know only paths. */
+  /** A proxy may decode and tidy a path, but leaves a query alone. */
   private CompletableFuture<Response> receipt(String id) {
-    String escaped = Request.escape(id);
-    Request byPath = Request.read(client.collectionPath() + "/_takedown/" + escaped);
-    if (escaped.equals(id)) {
-      return client.send(byPath);
-    }
-    return client
-        .send(Request.read(client.collectionPath() + "/_takedown?id=" + escaped))
-        .thenCompose(
-            response ->
-                response.status() == BAD_REQUEST
-                    ? client.send(byPath)
-                    : CompletableFuture.completedFuture(response));
+    return client.send(
+        Request.read(client.collectionPath() + "/_takedown?id=" + Request.escape(id)));
   }
 
   private static boolean isAbsent(JsonNode answer) {
@@ -103,8 +129,7 @@ record IdLookup(Client client) {
     if (Patience.isPassing(response.status())) {
       return State.UNKNOWN;
     }
-    // No document has the id, even if a proxy has spoiled the path that asks for its receipt.
-    if (response.status() == BAD_REQUEST || isAbsent(response.json())) {
+    if (isAbsent(response.json())) {
       return State.ABSENT;
     }
     boolean same = Connection.expectOk(response).path("_id").asText().equals(id);

@@ -1,0 +1,46 @@
+package quillstone.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.system.harness.Program.quillstone;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import quillstone.system.harness.FaultyProxy;
+import quillstone.system.harness.Http;
+import quillstone.system.harness.RunningCluster;
+
+/** How the command {@code takedown} finds out that a document has the id. */
+class TakedownLookupTest {
+  private static final String SENT = "quillstone_network_sent_bytes_total";
+
+  @Test
+  void noSourceTravelsWhileAReplicaLacksTheDocument(@TempDir Path folder) throws IOException {
+    try (var cluster = new RunningCluster(folder, 3, 1, "--heap", "512m");
+        var proxy = new FaultyProxy(cluster.http("n1"))) {
+      Http api = cluster.http("n1");
+      cluster.kill("n3");
+      String text = "filing ".repeat(150_000);
+      assertThat(api.put("large", text).status()).isEqualTo(201);
+      double before = sentBytes(cluster);
+
+      quillstone("takedown", "large", "--url", proxy.url()).expectSuccess();
+
+      assertThat(sentBytes(cluster) - before).isLessThan(text.length());
+      assertThat(proxy.requestsTo("/archive/_mget")).isZero();
+      assertThat(api.put("large", "back").status()).isEqualTo(410);
+    }
+  }
+
+  private static double sentBytes(RunningCluster cluster) {
+    return cluster
+        .http("n1")
+        .get("/metrics")
+        .text()
+        .lines()
+        .filter(line -> line.startsWith(SENT) && !line.matches(".*protocol=\"\\d\".*"))
+        .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
+        .sum();
+  }
+}
