@@ -103,6 +103,7 @@ and [the layout](layout.md) lists those that have changed since.
 - [Lists of ids to take down](takedown-lists.md)
 - [Back up writes, not files](backup.md)
 - [One authority for each cluster, and API keys by hash](security.md)
+- [Revocations that spread](revocations.md)
 - [Users' text in logs](text-in-logs.md)
 
 ## The API

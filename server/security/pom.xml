@@ -13,6 +13,10 @@
   <dependencies>
     <dependency>
       <groupId>quillstone</groupId>
+      <artifactId>quillstone-control</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>quillstone</groupId>
       <artifactId>quillstone-http</artifactId>
     </dependency>
     <dependency>

@@ -94,6 +94,11 @@ public final class DataFolder implements AutoCloseable {
     return root.resolve(MEMBERSHIP);
   }
 
+  /** The API keys that this node knows to be revoked. */
+  Path keys() {
+    return root.resolve("keys");
+  }
+
   Path raft() {
     return root.resolve("raft");
   }

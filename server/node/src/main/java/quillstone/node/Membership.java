@@ -34,8 +34,7 @@ final class Membership {
 
   private Membership() {}
 
-  static ControlClient start(NodeConfig config, Machine machine) throws IOException {
-    Loop loop = machine.newLoop("control");
+  static ControlClient start(NodeConfig config, Machine machine, Loop loop) throws IOException {
     List<NodeId> controllers = config.controllers().keySet().stream().sorted().toList();
     var settings = ControlSettings.DEFAULT.withRepairAfter(config.repairAfter());
     if (config.self().has(Role.CONTROLLER)) {

@@ -21,6 +21,7 @@ import quillstone.model.cluster.HealthProblem;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
+import quillstone.model.runtime.Loop;
 import quillstone.model.schema.CollectionSpec;
 import quillstone.node.warmup.WarmUp;
 import quillstone.records.backup.Origin;
@@ -39,24 +40,26 @@ public final class Node {
   /** Runs the node until the process is told to stop. */
   public static void run(NodeConfig config) throws IOException, InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> Machine.crash(failure));
-    var protection = Protection.of(config);
+    var protection = new Protection(config);
     var machine = new Machine(config, protection.links());
+    Loop controlLoop = machine.newLoop("control");
+    HttpServer.Settings guarded = protection.guardHttp(machine, controlLoop);
     // Clients have threads of their own, so that a flood of them delays no message between nodes.
     var clients =
         new SocketThreads("clients", clientThreads(machine.cores(), config.self().has(Role.DATA)));
-    var http = new HttpServer(protection.http(), clients, machine.metrics());
+    var http = new HttpServer(guarded, clients, machine.metrics());
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(http, machine), "shutdown"));
     DataFolder.clusterOf(config.data()).ifPresent(http::belongTo);
     http.serve(StatusApi.metrics(machine.metrics()::scrape));
     http.serve(FaultsApi.routes(config.faults() ? machine.faults() : null));
 
-    ControlClient control = Membership.start(config, machine);
+    ControlClient control = Membership.start(config, machine, controlLoop);
     // Without this, its heartbeat would make health green while it takes no requests.
     var starting =
         new AtomicBoolean(config.self().has(Role.COORDINATOR) || config.self().has(Role.RELAY));
     var refusal = HealthProblem.yellow("it is starting, and takes no requests yet");
     control.reportProblemsFrom(() -> starting.get() ? List.of(refusal) : List.of());
-    Authenticator keys = protection.http().authenticator();
+    Authenticator keys = guarded.authenticator();
     control.reportProblemsFrom(() -> keys.obstacle().map(HealthProblem::yellow).stream().toList());
     http.serve(StatusApi.routes(config.self().id(), new StatusView(control, config.collection())));
     http.serve(MembershipApi.beforeJoining(control));
@@ -64,6 +67,7 @@ public final class Node {
     Priorities.keep();
     var warmUp = warmUp(config.self(), machine.cores());
     ClusterState joined = Membership.awaitJoined(control, machine);
+    protection.joined(control);
     http.belongTo(Origin.uuidOf(joined.cluster()));
     CollectionSpec collection = joined.founding();
 

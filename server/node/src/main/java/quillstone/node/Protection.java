@@ -4,21 +4,59 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import quillstone.control.ControlClient;
 import quillstone.http.HttpServer;
+import quillstone.model.cluster.Member;
+import quillstone.model.runtime.Loop;
 import quillstone.security.NodeCredentials;
 import quillstone.transport.net.Address;
 import quillstone.transport.net.LinkSecurity;
 
 /** How a node's two ports are guarded. Off loopback, no guard at all must be asked for by name. */
-record Protection(LinkSecurity links, HttpServer.Settings http) {
-  static Protection of(NodeConfig config) throws IOException {
-    var open = HttpServer.Settings.open(config.http());
+final class Protection {
+  private final NodeConfig config;
+  private final @Nullable NodeCredentials credentials;
+  private volatile Supplier<List<Member>> members = List::of;
+
+  Protection(NodeConfig config) throws IOException {
+    this.config = config;
     Path folder = config.credentials();
-    if (folder != null) {
-      var credentials = NodeCredentials.read(folder, config.self().id());
-      return new Protection(
-          credentials.links(), open.secured(credentials.https(), credentials.clients()));
+    credentials = folder == null ? null : NodeCredentials.read(folder, config.self().id());
+    if (credentials == null) {
+      requireLoopbackOrConsent(config);
     }
+  }
+
+  LinkSecurity links() {
+    return credentials == null ? new LinkSecurity.None() : credentials.links();
+  }
+
+  /**
+   * Call it once. Revocations go by the control loop, to share its connections to the controllers.
+   */
+  HttpServer.Settings guardHttp(Machine machine, Loop controlLoop) throws IOException {
+    var open = HttpServer.Settings.open(config.http());
+    if (credentials == null) {
+      return open;
+    }
+    return open.secured(
+        credentials.https(),
+        credentials.authenticate(
+            controlLoop,
+            machine.network(),
+            machine.disk(machine.folder().keys()),
+            config.controllers().keySet().stream().sorted().toList(),
+            () -> members.get().stream().map(Member::id).sorted().toList()));
+  }
+
+  /** From now on revocations can spread among the members while the controllers are away. */
+  void joined(ControlClient control) {
+    members = () -> control.state().members();
+  }
+
+  private static void requireLoopbackOrConsent(NodeConfig config) {
     for (Address address : List.of(config.listen(), config.http())) {
       InetAddress host = address.resolve().getAddress();
       if (!config.insecure() && (host == null || !host.isLoopbackAddress())) {
@@ -27,6 +65,5 @@ record Protection(LinkSecurity links, HttpServer.Settings http) {
                 + " is not a loopback address, so this node needs --credentials, which `quillstone credentials` makes. With --insecure instead, anyone who can reach it may read, change and take down every document.");
       }
     }
-    return new Protection(new LinkSecurity.None(), open);
   }
 }

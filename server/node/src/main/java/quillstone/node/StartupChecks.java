@@ -30,7 +30,7 @@ public final class StartupChecks {
 
   /** Fails if a node would refuse these settings as it starts. Any process may call it. */
   public static void requireUsable(NodeConfig config) throws IOException {
-    var _ = Protection.of(config);
+    var _ = new Protection(config);
     var _ = ControlSettings.DEFAULT.withRepairAfter(config.repairAfter());
   }
 

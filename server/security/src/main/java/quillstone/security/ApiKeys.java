@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,32 +14,48 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import quillstone.http.Authenticator;
 import quillstone.http.Caller;
 
-/** The keys that a cluster accepts, by hash. A key is 256 random bits, so a fast hash is enough. */
-record ApiKeys(int format, List<Entry> keys) {
-  private static final int FORMAT = 1;
-  private static final ObjectMapper JSON = new ObjectMapper();
+/**
+ * The keys that a cluster accepts, by hash. A key is 256 random bits, so a fast hash is enough.
+ *
+ * @param revoked the hashes of all keys that were ever revoked. Format 1 has none
+ */
+record ApiKeys(int format, List<Entry> keys, List<String> revoked) {
+  private static final int FORMAT = 2;
+  private static final int FINGERPRINT_DIGITS = 16;
+  private static final Pattern HASH = Pattern.compile("[0-9a-f]{64}");
+  private static final ObjectMapper JSON =
+      new ObjectMapper().enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES);
 
-  static final ApiKeys NONE = new ApiKeys(FORMAT, List.of());
+  static final ApiKeys NONE = new ApiKeys(FORMAT, List.of(), List.of());
 
   record Entry(String name, Scope scope, String sha256) {}
 
   static ApiKeys read(Path file) throws IOException {
     try {
       var tree = JSON.readTree(Files.readAllBytes(file));
-      if (tree.path("format").asInt() != FORMAT) {
-        throw new IOException(file + " is not in format " + FORMAT + ", which this release reads");
+      int format = tree.path("format").asInt();
+      if (format == 1) {
+        ((ObjectNode) tree).put("format", FORMAT).putArray("revoked");
+      } else if (format != FORMAT) {
+        throw new IOException(
+            file + " is not in format 1 or " + FORMAT + ", which this release reads");
       }
-      return JSON.treeToValue(tree, ApiKeys.class);
+      ApiKeys read = JSON.treeToValue(tree, ApiKeys.class);
+      if (!read.revoked.stream().allMatch(hash -> hash != null && HASH.matcher(hash).matches())) {
+        throw new IOException(file + " is damaged: a revoked key is not given by its SHA-256");
+      }
+      return read;
     } catch (JacksonException e) {
       throw new IOException(file + " is damaged: " + e.getOriginalMessage(), e);
     }
@@ -60,20 +78,39 @@ record ApiKeys(int format, List<Entry> keys) {
   ApiKeys with(String name, Scope scope, String secret) {
     return new ApiKeys(
         format,
-        Stream.concat(keys.stream(), Stream.of(new Entry(name, scope, hash(secret)))).toList());
+        Stream.concat(keys.stream(), Stream.of(new Entry(name, scope, hash(secret)))).toList(),
+        revoked);
   }
 
-  ApiKeys without(String name) {
-    return new ApiKeys(format, keys.stream().filter(key -> !key.name.equals(name)).toList());
+  /** The hashes of the keys that have one of the names. */
+  List<String> hashesOf(Collection<String> names) {
+    return keys.stream().filter(key -> names.contains(key.name)).map(Entry::sha256).toList();
   }
 
-  Authenticator authenticator() {
+  ApiKeys revoking(Collection<String> hashes) {
+    return new ApiKeys(
+        format,
+        keys.stream().filter(key -> !hashes.contains(key.sha256)).toList(),
+        Stream.concat(revoked.stream(), hashes.stream()).distinct().toList());
+  }
+
+  /** By the hash of their keys. */
+  Map<String, Caller> callers() {
     Map<String, Caller> byHash = new HashMap<>();
     keys.forEach(key -> byHash.put(key.sha256, new Caller(key.name, key.scope.grants())));
-    return authorization -> {
-      String secret = authorization == null ? null : secretIn(authorization);
-      return secret == null ? null : byHash.get(hash(secret));
-    };
+    revoked.forEach(byHash::remove);
+    return byHash;
+  }
+
+  /** The hash of the key in an Authorization header, or null if it has none. */
+  static @Nullable String hashIn(String authorization) {
+    String secret = secretIn(authorization);
+    return secret == null ? null : hash(secret);
+  }
+
+  /** What nodes know a revoked key by. It can only shut a key out, so 64 bits are enough. */
+  static long fingerprint(String hash) {
+    return HexFormat.fromHexDigitsToLong(hash, 0, FINGERPRINT_DIGITS);
   }
 
   /** Stock clients and browsers can send the key as the password of any user name. */

@@ -103,18 +103,18 @@ public final class Keyring {
     var unknown = new ArrayList<>(names);
     ApiKeys keys = apiKeys();
     unknown.removeIf(keys::has);
+    var hashes = new ArrayList<>(keys.hashesOf(names));
     unknown.removeIf(name -> Files.exists(keyFile(name)));
     for (Path list : listsOfNodes()) {
       try {
-        unknown.removeIf(ApiKeys.read(list)::has);
+        ApiKeys ofNode = ApiKeys.read(list);
+        unknown.removeIf(ofNode::has);
+        hashes.addAll(ofNode.hashesOf(names));
       } catch (IOException _) {
         // It is replaced all the same, or named below.
       }
     }
-    for (String name : names) {
-      keys = keys.without(name);
-    }
-    publish(keys);
+    publish(keys.revoking(hashes));
     for (String name : names) {
       Files.deleteIfExists(keyFile(name));
     }

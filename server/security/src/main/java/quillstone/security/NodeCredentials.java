@@ -9,19 +9,33 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Supplier;
 import org.bouncycastle.cert.X509CertificateHolder;
 import quillstone.http.Authenticator;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.runtime.Disk;
+import quillstone.model.runtime.Loop;
+import quillstone.model.runtime.Network;
 import quillstone.transport.net.LinkSecurity;
 
 /** What one node needs in order to talk securely, read from its folder of a {@link Keyring}. */
-public record NodeCredentials(LinkSecurity links, SslContext https, Authenticator clients) {
+public final class NodeCredentials {
   static final String AUTHORITY = "ca.pem";
   static final String CERTIFICATE = "node.pem";
   static final String KEY = "node.key";
   static final String API_KEYS = "api-keys.json";
 
   private static final String TLS = "TLSv1.3";
+
+  private final LinkSecurity links;
+  private final SslContext https;
+  private final WatchedKeys keys;
+
+  private NodeCredentials(LinkSecurity links, SslContext https, WatchedKeys keys) {
+    this.links = links;
+    this.https = https;
+    this.keys = keys;
+  }
 
   public static NodeCredentials read(Path folder, NodeId self) throws IOException {
     for (String name : List.of(AUTHORITY, CERTIFICATE, KEY, API_KEYS)) {
@@ -54,6 +68,29 @@ public record NodeCredentials(LinkSecurity links, SslContext https, Authenticato
     return new NodeCredentials(
         links,
         SslContextBuilder.forServer(certificate, key).protocols(TLS, "TLSv1.2").build(),
-        WatchedKeys.start(folder.resolve(API_KEYS)));
+        new WatchedKeys(folder.resolve(API_KEYS)));
+  }
+
+  public LinkSecurity links() {
+    return links;
+  }
+
+  public SslContext https() {
+    return https;
+  }
+
+  /**
+   * Starts to follow the node's list of keys and the cluster's revocations. Call it once.
+   *
+   * @param disk keeps the revocations
+   * @param members in an order that all nodes share, and empty until this one has joined
+   */
+  public Authenticator authenticate(
+      Loop loop,
+      Network network,
+      Disk disk,
+      List<NodeId> controllers,
+      Supplier<List<NodeId>> members) {
+    return new KeyAuthenticator(keys, loop, network, disk, controllers, members);
   }
 }

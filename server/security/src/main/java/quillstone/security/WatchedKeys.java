@@ -3,15 +3,14 @@ package quillstone.security;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import quillstone.http.ApiException;
-import quillstone.http.Authenticator;
 import quillstone.http.Caller;
 
 /**
@@ -19,63 +18,66 @@ import quillstone.http.Caller;
  * changed and stays unreadable may have revoked any key, so none is accepted until it is read
  * again.
  */
-final class WatchedKeys implements Authenticator {
+final class WatchedKeys {
   private static final Logger log = LoggerFactory.getLogger(WatchedKeys.class);
   private static final int PERIOD_SECONDS = 2;
 
   /** A copy that is under way leaves the file missing or partial for a moment. */
   private static final int FAILURES_BORNE = 4;
 
-  /** Not a 401, so that a client tries another coordinator. */
-  private static final Authenticator UNREADABLE =
-      _ -> {
-        throw new ApiException(
-            503, "node_not_ready_exception", "this node cannot read its API keys: see its log");
-      };
-
   private final Path file;
-  private volatile Authenticator current;
-  private Map<String, Object> lastRead;
+  private volatile @Nullable Map<String, Caller> callers;
+  private volatile List<Long> revoked = List.of();
+  private Map<String, Object> lastRead = Map.of();
   private int failures;
 
-  private WatchedKeys(Path file) throws IOException {
+  WatchedKeys(Path file) throws IOException {
     this.file = file;
-    this.lastRead = stamp(file);
-    this.current = ApiKeys.read(file).authenticator();
+    read();
   }
 
-  static Authenticator start(Path file) throws IOException {
-    var keys = new WatchedKeys(file);
+  /** Reads the file again and again, and passes on the revocations in it each time. */
+  void follow(Consumer<List<Long>> onRevoked) {
     var _ =
         Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("api-keys").daemon().factory())
-            .scheduleWithFixedDelay(keys::reread, PERIOD_SECONDS, PERIOD_SECONDS, TimeUnit.SECONDS);
-    return keys;
+            .scheduleWithFixedDelay(
+                () -> {
+                  reread();
+                  onRevoked.accept(revoked);
+                },
+                PERIOD_SECONDS,
+                PERIOD_SECONDS,
+                TimeUnit.SECONDS);
   }
 
-  @Override
-  public @Nullable Caller identify(@Nullable String authorization) {
-    return current.identify(authorization);
+  /** By the hash of their keys. Null while the file cannot be read. */
+  @Nullable Map<String, Caller> callers() {
+    return callers;
   }
 
-  @Override
-  public Optional<String> obstacle() {
-    return current.equals(UNREADABLE)
-        ? Optional.of("it cannot read its API keys, and accepts none: see its log")
-        : Optional.empty();
+  /** The fingerprints of the keys that the file revokes. */
+  List<Long> revoked() {
+    return revoked;
+  }
+
+  private void read() throws IOException {
+    Map<String, Object> stamp = stamp(file);
+    ApiKeys keys = ApiKeys.read(file);
+    revoked = keys.revoked().stream().map(ApiKeys::fingerprint).toList();
+    callers = keys.callers();
+    lastRead = stamp;
   }
 
   private void reread() {
     try {
-      Map<String, Object> stamp = stamp(file);
-      current = ApiKeys.read(file).authenticator();
-      lastRead = stamp;
+      read();
       failures = 0;
     } catch (IOException | RuntimeException e) {
       if (isUnchanged() || ++failures <= FAILURES_BORNE) {
         log.warn("Keeping the API keys last read: {}", e.toString());
       } else if (failures == FAILURES_BORNE + 1) {
-        current = UNREADABLE;
+        callers = null;
         log.error("Accepting no API key until the list can be read: {}", e.toString());
       }
     }

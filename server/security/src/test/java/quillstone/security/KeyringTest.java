@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import quillstone.http.Caller;
 
 class KeyringTest {
   @Test
@@ -22,5 +24,24 @@ class KeyringTest {
 
     assertThat(folder.resolve("ca.key")).hasContent(authority);
     assertThat(keyring.keyFile("admin")).hasContent(admin);
+  }
+
+  @Test
+  void revocationsOnlyAccumulateAndANameCanBeUsedAgain(@TempDir Path folder) throws IOException {
+    var keyring = new Keyring(folder);
+    keyring.createIfAbsent();
+    keyring.addNode("n1", "a");
+    Path list = keyring.nodeFolder("n1").resolve(NodeCredentials.API_KEYS);
+    List<String> hashes = ApiKeys.read(list).hashesOf(List.of("read", "write"));
+
+    keyring.revokeKeys(List.of("read"));
+    keyring.addKey("read", Scope.READ);
+    keyring.revokeKeys(List.of("write"));
+
+    ApiKeys keys = ApiKeys.read(list);
+    assertThat(keys.revoked()).isEqualTo(hashes).hasSize(2);
+    assertThat(keys.callers().values())
+        .extracting(Caller::name)
+        .containsExactlyInAnyOrder("read", "takedown", "admin");
   }
 }

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -70,6 +71,37 @@ class SecurityTest {
     quillstone("credentials", "--out", credentials, "--revoke", "clerk").expectSuccess();
 
     await().atMost(PATIENCE).until(() -> statuses(clerk).getFirst() == 401);
+  }
+
+  @Test
+  void aKeyStaysRevokedOnANodeThatWasAwayAndHasTheOldList() throws IOException {
+    quillstone("credentials", "--out", credentials, "--key", "leaver=takedown").expectSuccess();
+    String leaver = key("leaver");
+    await().atMost(PATIENCE).until(() -> statuses(leaver).getFirst() == 200);
+    Path list = credentials.resolve("nodes/n3/api-keys.json");
+    byte[] old = Files.readAllBytes(list);
+    cluster.kill("n3");
+    quillstone("credentials", "--out", credentials, "--revoke", "leaver").expectSuccess();
+    Files.write(list, old);
+    await().atMost(PATIENCE).until(() -> statuses(leaver).getFirst() == 401);
+
+    cluster.launch("n3");
+
+    var seen = new HashSet<Integer>();
+    try (var revoked = client("n3", leaver);
+        var valid = client("n3", key("read"))) {
+      var health = Request.read("/_cluster/health?wait_for_status=green&timeout=0s");
+      await()
+          .atMost(PATIENCE)
+          .ignoreExceptions()
+          .until(
+              () -> {
+                boolean ready = valid.send(health).join().ok();
+                seen.add(revoked.send(Request.read("/metrics")).join().status());
+                return ready;
+              });
+    }
+    assertThat(seen).contains(401).isSubsetOf(401, 503);
   }
 
   @Test

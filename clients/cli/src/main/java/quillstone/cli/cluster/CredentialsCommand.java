@@ -73,8 +73,12 @@ public final class CredentialsCommand implements Callable<Integer> {
       }
     }
     System.out.println("The credentials are in " + out + ".");
-    if (existed && !(keys.isEmpty() && revoked.isEmpty())) {
-      System.out.println("A node learns of the change once its copy of api-keys.json is replaced.");
+    if (existed && !keys.isEmpty()) {
+      System.out.println("A node learns of a new key once its copy of api-keys.json is replaced.");
+    }
+    if (!revoked.isEmpty()) {
+      System.out.println(
+          "Replace the nodes' copies of api-keys.json. Once one has read its own, it tells the others of the revocation.");
     }
     return 0;
   }
