@@ -35,9 +35,11 @@ Stock clients send a 503 again at once, up to three times. So it must not be the
 | --- | --- | --- | --- |
 | The coordinator is refusing searches, or its own loop is late | 15, all 503 | 20 were 503, and 20 were 429 | 503 |
 | That, or the admission window's fading memory of a queue | 3, all 429 | none | 429 for nine searches, 2 s after a flood |
-| **That, or a queue of 25 ms seen in the last 250 ms** | 4, all 429 | 43, all 429 | 503 |
+| That, or a queue of 25 ms seen in the last 250 ms | 4, all 429 | 43, all 429 | 503 |
 
 The first guess was wrong because a few costly searches fill the processors long before any is refused. The second was wrong because that memory fades by searches, not by time.
+The third missed floods of very costly phrases, which wait in the data nodes' backlog and show no queue: 16 connections got 45 503s among 901 429s.
+So the rule is now **a queue, or a data node's refusal of a costly search, in the last second**. The same flood then got no 503.
 
 Our own client sent every 503 elsewhere. A search too costly for its deadline would then have run three times, and been answered after 600 ms.
 It now keeps a 503 that took the shards' whole time. A coordinator that was cut off refused after 140 ms, and such a search still moves on.

@@ -32,6 +32,7 @@ import quillstone.model.search.Finding;
 import quillstone.model.search.Hit;
 import quillstone.model.search.Query;
 import quillstone.model.search.Search;
+import quillstone.model.search.Slice;
 import quillstone.model.search.Statistics;
 import quillstone.model.search.Task;
 import quillstone.scatter.message.ShardReply;
@@ -74,6 +75,23 @@ class ExactAnswersTest {
       cluster.write(cluster.corpus.churn(10));
       cluster.world.runFor(MILLIS);
     }
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void slicesShareOutEveryDocumentAndEachIsWhole(long seed) {
+    var cluster = clusterOfAnyShape(seed);
+    Search all = Search.top(new Query.MatchAll(), 1000, Fetch.SOURCE);
+    int count = 2 + (int) (seed % 9);
+    var ids = new ArrayList<String>();
+    for (int id = 0; id < count; id++) {
+      var found = (Answer.Found) cluster.search(all.within(new Slice(id, count)));
+      assertThat(found.coverage().partial()).isFalse();
+      found.ranked().hits().forEach(hit -> ids.add(hit.id()));
+    }
+
+    List<Hit> whole = ((Answer.Found) cluster.search(all)).ranked().hits();
+    assertThat(ids).hasSize(250).hasSameElementsAs(whole.stream().map(Hit::id).toList());
   }
 
   @ParameterizedTest(name = "seed {0}")

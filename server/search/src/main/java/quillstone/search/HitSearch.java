@@ -78,7 +78,7 @@ final class HitSearch implements SteppedTask {
     plan =
         new QueryPlan(
             context.collection(),
-            search.query(),
+            ScoreCollector.scoredQuery(mapping, search),
             task.statistics(),
             account,
             () -> opening && budget.isSpent());

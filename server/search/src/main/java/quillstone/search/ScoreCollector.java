@@ -7,6 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quillstone.index.segment.Segment;
 import quillstone.model.schema.Mapping;
+import quillstone.model.search.Query;
 import quillstone.model.search.ScoreFloor;
 import quillstone.model.search.Search;
 import quillstone.model.search.SortKey;
@@ -16,22 +17,43 @@ import quillstone.search.match.SegmentSearch;
 import quillstone.search.match.TopScores;
 
 /**
- * The best hits by score, and then by id.
+ * The best hits by score, and then by id. A sort by id alone is that order if all scores are made
+ * equal, and a page of it then costs what its hits do, however large the segments are.
  *
- * @param sorted whether the search names that order, so that hits carry its values
+ * @param sort the order as the search names it, whose values hits carry
  * @param allTie whether the query gives one score to all its matches
  */
-record ScoreCollector(TopScores top, boolean sorted, boolean allTie) implements HitCollector {
+record ScoreCollector(TopScores top, List<SortKey> sort, boolean allTie) implements HitCollector {
   private static final List<SortKey> SCORE_THEN_ID =
       List.of(new SortKey(SortKey.SCORE, true), new SortKey(SortKey.ID, false));
+
+  private static final List<SortKey> BY_ID = SCORE_THEN_ID.subList(1, 2);
+
+  /** The query whose scores are to be collected. */
+  static Query scoredQuery(Mapping mapping, Search search) {
+    return goesById(mapping, search) ? new Query.ConstantScore(search.query()) : search.query();
+  }
+
+  private static boolean goesById(Mapping mapping, Search search) {
+    return search.sort().equals(BY_ID)
+        && (search.after() == null || search.after().getFirst() instanceof Value.Text)
+        && ConstantScores.holdFor(new Query.ConstantScore(search.query()), mapping);
+  }
 
   /** Null if the search wants its hits in another order. */
   static @Nullable ScoreCollector of(Mapping mapping, Search search, ScoreFloor floor) {
     boolean allTie = ConstantScores.holdFor(search.query(), mapping);
     if (search.sort().isEmpty() || search.limit() == 0) {
-      return new ScoreCollector(new TopScores(search.limit(), floor), false, allTie);
+      return new ScoreCollector(new TopScores(search.limit(), floor), List.of(), allTie);
     }
     List<Value> after = search.after();
+    if (goesById(mapping, search)) {
+      ScoreFloor shown =
+          after != null && after.getFirst() instanceof Value.Text(String id)
+              ? new ScoreFloor(1, id)
+              : null;
+      return new ScoreCollector(new TopScores(search.limit(), ScoreFloor.NONE, shown), BY_ID, true);
+    }
     ScoreFloor earlierPages =
         after != null
                 && after.getFirst() instanceof Value.Score(float score)
@@ -41,7 +63,7 @@ record ScoreCollector(TopScores top, boolean sorted, boolean allTie) implements 
             : null;
     return search.sort().equals(SCORE_THEN_ID) && (after == null || earlierPages != null)
         ? new ScoreCollector(
-            new TopScores(search.limit(), ScoreFloor.NONE, earlierPages), true, allTie)
+            new TopScores(search.limit(), ScoreFloor.NONE, earlierPages), SCORE_THEN_ID, allTie)
         : null;
   }
 
@@ -79,12 +101,19 @@ record ScoreCollector(TopScores top, boolean sorted, boolean allTie) implements 
   public List<Candidate> hits() {
     var hits = new ArrayList<Candidate>();
     for (ScoredDoc hit : top.hits()) {
-      List<Value> values =
-          sorted
-              ? List.of(new Value.Score(hit.score()), new Value.Text(new String(hit.id(), UTF_8)))
-              : List.of();
-      hits.add(new Candidate(hit.segment(), hit.doc(), hit.score(), values));
+      hits.add(candidate(hit));
     }
     return hits;
+  }
+
+  private Candidate candidate(ScoredDoc hit) {
+    if (sort.isEmpty()) {
+      return new Candidate(hit.segment(), hit.doc(), hit.score(), List.of());
+    }
+    var id = new Value.Text(new String(hit.id(), UTF_8));
+    return sort.equals(BY_ID)
+        ? new Candidate(hit.segment(), hit.doc(), Float.NaN, List.of(id))
+        : new Candidate(
+            hit.segment(), hit.doc(), hit.score(), List.of(new Value.Score(hit.score()), id));
   }
 }

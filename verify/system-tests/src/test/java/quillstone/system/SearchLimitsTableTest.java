@@ -198,7 +198,9 @@ class SearchLimitsTableTest {
     }
     int copies = Math.clamp(MAX_BODY_CHARS / body.length(), 1, COPIES);
     Http.Reply many =
-        http.post("/archive/_msearch?timeout=1s", ("{}\n" + body + "\n").repeat(copies));
+        http.post(
+            "/archive/_msearch?timeout=1s&allow_partial_search_results=true",
+            ("{}\n" + body + "\n").repeat(copies));
 
     assertThat(many.status()).isIn(200, 429);
     for (JsonNode item : many.json().path("responses")) {

@@ -2,6 +2,7 @@ package quillstone.model.search;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.wire.Added;
 
 /**
@@ -14,6 +15,7 @@ import quillstone.model.wire.Added;
  * @param statistics what to score on, so that a page has the scores of the page before it; null for
  *     the collection's own. They hold every one of the {@link ScoredTerms}.
  * @param from so many of the best hits will not be shown, and may come without their text
+ * @param slice the only shards to search; the others count as covered. Null for all.
  */
 public record Search(
     Query query,
@@ -24,7 +26,8 @@ public record Search(
     List<Facet> facets,
     Fetch fetch,
     @Added(1) @Nullable Statistics statistics,
-    @Added(2) int from) {
+    @Added(2) int from,
+    @Added(3) @Nullable Slice slice) {
   /** A search on the collection's own statistics. */
   public Search(
       Query query,
@@ -34,15 +37,25 @@ public record Search(
       long countUpTo,
       List<Facet> facets,
       Fetch fetch) {
-    this(query, limit, sort, after, countUpTo, facets, fetch, null, 0);
+    this(query, limit, sort, after, countUpTo, facets, fetch, null, 0, null);
   }
 
   public Search scoredOn(Statistics given) {
-    return new Search(query, limit, sort, after, countUpTo, facets, fetch, given, from);
+    return new Search(query, limit, sort, after, countUpTo, facets, fetch, given, from, slice);
   }
 
   public Search shownFrom(int first) {
-    return new Search(query, limit, sort, after, countUpTo, facets, fetch, statistics, first);
+    return new Search(
+        query, limit, sort, after, countUpTo, facets, fetch, statistics, first, slice);
+  }
+
+  public Search within(@Nullable Slice part) {
+    return new Search(query, limit, sort, after, countUpTo, facets, fetch, statistics, from, part);
+  }
+
+  /** The collection's shards that hold nothing which it wants. */
+  public ShardSet skipped(ShardSet collection) {
+    return slice == null ? ShardSet.EMPTY : collection.minus(slice.of(collection));
   }
 
   /** Whether some of its hits need text and others do not, which no shard can tell apart. */

@@ -3,6 +3,7 @@ package quillstone.scatter.inquiry;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -32,6 +33,9 @@ final class Admission implements Gate {
   private static final double PUTS_PER_SEARCH = 0.1;
 
   private static final double MOST_SAVED_PUTS = 16;
+
+  /** Data nodes that have had a queue, or refused a search, are taken to be full for so long. */
+  private static final long FULL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** One admitted query. Owned by the loop. */
   final class Ticket {
@@ -63,6 +67,11 @@ final class Admission implements Gate {
       mayBeQueued = false;
     }
 
+    /** A data node has refused it, among a flood of costly searches. */
+    void noteShed(long nowNanos) {
+      noteFull(nowNanos);
+    }
+
     /** The query no longer waits in any queue. It does nothing the second time. */
     void release(long nowNanos) {
       if (!released) {
@@ -91,6 +100,7 @@ final class Admission implements Gate {
   private final ReadQueue unread;
   private double savedPuts;
   private boolean heldUp;
+  private long fullUntilNanos;
 
   /**
    * Calls both suppliers only on the loop.
@@ -106,6 +116,7 @@ final class Admission implements Gate {
     window = new QueryWindow(loop.nanos());
     unread = new ReadQueue(loop.nanos());
     strain = new Strain(loop.nanos());
+    fullUntilNanos = loop.nanos();
   }
 
   @Override
@@ -138,7 +149,7 @@ final class Admission implements Gate {
 
   @Override
   public synchronized boolean isOverloaded() {
-    return isRefusing() || window.hasJustSeenQueue(loop.nanos());
+    return isRefusing() || loop.nanos() - fullUntilNanos < 0;
   }
 
   /**
@@ -232,7 +243,14 @@ final class Admission implements Gate {
     ticket.onRefusal.run();
   }
 
+  private synchronized void noteFull(long nowNanos) {
+    fullUntilNanos = nowNanos + FULL_NANOS;
+  }
+
   private synchronized void end(Ticket ticket, long nowNanos) {
+    if (QueryWindow.isQueue(queueNanos.getAsLong())) {
+      noteFull(nowNanos);
+    }
     admitted.free(ticket.timeoutNanos());
     window.ended(
         nowNanos - ticket.arrivedNanos,

@@ -128,10 +128,10 @@ final class QueryRun {
   }
 
   /** Ranks these shards. They are all of them, unless the statistics come from only these. */
-  void rank(Statistics statistics, ShardSet shards, QueryEvidence evidence) {
+  void rank(Statistics statistics, ShardSet measured, QueryEvidence evidence) {
     waiting.cancel();
     this.statistics = statistics;
-    this.shards = shards;
+    this.shards = measured.minus(search.skipped(collection));
     this.evidence = evidence;
     if (MatchBound.isRare(search, statistics)) {
       rankWith(new Guess(ScoreFloor.NONE, MatchBound.of(search.query(), statistics)), shards);
@@ -282,16 +282,20 @@ final class QueryRun {
         && rounds.stream().allMatch(each -> each.gather().lacksOnlyStragglers())) {
       ticket.noteEveryQueuePassed();
     }
+    if (best.finding().equals(Finding.Rejected.BUSY)) {
+      ticket.noteShed(nowNanos);
+    }
     ticket.release(nowNanos);
     Answer result =
         switch (best.finding()) {
           case Finding.Ranked ranked -> {
             context.text.learn(search, ranked);
             context.floors.remember(search, hash, ranked.hits());
+            ShardSet covered = best.shards().union(search.skipped(collection));
             int toOwn = -collection.next(0);
             yield new Answer.Found(
                 ranked.shifted(toOwn),
-                new Coverage(collection.size(), best.shards().shifted(toOwn)),
+                new Coverage(collection.size(), covered.shifted(toOwn)),
                 statistics);
           }
           case Finding.Rejected(String reason) -> new Answer.Rejected(reason);

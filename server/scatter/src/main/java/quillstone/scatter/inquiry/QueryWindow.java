@@ -52,9 +52,6 @@ final class QueryWindow {
   /** The longest queue of late, which fades. */
   private double recentQueueNanos;
 
-  /** Until then a query that ends has waited in the last queue that was seen. */
-  private long queuedUntilNanos;
-
   // Queries that ended, each fading with age, and when the last did.
   private double recentlyEnded;
   private long endedNanos;
@@ -64,7 +61,6 @@ final class QueryWindow {
   private long widenedNanos;
 
   QueryWindow(long nowNanos) {
-    queuedUntilNanos = nowNanos;
     widenedNanos = nowNanos;
     endedNanos = nowNanos;
   }
@@ -101,8 +97,8 @@ final class QueryWindow {
     return Math.max((double) queueNanos, recentQueueNanos) < QUEUE_NANOS;
   }
 
-  boolean hasJustSeenQueue(long nowNanos) {
-    return nowNanos - queuedUntilNanos < 0;
+  static boolean isQueue(long queueNanos) {
+    return queueNanos >= QUEUE_NANOS;
   }
 
   boolean tryStart(long timeoutNanos) {
@@ -132,9 +128,6 @@ final class QueryWindow {
     double gapNanos = Math.min((double) (nowNanos - endedNanos), QUEUE_NANOS);
     recentlyEnded = recentlyEnded * (1 - gapNanos / MEMORY_NANOS) + 1;
     endedNanos = nowNanos;
-    if (queueNanos >= QUEUE_NANOS) {
-      queuedUntilNanos = nowNanos + (long) Places.USUAL_NANOS;
-    }
 
     double used = tookNanos / (double) Math.max(1, timeoutNanos);
     double slowness = used / (USED + (USED_IN_OVERLOAD - USED) * strain);

@@ -59,8 +59,20 @@ class AdmissionTest {
       world.runFor(TIMEOUT + MILLIS);
 
       assertThat(admission.isOverloaded()).isEqualTo(queueMillis > 0);
+      world.runFor(4 * TIMEOUT);
     }
     assertThat(refused).isZero();
+  }
+
+  @Test
+  void soDoesADataNodesRefusalOfAnother() {
+    admission.submit(
+        loop.nanos() + TIMEOUT, loop, ticket -> ticket.noteShed(loop.nanos()), () -> {});
+    world.runFor(TIMEOUT);
+    assertThat(admission.isOverloaded()).isTrue();
+
+    world.runFor(4 * TIMEOUT);
+    assertThat(admission.isOverloaded()).isFalse();
   }
 
   @Test
