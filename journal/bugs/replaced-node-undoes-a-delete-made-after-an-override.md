@@ -2,6 +2,8 @@
 
 Case: `replaced-node-undoes-a-delete-made-after-an-override`, by the tester of the fixes to replication, a model. Another fixed it, for overrides that the controllers record.
 
+[Epochs](../epochs.md) have since replaced this fix, and closed what is called open below.
+
 **How it showed.** Only a node that was away had external version 5 of two documents when the operator trusted a node with version 1.
 The first node was replaced and drained. One document was then deleted and the other put, both without a version, and both were acknowledged.
 When the drained node was started, both went back to version 5. Without external versions the two writes stay.

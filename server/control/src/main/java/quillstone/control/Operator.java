@@ -19,7 +19,6 @@ import quillstone.control.shards.ShardOutcome;
 import quillstone.control.state.ClusterState;
 import quillstone.control.state.Command;
 import quillstone.control.status.ClusterStatus;
-import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
@@ -186,8 +185,8 @@ public record Operator(ControlClient client, Requester requester) {
     if (own.isEmpty()) {
       return completedFuture(own);
     }
-    boolean remembered = state.featureVersion() >= FeatureVersion.REMEMBERED_OVERRIDES;
-    var trust = new ShardCommand.Trust(own, node, state.groups().revision(), remembered);
+    var trust =
+        new ShardCommand.Trust(own, node, state.groups().revision(), /* remembered= */ true);
     return client
         .orderOnce(new Command.OnShards(trust), requester, PATIENCE_NANOS)
         .thenApply(receipt -> trusted(trust, accepted(receipt)));

@@ -76,9 +76,9 @@ class SalvageTest {
   }
 
   @Test
-  void aPlainWriteMadeAfterAnOverrideOutlastsAHigherNumberThatIsSalvaged() throws IOException {
+  void aProvisionalWriteOfAnEarlierReleaseOutlastsAHigherNumberThatIsSalvaged() throws IOException {
     var fifth = new Version(false, 5, new Stamp(1, 500, 0));
-    var plain = new Version(false, 0, Stamp.of(2, 1, 0, /* provisional= */ true));
+    var plain = new Version(false, 0, new Stamp(2, 1, 0x9e3779L << 40));
     index.close();
     folder = root.resolve("other");
     index = new TestIndex(folder, changes.collection, TestIndex.ROOMY);
@@ -91,6 +91,24 @@ class SalvageTest {
 
     var renumbered = new Version(false, 5, plain.stamp());
     assertHolds(List.of(at(renumbered, put("a", "new")), at(renumbered, put("b", "new"))));
+  }
+
+  @Test
+  void aSalvagedVersionKeepsItsEpochAndYieldsToALaterOne() throws IOException {
+    var fifth = new Version(false, 5, new Stamp(1, 500, 0));
+    var plain = new Version(false, 2, 0, new Stamp(2, 1, 0), null, 0);
+    index.close();
+    folder = root.resolve("other");
+    index = new TestIndex(folder, changes.collection, TestIndex.ROOMY);
+    index.apply(List.of(at(fifth, put("a", "old")), at(plain, put("b", "new")), put("c", "xq7z")));
+    index.checkpoint();
+    restartWithSourceSpoiled(7);
+
+    var salvaged = index.store().create(index.all);
+    index.apply(List.of(at(plain, put("a", "new")), at(fifth, put("b", "old"))));
+    await(salvaged);
+
+    assertHolds(List.of(at(plain, put("a", "new")), at(plain, put("b", "new"))));
   }
 
   @Test

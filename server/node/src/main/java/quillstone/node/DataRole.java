@@ -2,6 +2,7 @@ package quillstone.node;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -55,6 +56,7 @@ final class DataRole {
     var replica =
         Replica.start(
             loop,
+            InstantSource.system(),
             network,
             log,
             index.store(),

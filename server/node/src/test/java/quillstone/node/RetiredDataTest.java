@@ -76,7 +76,7 @@ class RetiredDataTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {FeatureVersion.REMEMBERED_OVERRIDES - 1, FeatureVersion.LATEST})
+  @ValueSource(ints = {2, FeatureVersion.LATEST})
   void soDoThoseOfAnOverrideThatTheControllersDoNotRemember(int featureVersion) throws IOException {
     try (var folder = new DataFolder(root, SELF)) {
       Path file = fileIn(folder);

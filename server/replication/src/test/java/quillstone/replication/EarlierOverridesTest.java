@@ -13,17 +13,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quillstone.control.shards.ShardCommand;
-import quillstone.model.cluster.FeatureVersion;
+import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
+import quillstone.replication.FakeControllers.Release;
 
-/** The controllers remember no override until the test raises the feature version. */
+/** The controllers remember no override until the test upgrades the cluster. */
 class EarlierOverridesTest {
-  private final Trio trio = Trio.heldBack();
+  private final Trio trio = Trio.of(Release.WITHOUT_A_RECORD_OF_OVERRIDES);
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aNodeThatMissedOneAndWasReplacedHandsOverWhatOnlyItHas(boolean isUpgradedLast) {
+  void aNodeThatMissedOneAndWasReplacedHandsOverWhatOnlyItHas(boolean startsLast) {
     trio.mustWrite(Trio.put("filing", "sealed"));
     trio.world.runFor(SECONDS);
     trio.machine(A).crash();
@@ -36,17 +37,14 @@ class EarlierOverridesTest {
     trio.awaitServing(A, B);
     replaceC();
 
-    if (!isUpgradedLast) {
-      trio.start(C);
-      trio.world.runFor(20 * SECONDS);
+    trio.upgrade(startsLast ? new NodeId[] {A, B, D} : new NodeId[] {C});
+    trio.world.runFor(20 * SECONDS);
+    if (!startsLast) {
       assertThat(storedByC()).isEqualTo(ALL);
-      assertThat(trio.replica(C).status().waits()).singleElement().asString().contains("upgraded");
+      assertThat(trio.replica(C).status().waits()).singleElement().asString().contains("upgrade");
       assertThat(trio.replica(C).status().recovering()).isEqualTo(ShardSet.EMPTY);
     }
-    trio.controllers.setFeatureVersion(FeatureVersion.LATEST);
-    if (isUpgradedLast) {
-      trio.start(C);
-    }
+    trio.start(startsLast ? new NodeId[] {C} : new NodeId[] {A, B, D});
 
     trio.await("c has dropped its shards", () -> storedByC().isEmpty());
     assertThat(List.of(A, B, D))
@@ -68,38 +66,24 @@ class EarlierOverridesTest {
     trio.controllers.apply(new ShardCommand.BeginMove(ALL, C, D));
     trio.await("d has the seat", () -> trio.groups().stream().allMatch(g -> g.seatOf(D) != null));
     trio.world.runFor(SECONDS);
-    trio.machine(C).pauseFor(30 * SECONDS);
+    trio.machine(C).crash();
     trio.start(B);
     trio.world.runFor(5 * SECONDS);
     trio.controllers.apply(new ShardCommand.Trust(ALL, A, 0, false));
     trio.awaitServing(A, B, D);
     away.lift();
-    trio.world.runFor(40 * SECONDS);
 
-    trio.controllers.setFeatureVersion(FeatureVersion.LATEST);
+    trio.upgrade(A, B, C, D);
 
     trio.await("c has dropped its shards", () -> storedByC().isEmpty());
     assertThat(trio.heldBy(A, "filing").action()).isEqualTo(Action.TAKEDOWN);
   }
 
   @Test
-  void aMoveEndsDuringTheUpgradeAndTheFormerMembersCopyGoesAfterIt() {
-    trio.mustWrite(Trio.puts("d", 40));
-
-    replaceC();
-    trio.await("c has left", () -> trio.groups().stream().noneMatch(group -> group.concerns(C)));
-    trio.world.runFor(20 * SECONDS);
-    assertThat(storedByC()).isEqualTo(ALL);
-    trio.controllers.setFeatureVersion(FeatureVersion.LATEST);
-
-    trio.await("c has dropped its shards", () -> storedByC().isEmpty());
-  }
-
-  @Test
   void whereNothingIsKeptTheUpgradeLeavesNobodyOutForLong() {
     trio.mustWrite(Trio.puts("d", 40));
 
-    trio.controllers.setFeatureVersion(FeatureVersion.LATEST);
+    trio.upgrade(A, B, C);
 
     trio.await("c is left out", () -> trio.groups().getFirst().leftOut().contains(C));
     awaitNoneLeftOut();

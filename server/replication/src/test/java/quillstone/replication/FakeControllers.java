@@ -4,6 +4,7 @@ import static quillstone.testkit.world.Delay.MILLIS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
@@ -27,13 +28,20 @@ import quillstone.testkit.world.World;
 
 /** The real rules in one place, a millisecond away from every node. */
 final class FakeControllers implements Controllers {
+  /** Whose commands the controllers log. */
+  enum Release {
+    WITHOUT_A_RECORD_OF_OVERRIDES,
+    WITHOUT_EPOCHS,
+    THIS
+  }
+
   private final World world;
   private final CollectionSpec collection;
   private final List<Runnable> watchers = new ArrayList<>();
   private final List<ShardCommand> commands = new ArrayList<>();
   private ShardLedger ledger;
   private List<NodeId> unreached = List.of();
-  private int featureVersion = FeatureVersion.LATEST;
+  private Release release = Release.THIS;
   private boolean down;
   private long delayNanos = MILLIS;
 
@@ -47,9 +55,8 @@ final class FakeControllers implements Controllers {
     this.down = down;
   }
 
-  /** As with one listed node of that version. */
-  void setFeatureVersion(int version) {
-    featureVersion = version;
+  void setRelease(Release release) {
+    this.release = release;
   }
 
   void setDelay(long nanos) {
@@ -66,7 +73,7 @@ final class FakeControllers implements Controllers {
 
   Receipt apply(ShardCommand command) {
     commands.add(command);
-    ShardLedger.Applied applied = ledger.apply(command);
+    ShardLedger.Applied applied = ledger.apply(asLogged(command));
     ledger = applied.ledger();
     watchers.forEach(Runnable::run);
     return new Receipt(applied.outcome(), state());
@@ -74,7 +81,7 @@ final class FakeControllers implements Controllers {
 
   @Override
   public ClusterState state() {
-    var oldest = new Member(new NodeId("oldest"), "", List.of(), "", "", featureVersion);
+    var oldest = new Member(new NodeId("oldest"), "", List.of(), "", "", FeatureVersion.LATEST);
     return new ClusterState(Position.START, collection, false, List.of(oldest), ledger.groups());
   }
 
@@ -109,6 +116,16 @@ final class FakeControllers implements Controllers {
   @Override
   public CompletableFuture<Receipt> submit(ShardCommand command, long timeoutNanos) {
     return answer(() -> apply(command), timeoutNanos);
+  }
+
+  private ShardCommand asLogged(ShardCommand command) {
+    return switch (command) {
+      case ShardCommand.Boot boot when release != Release.THIS ->
+          new ShardCommand.Boot(boot.node(), boot.after(), boot.logEnd(), boot.intact());
+      case ShardCommand.Predates _ when release == Release.WITHOUT_A_RECORD_OF_OVERRIDES ->
+          new ShardCommand.Reports(Map.of());
+      default -> command;
+    };
   }
 
   private <T> CompletableFuture<T> answer(Supplier<T> work, long timeoutNanos) {

@@ -8,17 +8,15 @@ import static quillstone.testkit.world.Delay.SECONDS;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.concurrent.atomic.AtomicReference;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.store.ShardStore;
 
 /** The real index of a new folder calls every shard incomplete, as if it had lost them. */
 class NewFolderTest {
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aNewNodeHasNoCopyToHandOver(boolean duringAnUpgrade) {
-    Trio trio = duringAnUpgrade ? Trio.heldBack() : new Trio();
+  @Test
+  void aNewNodeHasNoCopyToHandOver() {
+    Trio trio = new Trio();
     trio.stores = NewFolderTest::ofANewFolder;
 
     trio.start(D);

@@ -20,7 +20,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import quillstone.control.shards.ShardCommand;
-import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
@@ -28,6 +27,7 @@ import quillstone.model.document.Change;
 import quillstone.model.document.Outcome;
 import quillstone.model.runtime.Disk;
 import quillstone.model.store.ShardStore;
+import quillstone.replication.FakeControllers.Release;
 import quillstone.testkit.KnownBug;
 import quillstone.testkit.world.Drive;
 
@@ -264,15 +264,16 @@ class PassingDamageTest {
 
   @Test
   void soDoesTheStoreOfANodeThatWasDown() {
-    assertKeptByANodeThatWasDown(/* remembered= */ true);
+    overrideWithoutC(/* remembered= */ true);
+
+    assertKeptOnceCReturns();
   }
 
   @Test
-  void evenWhileTheFeatureVersionIsHeldBack() {
-    holdBack();
-    assertKeptByANodeThatWasDown(/* remembered= */ false);
+  void evenIfTheOverrideWasNotRecorded() {
+    overrideUnderAnEarlyRelease();
+    assertKeptOnceCReturns();
 
-    trio.controllers.setFeatureVersion(FeatureVersion.LATEST);
     trio.world.runFor(20 * SECONDS);
     restart(C);
     trio.world.runFor(20 * SECONDS);
@@ -284,19 +285,9 @@ class PassingDamageTest {
   }
 
   @Test
-  void orIfItIsTheLastToBeUpgraded() {
-    holdBack();
-    overrideWithoutC(/* remembered= */ false);
-
-    trio.controllers.setFeatureVersion(FeatureVersion.LATEST);
-
+  void aDrainKeepsAnUnreadableFileAfterAnOverrideThatWasNotRecorded() {
+    overrideUnderAnEarlyRelease();
     assertKeptOnceCReturns();
-  }
-
-  @Test
-  void aDrainKeepsAnUnreadableFileWhileTheVersionIsHeldBack() {
-    holdBack();
-    assertKeptByANodeThatWasDown(/* remembered= */ false);
 
     trio.stores = store -> store;
     trio.start(D);
@@ -318,14 +309,12 @@ class PassingDamageTest {
     trio.await("c lets its file go", () -> damage.get(C).letGo.equals(ALL));
   }
 
-  private void holdBack() {
-    trio = Trio.heldBack();
+  private void overrideUnderAnEarlyRelease() {
+    trio = Trio.of(Release.WITHOUT_A_RECORD_OF_OVERRIDES);
     load();
-  }
-
-  private void assertKeptByANodeThatWasDown(boolean remembered) {
-    overrideWithoutC(remembered);
-    assertKeptOnceCReturns();
+    overrideWithoutC(/* remembered= */ false);
+    trio.upgrade();
+    List.of(A, B).forEach(this::start);
   }
 
   private void overrideWithoutC(boolean remembered) {

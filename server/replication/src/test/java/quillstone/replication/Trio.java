@@ -7,6 +7,7 @@ import static quillstone.testkit.world.Delay.SECONDS;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import quillstone.control.shards.Group;
-import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
@@ -30,6 +30,7 @@ import quillstone.model.freshness.Evidence;
 import quillstone.model.freshness.Prover;
 import quillstone.model.runtime.Disk;
 import quillstone.model.store.ShardStore;
+import quillstone.replication.FakeControllers.Release;
 import quillstone.replication.coordinator.Coordinator;
 import quillstone.replication.coordinator.MarkReader;
 import quillstone.replication.replica.Replica;
@@ -109,11 +110,11 @@ final class Trio {
   }
 
   Trio(ReplicationSettings settings) {
-    this(settings, FeatureVersion.LATEST);
+    this(settings, Release.THIS);
   }
 
-  private Trio(ReplicationSettings settings, int featureVersion) {
-    controllers.setFeatureVersion(featureVersion);
+  private Trio(ReplicationSettings settings, Release release) {
+    controllers.setRelease(release);
     this.settings = settings;
     world.fabric().setThroughCodecs(true);
     documents = coordinator("x");
@@ -122,9 +123,16 @@ final class Trio {
     world.runFor(SECONDS);
   }
 
-  /** In a cluster that still lists a node of an older release. */
-  static Trio heldBack() {
-    return new Trio(ReplicationSettings.DEFAULT, FeatureVersion.REMEMBERED_OVERRIDES - 1);
+  /** In a cluster whose controllers log what an earlier release did, until {@link #upgrade}. */
+  static Trio of(Release release) {
+    return new Trio(ReplicationSettings.DEFAULT, release);
+  }
+
+  /** A full stop, after which these nodes start again. */
+  void upgrade(NodeId... nodes) {
+    replicas.keySet().forEach(node -> machine(node).crash());
+    controllers.setRelease(Release.THIS);
+    start(nodes);
   }
 
   static Write put(String id, String text) {
@@ -191,6 +199,7 @@ final class Trio {
           node,
           Replica.start(
               boot.loop(),
+              () -> Instant.EPOCH.plusNanos(world.nanos()),
               boot.network(),
               disks.apply(boot.disk()),
               stores.apply(boot.store()),

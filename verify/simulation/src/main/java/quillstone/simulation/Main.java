@@ -22,7 +22,7 @@ public final class Main implements Callable<Integer> {
 
   @Option(
       names = "--scale",
-      description = "The kind of each seed: SMALL, WIDE, ERASURE or RESTORE.")
+      description = "The kind of each seed: SMALL, WIDE, ERASURE, RESTORE or OVERRIDE.")
   private Scale scale = Scale.SMALL;
 
   @Option(names = "--threads", description = "How many seeds run at once.")

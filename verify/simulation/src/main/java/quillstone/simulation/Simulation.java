@@ -13,6 +13,7 @@ import quillstone.simulation.cluster.Shape;
 import quillstone.simulation.cluster.SimCluster;
 import quillstone.simulation.fault.Nemesis;
 import quillstone.simulation.fault.OldCommands;
+import quillstone.simulation.fault.Overrides;
 import quillstone.simulation.fault.Weather;
 import quillstone.simulation.records.ErasureWatch;
 import quillstone.simulation.records.RestoreDriver;
@@ -46,7 +47,7 @@ public final class Simulation {
 
   /** Throws if a promise is broken, or if a core throws. */
   public void run() {
-    Weather weather = drawWeather();
+    Weather weather = scale == Scale.OVERRIDE ? Weather.DISASTER : drawWeather();
     Shape small = Shape.random(dice, weather == Weather.ONE_BAD_NODE);
     Shape shape = scale == Scale.WIDE ? small.widened(dice) : small;
     world.trace(shape::toString);
@@ -66,20 +67,25 @@ public final class Simulation {
       convalescence.awaitRest();
       workload.putEveryId();
     }
-    if (weather == Weather.ONE_BAD_NODE || !dice.oneIn(20)) {
+    if (weather == Weather.ONE_BAD_NODE || scale == Scale.OVERRIDE || !dice.oneIn(20)) {
       convalescence.awaitRest();
     }
 
     nemesis.begin();
     var restore = scale == Scale.RESTORE ? new RestoreDriver(cluster, dice, workload) : null;
     long meanGapNanos = dice.oneOf(3, 10, 30) * MILLIS;
-    for (int left = dice.oneOf(15, 30, 60); left > 0; left--) {
-      workload.sendOne();
-      world.runFor(dice.oneIn(4) ? 0 : (long) (meanGapNanos * dice.random().nextExponential()));
+    if (scale == Scale.OVERRIDE) {
+      var overrides = new Overrides(cluster, dice, nemesis, () -> work(workload, 12, meanGapNanos));
+      if (dice.oneIn(2)) {
+        nemesis.heal(); // Half of the seeds have no faults but these, so that writes get through.
+      }
+      overrides.run();
+    } else {
+      work(workload, dice.oneOf(15, 30, 60), meanGapNanos);
     }
     nemesis.heal();
 
-    if (weather != Weather.DISASTER) {
+    if (weather != Weather.DISASTER || scale == Scale.OVERRIDE) {
       if (restore != null) {
         restore.awaitEnd();
       }
@@ -93,6 +99,13 @@ public final class Simulation {
       oldCommands.replay();
     } else if (!convalescence.awaitRestIfPossible()) {
       Client.all(cluster).forEach(client -> world.await(workload.useEverything(client)));
+    }
+  }
+
+  private void work(Workload workload, int requests, long meanGapNanos) {
+    for (int left = requests; left > 0; left--) {
+      workload.sendOne();
+      world.runFor(dice.oneIn(4) ? 0 : (long) (meanGapNanos * dice.random().nextExponential()));
     }
   }
 

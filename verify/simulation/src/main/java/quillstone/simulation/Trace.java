@@ -7,7 +7,8 @@ public final class Trace {
   private static final Pattern STAMP =
       Pattern.compile("Stamp\\[view=(\\d+), clock=(\\d+), unique=-?\\d*?(\\d{1,3})]");
   private static final Pattern VERSION =
-      Pattern.compile("Version\\[takenDown=(\\w+), external=(\\d+), stamp=([^]]+)]");
+      Pattern.compile(
+          "Version\\[takenDown=(\\w+), epoch=(\\d+), external=(\\d+), stamp=([^,]+)[^]]*]");
   private static final Pattern POSITION =
       Pattern.compile("LogPosition\\[boot=(\\d+), offset=(\\d+)]");
   private static final Pattern KEY = Pattern.compile("Key\\[shard=\\d+, id=(\\w+)]");
@@ -26,8 +27,9 @@ public final class Trace {
             .replaceAll(
                 version ->
                     (version.group(1).equals("true") ? "takedown." : "")
-                        + (version.group(2).equals("0") ? "" : "e$2.")
-                        + "$3");
+                        + (version.group(2).equals("0") ? "" : "o$2.")
+                        + (version.group(3).equals("0") ? "" : "e$3.")
+                        + "$4");
     text = POSITION.matcher(text).replaceAll("$1:$2");
     text = KEY.matcher(text).replaceAll("$1");
     text = LONG_NUMBER.matcher(text).replaceAll("#$1");

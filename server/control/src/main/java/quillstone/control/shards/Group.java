@@ -21,6 +21,9 @@ import quillstone.model.wire.Added;
  * @param overridden whether the operator has given up on a lost majority, until a new one serves
  * @param leftOut the nodes that held these shards at an override, in order of name. Each may have
  *     the last copies of writes, seat or no seat, until the members have taken all that it has
+ * @param epoch of writes that name no version: the view of the latest override, or 0
+ * @param versionedEpoch of writes that name one. It stays an override behind while copies are left
+ *     out, so that an old version which is replayed still yields to a higher one among those
  */
 public record Group(
     ShardSet shards,
@@ -29,7 +32,9 @@ public record Group(
     @Nullable Move move,
     @Nullable Handover leaving,
     boolean overridden,
-    @Added(1) List<NodeId> leftOut) {
+    @Added(1) List<NodeId> leftOut,
+    @Added(2) long epoch,
+    @Added(3) long versionedEpoch) {
   public static final int REPLICAS = 3;
   public static final int MAJORITY = 2;
 
@@ -45,6 +50,18 @@ public record Group(
     if (seats.stream().map(Seat::node).distinct().count() != REPLICAS) {
       throw new IllegalArgumentException("a shard needs three different nodes, not " + seats);
     }
+  }
+
+  /** One that has never had an override. */
+  public Group(
+      ShardSet shards,
+      long view,
+      List<Seat> seats,
+      @Nullable Move move,
+      @Nullable Handover leaving,
+      boolean overridden,
+      List<NodeId> leftOut) {
+    this(shards, view, seats, move, leaving, overridden, leftOut, 0, 0);
   }
 
   public List<NodeId> members() {
@@ -107,28 +124,79 @@ public record Group(
   Group about(ShardSet wanted) {
     ShardSet rest = shards.minus(wanted);
     List<Seat> narrowed = seats.stream().map(seat -> seat.withoutMarksOn(rest)).toList();
-    return new Group(shards.intersect(wanted), view, narrowed, move, leaving, overridden, leftOut);
+    return new Group(
+        shards.intersect(wanted),
+        view,
+        narrowed,
+        move,
+        leaving,
+        overridden,
+        leftOut,
+        epoch,
+        versionedEpoch);
   }
 
   public Group inView(long newView) {
-    return new Group(shards, newView, seats, move, leaving, overridden, leftOut);
+    return new Group(
+        shards, newView, seats, move, leaving, overridden, leftOut, epoch, versionedEpoch);
   }
 
   Group with(@Nullable Move newMove, @Nullable Handover newLeaving) {
-    return new Group(shards, view, seats, newMove, newLeaving, overridden, leftOut);
+    return new Group(
+        shards, view, seats, newMove, newLeaving, overridden, leftOut, epoch, versionedEpoch);
   }
 
   Group withOverride(boolean on) {
-    return new Group(shards, view, seats, move, leaving, on, leftOut);
+    return new Group(shards, view, seats, move, leaving, on, leftOut, epoch, versionedEpoch);
   }
 
   Group withLeftOut(List<NodeId> nodes) {
-    return new Group(shards, view, seats, move, leaving, overridden, nodes);
+    return new Group(shards, view, seats, move, leaving, overridden, nodes, epoch, versionedEpoch);
+  }
+
+  /** Epochs change only with the view, so that all coordinators of one view agree on them. */
+  Group inEpochs(long newView, long plain, long versioned) {
+    return new Group(shards, newView, seats, move, leaving, overridden, leftOut, plain, versioned);
+  }
+
+  /** This group in a view that begins an epoch. */
+  Group inNewEpoch(long newView) {
+    return inEpochs(newView, newView, leftOut.isEmpty() ? newView : epoch);
+  }
+
+  /** This group once the node has nothing left to hand over. It takes the view only if it must. */
+  Group withoutLeftOut(NodeId node, long newView) {
+    Group after = withLeftOut(leftOut.stream().filter(each -> !each.equals(node)).toList());
+    return after.leftOut.isEmpty() && versionedEpoch != epoch
+        ? after.inEpochs(newView, epoch, epoch)
+        : after;
+  }
+
+  /** Joins two groups at rest with the same seats. Neither's epochs may fall. */
+  Group mergedWith(Group other, long newView) {
+    return new Group(
+        shards.union(other.shards),
+        newView,
+        seats,
+        null,
+        null,
+        false,
+        leftOut,
+        Math.max(epoch, other.epoch),
+        Math.max(versionedEpoch, other.versionedEpoch));
   }
 
   Group withSeats(UnaryOperator<Seat> edit) {
     return new Group(
-        shards, view, seats.stream().map(edit).toList(), move, leaving, overridden, leftOut);
+        shards,
+        view,
+        seats.stream().map(edit).toList(),
+        move,
+        leaving,
+        overridden,
+        leftOut,
+        epoch,
+        versionedEpoch);
   }
 
   Group withSeat(NodeId node, UnaryOperator<Seat> edit) {

@@ -20,10 +20,17 @@ public sealed interface ShardCommand {
    * @param after a revision read since this process began, which no earlier process can name
    * @param logEnd where the log on its disk ends
    * @param intact the shards whose files it found
+   * @param clockMillis its time of day, for {@link ViewFloors}. Releases without epochs logged 0
    */
   @Tag(4238)
-  record Boot(NodeId node, long after, LogPosition logEnd, ShardSet intact)
-      implements ShardCommand {}
+  record Boot(
+      NodeId node, long after, LogPosition logEnd, ShardSet intact, @Added(1) long clockMillis)
+      implements ShardCommand {
+    /** As a release without epochs gave it. */
+    public Boot(NodeId node, long after, LogPosition logEnd, ShardSet intact) {
+      this(node, after, logEnd, intact, 0);
+    }
+  }
 
   /** A member has recovered, and serves from now on. */
   @Tag(4962)
@@ -72,7 +79,7 @@ public sealed interface ShardCommand {
    *
    * @param revision that the operator saw, or 0 for any. A majority is lost only with a new view,
    *     so a group in a later one may be in another fault, and is left alone
-   * @param remembered whether the holders become {@link Group#leftOut}
+   * @param remembered whether the holders become {@link Group#leftOut}. Only stored logs say no
    */
   @Tag(-6084)
   record Trust(ShardSet shards, NodeId node, @Added(1) long revision, @Added(2) boolean remembered)

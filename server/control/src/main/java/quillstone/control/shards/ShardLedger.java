@@ -17,9 +17,15 @@ import quillstone.model.wire.Added;
  *
  * @param former null until that record is begun. Entries from before then must replay alike whether
  *     or not a snapshot covers them, so they cannot be what begins it
+ * @param epochsAreCurrent whether every copy that the groups may have lost sight of is of an
+ *     earlier epoch than theirs. That is not so after an upgrade or an accepted loss, until the
+ *     first node starts
  */
 public record ShardLedger(
-    Groups groups, Map<NodeId, NodeLog> logs, @Added(1) @Nullable FormerHolders former) {
+    Groups groups,
+    Map<NodeId, NodeLog> logs,
+    @Added(1) @Nullable FormerHolders former,
+    @Added(2) boolean epochsAreCurrent) {
   /**
    * A node's latest boot, and the furthest that its log is known to have reached.
    *
@@ -49,7 +55,7 @@ public record ShardLedger(
   /** A new cluster, in which no node has started. */
   public static ShardLedger initial(List<Copyset> copysets) {
     List<Group> groups = copysets.stream().map(ShardLedger::newGroup).toList();
-    return new ShardLedger(new Groups(1, groups), Collections.emptySortedMap(), null);
+    return new ShardLedger(new Groups(1, groups), Collections.emptySortedMap(), null, false);
   }
 
   public Applied apply(ShardCommand command) {
@@ -72,7 +78,9 @@ public record ShardLedger(
   public ShardLedger afterLostEntries(Groups renewed) {
     var undeclared = new TreeMap<>(logs);
     undeclared.replaceAll((_, log) -> new NodeLog(log.boot(), log.reported(), log.purged(), false));
-    return new ShardLedger(renewed, Collections.unmodifiableMap(undeclared), null);
+    long view = Math.max(renewed.revision(), ViewFloors.beyond(groups.revision()));
+    var lifted = new Groups(view, renewed.list().stream().map(g -> g.inView(view)).toList());
+    return new ShardLedger(lifted, Collections.unmodifiableMap(undeclared), null, false);
   }
 
   /** Whether an override has left out the node's copies, or may have before any was recorded. */
@@ -87,7 +95,7 @@ public record ShardLedger(
   ShardLedger with(NodeId node, NodeLog log) {
     var edited = new TreeMap<>(logs);
     edited.put(node, log);
-    return new ShardLedger(groups, Collections.unmodifiableMap(edited), former);
+    return new ShardLedger(groups, Collections.unmodifiableMap(edited), former, epochsAreCurrent);
   }
 
   ShardLedger withLogEnds(Map<NodeId, LogPosition> logEnds) {
@@ -99,15 +107,21 @@ public record ShardLedger(
             edited.put(node, new NodeLog(end.boot(), end, log.purged(), log.declared()));
           }
         });
-    return new ShardLedger(groups, Collections.unmodifiableMap(edited), former);
+    return new ShardLedger(groups, Collections.unmodifiableMap(edited), former, epochsAreCurrent);
   }
 
   ShardLedger with(Groups changed) {
-    return new ShardLedger(changed, logs, former);
+    return new ShardLedger(changed, logs, former, epochsAreCurrent);
+  }
+
+  ShardLedger withCurrentEpochs(Groups renewed) {
+    return new ShardLedger(renewed, logs, former, true);
   }
 
   ShardLedger with(FormerHolders changed) {
-    return changed.equals(formerHolders()) ? this : new ShardLedger(groups, logs, changed);
+    return changed.equals(formerHolders())
+        ? this
+        : new ShardLedger(groups, logs, changed, epochsAreCurrent);
   }
 
   private static Group newGroup(Copyset copyset) {

@@ -45,7 +45,7 @@ final class Transition {
   private ShardLedger ledger;
 
   /** The view of every group that this command moves to a new one. */
-  private final long nextView;
+  private long nextView;
 
   Transition(ShardLedger before) {
     ledger = before;
@@ -83,6 +83,9 @@ final class Transition {
     if (log.boot() > boot.after()) {
       return new Rejected(node + " has started since this request was made");
     }
+    if (boot.clockMillis() != 0) {
+      renewEpochs(boot);
+    }
     if (boot.logEnd().boot() >= nextView) {
       return new Rejected(
           "the log of " + node + " is from another cluster, or the controllers lost their state");
@@ -96,10 +99,62 @@ final class Transition {
         seated,
         g -> g.inView(nextView).withSeat(node, s -> s.booted(nextView, false)));
     ledger = ledger.with(node, new NodeLog(nextView, log.reported(), log.purged(), log.declared()));
+    if (diskIsOld) {
+      leaveOutIfOfEarlierEpoch(boot);
+    }
     // The disk may be from before a purge, and its log need not show that.
     suspect(node, boot.intact());
     setGroups(nextView, ledger.groups().list());
     return new Booted(nextView, diskIsOld, log.reported());
+  }
+
+  /**
+   * Begins an epoch in every group if there may be copies that no record tells of: those of an
+   * earlier release's overrides, or of entries whose loss was accepted.
+   */
+  private void renewEpochs(Boot boot) {
+    Groups groups = ledger.groups();
+    if (ViewFloors.followsAcceptedLoss(groups.revision())) {
+      long floor = floorAfterLoss(boot);
+      if (floor > nextView || !ledger.epochsAreCurrent()) {
+        nextView = Math.max(nextView, floor);
+        // The lost entries may have begun epochs too, so no earlier one is safe for any write.
+        renewAll(group -> group.inEpochs(nextView, nextView, nextView));
+      }
+    } else if (!ledger.epochsAreCurrent()) {
+      boolean isNewCluster = ledger.logs().isEmpty();
+      renewAll(group -> isNewCluster ? group : group.inNewEpoch(nextView));
+    }
+  }
+
+  /** A view above those that lost entries gave out, as far as this start tells of them. */
+  private long floorAfterLoss(Boot boot) {
+    NodeLog log = ledger.logOf(boot.node());
+    long remembered = boot.logEnd().boot();
+    boolean wasLost = !log.declared() && remembered > log.boot();
+    // Twice the room, so that the others who remember that time need no epoch of their own.
+    long byMemory =
+        wasLost && ViewFloors.beyond(remembered) > nextView
+            ? ViewFloors.beyond(ViewFloors.beyond(remembered))
+            : 0;
+    return Math.max(byMemory, ledger.epochsAreCurrent() ? 0 : ViewFloors.at(boot.clockMillis()));
+  }
+
+  private void renewAll(UnaryOperator<Group> change) {
+    List<Group> renewed = ledger.groups().list().stream().map(change).toList();
+    ledger = ledger.withCurrentEpochs(new Groups(nextView, renewed));
+  }
+
+  /** The node may have run on another disk since an override, and have handed over only that. */
+  private void leaveOutIfOfEarlierEpoch(Boot boot) {
+    if (!boot.logEnd().equals(LogPosition.START)) {
+      List<Group> since =
+          ledger.groups().list().stream().filter(g -> g.epoch() > boot.logEnd().boot()).toList();
+      ShardSet shards = boot.intact().intersect(ShardSet.unionOf(since, Group::shards));
+      if (!shards.isEmpty()) {
+        ledger = ledger.with(ledger.groups().leavingOut(boot.node(), shards));
+      }
+    }
   }
 
   /** Makes the node a former holder of what it has purged or found, unless it holds that now. */
@@ -230,21 +285,26 @@ final class Transition {
           Status status = seat.node().equals(trust.node()) ? Status.TRUSTED : Status.INCOMPLETE;
           return new Seat(seat.node(), seat.boot(), status, null);
         };
-    // The operator's node may have read the feature version just before it rose.
+    // Entries of earlier releases must replay as they did: with no epoch, and some with no record.
+    boolean beginsEpoch = ledger.epochsAreCurrent();
     boolean remembered =
-        trust.remembered() || ledger.logs().values().stream().anyMatch(NodeLog::declared);
+        trust.remembered()
+            || beginsEpoch
+            || ledger.logs().values().stream().anyMatch(NodeLog::declared);
     return edit(
         trust.shards(),
         group ->
             (trust.revision() == 0 || group.view() <= trust.revision())
                 && group.servingCount() < Group.MAJORITY
                 && group.seatOf(trust.node()) != null,
-        g ->
-            g.inView(nextView)
-                .withSeats(restart)
-                .with(g.move(), null)
-                .withOverride(true)
-                .withLeftOut(remembered ? g.involved() : g.leftOut()));
+        g -> {
+          Group after =
+              g.withSeats(restart)
+                  .with(g.move(), null)
+                  .withOverride(true)
+                  .withLeftOut(remembered ? g.involved() : g.leftOut());
+          return beginsEpoch ? after.inNewEpoch(nextView) : after.inView(nextView);
+        });
   }
 
   private ShardOutcome predates(NodeId node, ShardSet shards) {
@@ -262,7 +322,7 @@ final class Transition {
         edit(
             shards,
             qualifies.and(group -> group.leftOut().contains(node)),
-            g -> g.withLeftOut(g.leftOut().stream().filter(each -> !each.equals(node)).toList()));
+            g -> g.withoutLeftOut(node, nextView));
     if (!changed.shards().isEmpty()) {
       mergeGroupsAtRest();
     }
@@ -308,15 +368,7 @@ final class Transition {
         resting.merge(
             new Likeness(group.seats(), group.leftOut()),
             group,
-            (a, b) ->
-                new Group(
-                    a.shards().union(b.shards()),
-                    nextView,
-                    a.seats(),
-                    null,
-                    null,
-                    false,
-                    a.leftOut()));
+            (a, b) -> a.mergedWith(b, nextView));
       } else {
         groups.add(group);
       }

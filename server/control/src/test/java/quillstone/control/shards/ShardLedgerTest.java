@@ -192,6 +192,84 @@ class ShardLedgerTest {
     assertThat(ledger.groups().leftOutAt(C)).isEqualTo(ALL);
   }
 
+  @Test
+  void storedOverridesBeginNoEpochAndTheUpgradeBeginsOne() {
+    List.of(B, C).forEach(node -> boot(node, LogPosition.START, ShardSet.EMPTY));
+    apply(new Trust(ALL, A, 0, true));
+    assertThat(group(0).epoch()).isZero();
+
+    bootAt(1, D, at(D, 1));
+    long upgrade = view(0);
+    bootAt(2, A, at(A, 1));
+
+    assertThat(group(0).epoch()).isEqualTo(upgrade);
+    assertThat(group(0).versionedEpoch()).isZero();
+  }
+
+  @Test
+  void aNewClusterHasNoEpoch() {
+    ledger = ShardLedger.initial(List.of(new Copyset(List.of(A, B, C), ALL)));
+
+    List.of(A, B, C).forEach(node -> bootAt(1, node, LogPosition.START));
+
+    assertThat(group(0).epoch()).isZero();
+  }
+
+  @Test
+  void versionedWritesJoinTheEpochInANewViewOnceNoCopyIsLeftOut() {
+    List.of(A, B, C).forEach(node -> bootAt(1, node, at(node, 1)));
+    long before = group(0).epoch();
+    apply(new Trust(ALL, A, 0, true));
+    long override = view(0);
+    List.of(A, B).forEach(node -> apply(new ShardCommand.Pooled(node, override, ALL)));
+    assertThat(group(0).versionedEpoch()).isEqualTo(before);
+
+    apply(new ShardCommand.Pooled(C, override, ALL));
+
+    assertThat(group(0).versionedEpoch()).isEqualTo(group(0).epoch()).isEqualTo(override);
+    assertThat(view(0)).isGreaterThan(override);
+  }
+
+  @Test
+  void groupsThatGrowTogetherKeepTheLaterEpoch() {
+    List.of(A, B, C).forEach(node -> bootAt(1, node, at(node, 1)));
+    apply(new Trust(ShardSet.of(3), A, 0, true));
+    long override = view(3);
+    List.of(A, B, C).forEach(node -> apply(new ShardCommand.Pooled(node, override, ALL)));
+
+    for (int shard : List.of(0, 3)) {
+      List.of(A, B, C).forEach(node -> apply(new Recovered(node, view(shard), ALL, at(node, 2))));
+    }
+
+    assertThat(ledger.groups().list()).hasSize(1);
+    assertThat(group(0).versionedEpoch()).isEqualTo(group(0).epoch()).isEqualTo(override);
+  }
+
+  @Test
+  void aLaterEraNeverLowersTheViewsThatTheClockGave() {
+    loseEntries(1);
+    bootAt(2_000_000_000_000L, A, at(A, 1));
+    long byTheClock = view(0);
+
+    loseEntries(2);
+    bootAt(1, A, at(A, 1));
+
+    assertThat(group(0).epoch()).isGreaterThan(byTheClock);
+  }
+
+  @Test
+  void withNoAcceptedLossALogFromTheFutureIsStillRejected() {
+    assertThat(bootAt(1, A, new LogPosition(1_000, 1))).isInstanceOf(ShardOutcome.Rejected.class);
+  }
+
+  private void loseEntries(long era) {
+    ledger = ledger.afterLostEntries(new Groups(era << 40, ledger.groups().list()));
+  }
+
+  private ShardOutcome bootAt(long clockMillis, NodeId node, LogPosition logEnd) {
+    return apply(new Boot(node, ledger.groups().revision(), logEnd, ALL, clockMillis));
+  }
+
   private ShardOutcome apply(ShardCommand command) {
     ShardLedger.Applied applied = ledger.apply(COMMANDS.decode(COMMANDS.encode(command)));
     ledger = LEDGERS.decode(LEDGERS.encode(applied.ledger()));

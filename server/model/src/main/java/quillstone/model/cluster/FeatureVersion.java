@@ -16,9 +16,6 @@ public final class FeatureVersion {
   /** From here on the controllers record a restore's list, and whether its takedowns are in. */
   public static final int TAKEDOWNS_OF_RESTORE = 2;
 
-  /** From here on the controllers remember whose copies an override has left out. */
-  public static final int REMEMBERED_OVERRIDES = 3;
-
   /** From here on collections can be created and deleted. */
   public static final int COLLECTIONS = 4;
 

@@ -12,20 +12,15 @@ public record Stamp(long view, long clock, long unique) implements Comparable<St
           .thenComparingLong(Stamp::clock)
           .thenComparingLong(Stamp::unique);
 
-  /** Part of every stored format: a provisional stamp's unique number begins with these 24 bits. */
+  /**
+   * The unique number of a stored {@linkplain Version#isProvisional provisional} stamp begins so.
+   */
   private static final long PROVISIONAL = 0x9e3779L << 40;
 
   private static final long PREFIX = -1L << 40;
 
-  /**
-   * The stamp of a new write.
-   *
-   * @param provisional see {@link Version#isProvisional}
-   */
-  public static Stamp of(long view, long clock, long random, boolean provisional) {
-    if (provisional) {
-      return new Stamp(view, clock, PROVISIONAL | (random & ~PREFIX));
-    }
+  /** The stamp of a new write, which is never provisional. */
+  public static Stamp of(long view, long clock, long random) {
     return new Stamp(view, clock, (random & PREFIX) == PROVISIONAL ? ~random : random);
   }
 

@@ -70,11 +70,11 @@ public record Version(
   }
 
   /**
-   * Whether its writer named no number, and took over the one that it read while an override had
-   * left out a copy, which may have a higher one.
+   * Whether 6880e6d3 stored it for a writer who named no number, while an override had left out a
+   * copy that may have a higher one. An epoch does that job now.
    */
   public boolean isProvisional() {
-    return !takenDown && stamp.isProvisional();
+    return !takenDown && epoch == 0 && stamp.isProvisional();
   }
 
   /**
@@ -85,6 +85,7 @@ public record Version(
   public boolean outlasts(Version other) {
     return isProvisional()
         && !other.takenDown
+        && other.epoch == 0
         && external < other.external
         && stamp.compareTo(other.stamp) > 0
         && (other.stamp.view() < stamp.view() || other.isProvisional());

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import org.jspecify.annotations.Nullable;
+import quillstone.control.shards.Group;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
 import quillstone.model.document.Head;
@@ -90,10 +91,6 @@ final class Operation {
       return Intent.READ;
     }
     return last.write.action() == Action.PUT ? Intent.PUT : Intent.REMOVE;
-  }
-
-  boolean isPlainWrite() {
-    return last.write != null && last.write.isPlain();
   }
 
   int bodyBytes() {
@@ -190,14 +187,17 @@ final class Operation {
    * Whether the outcome rests on the version that was read. That version may have reached only one
    * replica, and could yet be lost, so it must be settled first.
    */
-  boolean restsOn(Version read) {
+  boolean restsOn(Version read, Group group) {
     Write write = last.write;
     if (write == null || refusal(read) != null || repeats(read)) {
       return true;
     }
-    // A plain write takes on the external version that it read. Were that then to vanish, this
-    // write, though given up on, could override a later one that never saw it.
-    return write.isPlain() && read.external() != 0;
+    // A plain write takes on the external version that it read, and any other may take on its
+    // epoch. Were that version then to vanish, this write, though given up on, could override a
+    // later one that never saw it.
+    return write.isPlain()
+        ? read.external() != 0
+        : write.action() != Action.TAKEDOWN && read.epoch() > epochIn(group);
   }
 
   /**
@@ -235,20 +235,38 @@ final class Operation {
     return null;
   }
 
-  /** This write as a change that is above the version that was read. */
-  Change change(Version read, Stamp stamp) {
+  /** This write as a change that follows the version that was read. */
+  Change change(Version read, Stamp stamp, Group group) {
     Write write = requireNonNull(last.write);
-    if (write.action() == Action.TAKEDOWN) {
-      return new Change(key, new Version(true, write.externalVersion(), stamp), write.body());
+    boolean takedown = write.action() == Action.TAKEDOWN;
+    var version =
+        new Version(
+            takedown,
+            takedown ? 0 : Math.max(read.epoch(), epochIn(group)),
+            write.isPlain() ? read.external() : write.externalVersion(),
+            // A client's write may be under way that the round did not see, with an earlier stamp.
+            write.restored() ? stamp.beforeAllViews() : stamp,
+            /* ballot= */ null,
+            write.fields());
+    return new Change(key, version, write.body());
+  }
+
+  /**
+   * The least epoch in which this write may be acknowledged. A takedown needs none to stay, and a
+   * backup's copy without a number is to yield to everything.
+   */
+  long epochIn(Group group) {
+    Write write = requireNonNull(last.write);
+    if (write.isPlain()) {
+      return group.epoch();
     }
-    if (write.restored()) {
-      // A client's write may be under way that the version round did not see, and with an earlier
-      // stamp.
-      var version = new Version(false, write.externalVersion(), stamp.beforeAllViews());
-      return new Change(key, version, write.body());
-    }
-    long external = write.isPlain() ? read.external() : write.externalVersion();
-    return new Change(key, new Version(false, external, stamp), write.body());
+    boolean numbered = write.action() != Action.TAKEDOWN && write.externalVersion() != 0;
+    return numbered ? group.versionedEpoch() : 0;
+  }
+
+  void giveUpForNewEpoch() {
+    String why = "shard " + key.shard() + " began a new epoch during the write: send it again";
+    finish(exposed ? new Outcome.Unknown(why) : new Refused(Reason.NO_MAJORITY, why));
   }
 
   /** Notes that this write has been sent to a replica. From now on it cannot be refused. */

@@ -93,7 +93,10 @@ final class StoreRound implements Exchanges.Listener {
   void start() {
     for (Item item : batch.items()) {
       Operation operation = item.operation;
-      if (item.own && !operation.isExposed() && operation.deadline().hasSpent(SEND_BY)) {
+      if (item.own && item.change.version().epoch() < operation.epochIn(batch.group())) {
+        // It would be acknowledged in the new epoch, and yet rank with the old one's writes.
+        operation.giveUpForNewEpoch();
+      } else if (item.own && !operation.isExposed() && operation.deadline().hasSpent(SEND_BY)) {
         operation.blockedBy(Reason.OVERLOADED);
         operation.giveUp();
       }

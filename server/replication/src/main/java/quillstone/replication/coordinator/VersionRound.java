@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.document.Change;
@@ -19,7 +18,6 @@ import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
 import quillstone.model.document.Outcome.Reason;
 import quillstone.model.document.Stamp;
-import quillstone.model.document.Version;
 import quillstone.model.runtime.Loop;
 import quillstone.replication.coordinator.Batcher.Batch;
 import quillstone.replication.message.Exchanges;
@@ -164,7 +162,7 @@ final class VersionRound {
     waiting.removeIf(
         i -> {
           Head read = greatest(i);
-          boolean free = outlasting(i) == null && !batch.items().get(i).restsOn(read.version());
+          boolean free = !batch.items().get(i).restsOn(read.version(), batch.group());
           if (free) {
             write(batch.items().get(i), read);
           }
@@ -182,8 +180,7 @@ final class VersionRound {
     var items = new ArrayList<ReadRepair.Item>();
     for (int i : waiting) {
       Operation operation = batch.items().get(i);
-      Head outlasting = outlasting(i);
-      Head read = outlasting == null ? greatest(i) : outlasting;
+      Head read = greatest(i);
       List<NodeId> holders =
           replies.entrySet().stream()
               .filter(reply -> reply.getValue().heads().get(i).equals(read))
@@ -192,13 +189,9 @@ final class VersionRound {
       boolean everywhere =
           holders.size() == replies.size()
               && replies.values().stream().allMatch(reply -> reply.isEverywhere(i));
-      // Replicas renumber such a version as they store it, so the next version round finds it the
-      // greatest.
-      Consumer<Change> then =
-          outlasting == null
-              ? c -> conclude(operation, read, c)
-              : _ -> quorums.readVersions(operation);
-      items.add(new ReadRepair.Item(operation, read, holders, everywhere, then));
+      items.add(
+          new ReadRepair.Item(
+              operation, read, holders, everywhere, c -> conclude(operation, read, c)));
     }
     end();
     ReadRepair.start(quorums, batch.scope(), items);
@@ -221,13 +214,23 @@ final class VersionRound {
       operation.finish(refusal);
       return;
     }
-    boolean provisional = operation.isPlainWrite() && !batch.group().leftOut().isEmpty();
-    long random = quorums.loop.random().nextLong();
-    var stamp = Stamp.of(batch.scope().view(), clock, random, provisional);
-    Change change = operation.change(read.version(), stamp);
-    quorums.store(
-        new StoreRound.Item(
-            operation, change, true, () -> operation.acknowledge(change, read.live())));
+    var stamp = Stamp.of(batch.scope().view(), clock, quorums.loop.random().nextLong());
+    Change change = operation.change(read.version(), stamp, batch.group());
+    if (change.version().isAbove(read.version())) {
+      quorums.store(
+          new StoreRound.Item(
+              operation, change, true, () -> operation.acknowledge(change, read.live())));
+    } else if (read.version().stamp().view() <= stamp.view()) {
+      // Another write took its stamp later, and was stored before this one's look-up.
+      quorums.heardOf(read.version().stamp().clock());
+      quorums.readVersions(operation);
+    } else {
+      operation.finish(
+          new Outcome.Refused(
+              Reason.NO_MAJORITY,
+              "[%s] was written in a later view than the controllers know of, so they have lost entries: only a takedown can replace it"
+                  .formatted(read.key().id())));
+    }
   }
 
   private Head greatest(int index) {
@@ -239,17 +242,6 @@ final class VersionRound {
       }
     }
     return greatest;
-  }
-
-  /** A reported version that outlasts the greatest, which an override had left out. */
-  private @Nullable Head outlasting(int index) {
-    Version greatest = greatest(index).version();
-    for (VersionsRead reply : replies.values()) {
-      if (reply.heads().get(index).version().outlasts(greatest)) {
-        return reply.heads().get(index);
-      }
-    }
-    return null;
   }
 
   private void end() {

@@ -159,11 +159,10 @@ final class Duties {
         });
     ShardSet handingOver = local.seating().handingOver();
     if (!handingOver.isEmpty()) {
-      String why =
-          local.earlierOverrides.isOnRecord()
-              ? "since an override or an upgrade, until their three replicas have taken all that is here"
-              : "until every listed node has been upgraded, in case an override left them out";
-      waits.add("shards " + handingOver + ": kept " + why);
+      waits.add(
+          "shards "
+              + handingOver
+              + ": kept since an override or an upgrade, until their three replicas have taken all that is here");
     }
     ShardSet serving = local.serving();
     ShardSet overridden = local.overridden();

@@ -6,26 +6,23 @@ import java.util.function.Predicate;
 import quillstone.control.shards.Group;
 import quillstone.control.shards.Groups;
 import quillstone.control.shards.ShardCommand;
-import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.freshness.LogPosition;
 
 /**
- * Stands in for the controllers' record of overrides, until that covers this node. Below {@link
- * FeatureVersion#REMEMBERED_OVERRIDES} the node cannot know that it missed none. So it keeps every
- * file that it cannot read, and every copy: a handover looks like an override that it slept
- * through. At that version it has those copies recorded as left out, which only {@link
- * HandOverReporter} ends.
+ * Declares the copies that this node starts with, of which the controllers may have no record: an
+ * early release kept none of its overrides, and an accepted loss may have undone moves to this
+ * node. They are then left out, which only {@link HandOverReporter} ends. Until the answer has come
+ * the node keeps every copy, and every file that it cannot read.
  *
  * <p>No disk says which release last wrote it, so this is done at every start. The controllers heed
- * only the first, and the first after an accepted loss, which may have undone moves to this node.
+ * only the first, and the first after an accepted loss.
  */
 final class EarlierOverrides {
   private final ReplicaContext local;
   private final CompletableFuture<Void> onRecord = new CompletableFuture<>();
   private ShardSet doubtful;
 
-  private boolean heldBack;
   private boolean asking;
 
   EarlierOverrides(ReplicaContext local) {
@@ -40,11 +37,6 @@ final class EarlierOverrides {
   /** Call it whenever the groups have changed, before any shard is dropped, and now and then. */
   void review(Runnable onceOnRecord) {
     if (isOnRecord() || asking) {
-      return;
-    }
-    heldBack = local.featureVersion() < FeatureVersion.REMEMBERED_OVERRIDES;
-    if (heldBack) {
-      doubtful = doubtful.union(where(group -> group.seatOf(local.self) != null));
       return;
     }
     asking = true;
@@ -77,16 +69,6 @@ final class EarlierOverrides {
 
   CompletableFuture<Void> onRecord() {
     return onRecord;
-  }
-
-  /** The shards that must be taken for overridden, since nobody can say that they are not. */
-  ShardSet presumed() {
-    return heldBack ? doubtful : ShardSet.EMPTY;
-  }
-
-  /** Whether the controllers are about to say where this node is left out. */
-  boolean awaitsAnswer() {
-    return !heldBack && !isOnRecord();
   }
 
   private ShardSet where(Predicate<Group> test) {

@@ -15,6 +15,9 @@ final class Follower {
   /** And one that few writes reach, as on a wide cluster. */
   private static final int QUIET_PERIODS = 25;
 
+  /** And one whose peer is left out, which learns only from the next pull what the last took. */
+  private static final int HANDOVER_PERIODS = 5;
+
   /** An urged pull passes over so many changes about as quickly as over none. */
   private static final int CHANGES_PER_PULL = 64;
 
@@ -29,6 +32,7 @@ final class Follower {
   private ShardSet caughtUp = ShardSet.EMPTY;
   private boolean urged;
   private boolean idle;
+  private boolean peerIsLeftOut;
 
   /** Between pulls while writes arrive. */
   private int periods = 1;
@@ -59,6 +63,13 @@ final class Follower {
   void wake() {
     if (idle) {
       pullAfter(periods);
+    }
+  }
+
+  void setPeerIsLeftOut(boolean leftOut) {
+    peerIsLeftOut = leftOut;
+    if (leftOut) {
+      wake();
     }
   }
 
@@ -112,7 +123,7 @@ final class Follower {
     if (urged || !complete || triage.hasSuspects()) {
       pullAfter(0);
     } else if (result.changes() == 0) {
-      pullAfter(IDLE_PERIODS);
+      pullAfter(peerIsLeftOut ? HANDOVER_PERIODS : IDLE_PERIODS);
     } else {
       periods =
           Math.clamp(

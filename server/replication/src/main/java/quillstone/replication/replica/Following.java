@@ -61,6 +61,7 @@ final class Following implements Duty {
         requireNonNull(followers.remove(peer)).close();
       }
     }
+    followers.forEach((peer, each) -> each.setPeerIsLeftOut(group.leftOut().contains(peer)));
     measureLag();
     if (!behind.isEmpty()) {
       urge();

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import quillstone.control.shards.Group;
 import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.document.Head;
@@ -17,9 +16,13 @@ import quillstone.model.document.Version;
 import quillstone.replication.storage.PutScreen;
 
 /**
- * Lets a plain write {@linkplain Version#outlasts outlast} a version that an override had left out.
- * Whichever of the two arrives second, the plain write is logged with the other's external number,
- * and so is the greater in the log, in the index and at every peer.
+ * Reads what 6880e6d3 stored after an override: lets a {@linkplain Version#isProvisional
+ * provisional} write {@linkplain Version#outlasts outlast} a version that was left out. Whichever
+ * of the two arrives second, the provisional one is logged with the other's external number, and so
+ * is the greater in the log, in the index and at every peer.
+ *
+ * <p>Only copying needs this. No such write is made any more, and a replica has every one that was
+ * acknowledged before it serves again.
  *
  * <p>Changes that may be either of the two take turns by id, from their look-up until the index
  * shows them. Otherwise both could pass unseen by each other.
@@ -34,28 +37,24 @@ final class Renumbering {
     this.local = local;
   }
 
-  /** Whether any of these may outlast a version, or be outlasted. */
-  boolean concerns(List<Change> changes) {
-    return changes.stream().anyMatch(this::concerns);
-  }
-
   /** Renumbers what it must, and then does as {@link PutScreen#screen}. */
   void screen(ShardSet shards, List<Change> changes, Consumer<List<Change>> then, Runnable failed) {
-    if (concerns(changes)) {
+    if (changes.stream().anyMatch(this::concerns)) {
       new Turn(shards, changes, then, failed).await();
     } else {
       local.screen.screen(changes, then, failed);
     }
   }
 
+  /** Whether it may outlast a version, or be outlasted. */
   private boolean concerns(Change change) {
     Version version = change.version();
-    if (version.takenDown() || version.external() == 0 || version.isProvisional()) {
+    if (version.takenDown() || version.epoch() != 0 || version.external() == 0) {
       return version.isProvisional();
     }
+    // The upgrade began an epoch, so a group without one has nothing of that release.
     int index = local.placement.indexOf(change.key().shard());
-    Group group = index < 0 ? null : local.placement.groups().list().get(index);
-    return group != null && !group.leftOut().isEmpty() && version.stamp().view() < group.view();
+    return index >= 0 && local.placement.groups().list().get(index).epoch() != 0;
   }
 
   private final class Turn {

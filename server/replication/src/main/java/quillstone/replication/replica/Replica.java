@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -75,10 +76,12 @@ public final class Replica implements Prover {
   /**
    * Any thread may call it, once the node has joined the cluster.
    *
+   * @param clock the time of day, which only orders one accepted loss after another
    * @param disk a folder for the log alone
    */
   public static Replica start(
       Loop loop,
+      InstantSource clock,
       Network network,
       Disk disk,
       ShardStore store,
@@ -87,7 +90,8 @@ public final class Replica implements Prover {
       MeterRegistry meters) {
     var replica =
         new Replica(
-            new ReplicaEnvironment(loop, network, disk, store, controllers, settings, meters));
+            new ReplicaEnvironment(
+                loop, clock, network, disk, store, controllers, settings, meters));
     replica.waitFor("replaying its log");
     loop.execute(() -> LogReader.open(loop, disk, replica.new Replay(), replica::boot));
     return replica;
@@ -195,7 +199,12 @@ public final class Replica implements Prover {
                   reliedOn = reliedOn.union(NodeSeats.reliedOn(state.groups(), self));
                   lostAtStart = lostAtStart.union(reliedOn.minus(intact));
                   return controllers.submit(
-                      new ShardCommand.Boot(self, state.groups().revision(), end, intact),
+                      new ShardCommand.Boot(
+                          self,
+                          state.groups().revision(),
+                          end,
+                          intact,
+                          Math.max(1, outside.clock().millis())),
                       ATTEMPT_NANOS);
                 }),
         receipt -> {

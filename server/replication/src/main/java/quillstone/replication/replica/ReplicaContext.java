@@ -128,28 +128,20 @@ final class ReplicaContext {
 
   /** The shards that have got all that they will from peers. */
   ShardSet repaired() {
-    return earlierOverrides.awaitsAnswer()
-        ? ShardSet.EMPTY
-        : serving().union(seating().handingOver().intersect(holdings.held()));
+    return earlierOverrides.isOnRecord()
+        ? serving().union(seating().handingOver().intersect(holdings.held()))
+        : ShardSet.EMPTY;
   }
 
   /** The shards whose unreadable files may have the last copies of writes. */
   ShardSet overridden() {
     List<Group> groups = seating().groups().stream().filter(Group::overridden).toList();
-    return placement
-        .groups()
-        .leftOutAt(self)
-        .union(ShardSet.unionOf(groups, Group::shards))
-        .union(earlierOverrides.presumed());
+    return placement.groups().leftOutAt(self).union(ShardSet.unionOf(groups, Group::shards));
   }
 
   /** The nodes that have not answered since a move, or a recovery without room, asked them. */
   List<NodeId> silentSources() {
     return silentSources;
-  }
-
-  int featureVersion() {
-    return controllers.state().featureVersion();
   }
 
   /** How far this node has caught up with each log, its own included. */

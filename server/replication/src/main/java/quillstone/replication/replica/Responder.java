@@ -78,7 +78,7 @@ final class Responder {
           var _ = clocks.raise(keys, clock);
           reply(new Reply.Done());
         }
-        case Request.Store store when store.onlyRemoves() -> screenRemovals(store.changes());
+        case Request.Store store when store.onlyRemoves() -> remove(store.changes());
         case Request.Store store -> screen(store);
         case Request.Read(List<Key> keys) -> readBodies(keys);
         case Request.Fetch(List<Key> keys) -> readBodies(keys);
@@ -154,21 +154,8 @@ final class Responder {
       decline(local.intake.isMoving() ? Obstacle.INDEX_BEHIND : Obstacle.BUSY);
     }
 
-    private void screenRemovals(List<Change> changes) {
-      if (!local.renumbering.concerns(changes)) {
-        remove(changes);
-      } else if (mayLookUp(
-          Lookups.shareOf(Intent.REMOVE, changes.stream().map(Change::key).toList()))) {
-        local.renumbering.screen(shards, changes, this::remove, () -> decline(Obstacle.NOT_READY));
-      }
-    }
-
     private void remove(List<Change> changes) {
-      lookedUp();
-      Obstacle obstacle = unfit();
-      if (obstacle != null) {
-        decline(obstacle);
-      } else if (local.intake.removalBytes() > 2 * local.settings.intakeBytes()) {
+      if (local.intake.removalBytes() > 2 * local.settings.intakeBytes()) {
         declineAsBusy();
       } else {
         local.intake.takeRemovals(
@@ -195,14 +182,13 @@ final class Responder {
 
     private static List<Change> addingTo(List<Head> own, List<Change> changes) {
       return IntStream.range(0, changes.size())
-          .filter(i -> changes.get(i).version().addsTo(own.get(i).version()))
+          .filter(i -> changes.get(i).version().isAbove(own.get(i).version()))
           .mapToObj(changes::get)
           .toList();
     }
 
     private void screen(List<Change> changes, boolean inBulk) {
-      local.renumbering.screen(
-          shards, changes, kept -> store(kept, inBulk), () -> decline(Obstacle.NOT_READY));
+      local.screen.screen(changes, kept -> store(kept, inBulk), () -> decline(Obstacle.NOT_READY));
     }
 
     /** Holds the share until the request is answered or logged, or else declines the request. */

@@ -65,10 +65,14 @@ public final class Workload {
           case WIDE -> WIDE_IDS;
           case SMALL, RESTORE -> dice.oneOf(1, 2, 4, 8, 12);
           case ERASURE -> dice.oneOf(4, 8, 12);
+          case OVERRIDE -> dice.oneOf(2, 4, 12);
         };
     ids = IntStream.range(0, count).mapToObj(i -> "doc" + i).toList();
-    externalPercent = dice.oneOf(0, 0, 20, 60);
-    takedownPercent = (scale == Scale.ERASURE ? 2 : dice.oneOf(0, 1, 2)) * Math.min(count, 12);
+    externalPercent = scale == Scale.OVERRIDE ? dice.oneOf(30, 60, 90) : dice.oneOf(0, 0, 20, 60);
+    takedownPercent =
+        scale == Scale.OVERRIDE
+            ? dice.oneOf(0, 1)
+            : (scale == Scale.ERASURE ? 2 : dice.oneOf(0, 1, 2)) * Math.min(count, 12);
     timeout = dice.oneOf(Delay.fixed(FULL_TIMEOUT_NANOS), Delay.anyScale(2 * MILLIS, 500 * MILLIS));
   }
 
@@ -203,6 +207,9 @@ public final class Workload {
     }
     // External versions drift upwards, so that some conflict and some do not.
     long external = dice.below(100) < externalPercent ? 1 + serial / 3 + dice.below(4) : 0;
+    if (scale == Scale.OVERRIDE && external != 0 && dice.oneIn(3)) {
+      external = 1L + dice.below((int) external); // A feed replays an old version.
+    }
     return dice.oneIn(4) ? new Write(Action.DELETE, id, external, new byte[0]) : put(id, external);
   }
 }

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.log.Consensus;
@@ -21,9 +22,9 @@ import quillstone.testkit.world.SimLoop;
 import quillstone.testkit.world.World;
 
 /**
- * The controllers' log as one correct register, which never loses an entry. It shows what Raft
- * shows: commits need a majority and take time, followers lag, proposals vanish, and a deposed
- * leader goes on believing that it leads.
+ * The controllers' log as one correct register, which loses entries only when it is told to. It
+ * shows what Raft shows: commits need a majority and take time, followers lag, proposals vanish,
+ * and a deposed leader goes on believing that it leads.
  */
 public final class Register {
   private static final long ELECTION_CHECK_NANOS = 100 * MILLIS;
@@ -35,14 +36,16 @@ public final class Register {
   private final Predicate<NodeId> isConnected;
   private final List<Entry> log = new ArrayList<>();
   private final Map<NodeId, Voter> voters = new LinkedHashMap<>();
-  private final LedgerMachine truth = new LedgerMachine(step -> this.ledger = step.ledger());
+  private final Consumer<Ledger> onCommit;
+  private LedgerMachine truth = newMachine();
   private @Nullable Ledger ledger;
   private @Nullable Voter leader;
   private long term;
   private int outages;
   private Delay latency = Delay.between(200 * MICROS, 2 * MILLIS);
 
-  Register(World world, int controllers, Predicate<NodeId> isConnected) {
+  Register(World world, int controllers, Predicate<NodeId> isConnected, Consumer<Ledger> onCommit) {
+    this.onCommit = onCommit;
     this.world = world;
     this.majority = controllers / 2 + 1;
     this.isConnected = isConnected;
@@ -67,6 +70,24 @@ public final class Register {
       world.trace(() -> "the controllers' log goes on");
       outages--;
     };
+  }
+
+  public int length() {
+    return log.size();
+  }
+
+  /** Goes on from so many entries, in the era that follows theirs. No controller may be running. */
+  void acceptLoss(int kept) {
+    log.subList(kept, log.size()).clear();
+    truth = newMachine();
+    log.forEach(entry -> truth.apply(entry.position(), entry.bytes()));
+    term = Position.nextEra(log.getLast().position().term());
+    leader = null;
+    voters.clear();
+  }
+
+  private LedgerMachine newMachine() {
+    return new LedgerMachine(step -> ledger = step.ledger());
   }
 
   /** Starts a new term, if a majority is there for it. */
@@ -125,6 +146,7 @@ public final class Register {
     Ledger after = ledger;
     if (after != null && (before == null || !before.groups().equals(after.groups()))) {
       world.trace(() -> "committed " + after.groups());
+      onCommit.accept(after);
     }
     quorum.forEach(Voter::hear);
     voters.values().forEach(Voter::catchUpLater);

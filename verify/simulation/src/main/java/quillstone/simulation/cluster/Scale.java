@@ -10,5 +10,7 @@ public enum Scale {
   /** Small, with many takedowns, and erasure so frequent that it meets the faults. */
   ERASURE,
   /** Small, and created for a restore that runs beside the workload. */
-  RESTORE
+  RESTORE,
+  /** Small, with losses that an operator overrides, and copies that come back afterwards. */
+  OVERRIDE
 }

@@ -2,6 +2,8 @@ package quillstone.simulation.cluster;
 
 import static quillstone.testkit.world.Delay.MICROS;
 
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,10 +11,12 @@ import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import quillstone.control.shards.Group;
+import quillstone.control.shards.Groups;
 import quillstone.control.state.Ledger;
 import quillstone.model.cluster.Member;
 import quillstone.model.cluster.NodeId;
 import quillstone.model.cluster.Role;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Change;
 import quillstone.model.schema.Mapping;
 import quillstone.simulation.oracle.Oracle;
@@ -36,6 +40,8 @@ public final class SimCluster {
   private final boolean restoring;
   private Consumer<SimNode> onServing = _ -> {};
   private Consumer<Change> onStored = _ -> {};
+  private Instant timeOfStart = Instant.parse("2027-01-01T00:00:00Z");
+  private Groups committed = new Groups(0, List.of());
   private boolean audited;
   private Delay storeLatency = Delay.between(10 * MICROS, 200 * MICROS);
 
@@ -51,7 +57,10 @@ public final class SimCluster {
     this.oracle = new Oracle(shape.shards());
     this.register =
         new Register(
-            world, shape.withRole(Role.CONTROLLER).size(), node -> !isolated.contains(node));
+            world,
+            shape.withRole(Role.CONTROLLER).size(),
+            node -> !isolated.contains(node),
+            this::committed);
     List<NodeId> dataNodes = shape.withRole(Role.DATA);
     for (Member member : shape.members()) {
       if (dataNodes.indexOf(member.id()) < shape.founders()) {
@@ -122,6 +131,52 @@ public final class SimCluster {
     destroyed.add(id);
   }
 
+  /** Stops the node, and keeps it from starting until the returned action starts it. */
+  public Runnable keepAway(NodeId id) {
+    world.trace(() -> "FAULT " + id + " is away");
+    destroy(id);
+    return () -> {
+      world.trace(() -> "FAULT " + id + " returns");
+      destroyed.remove(id);
+      start(id);
+    };
+  }
+
+  /**
+   * Stops every node, puts the controllers back to so many entries, and starts the nodes again as
+   * after {@code override accept-loss}. That takes a minute by the time of day.
+   */
+  public void acceptLoss(int entries) {
+    world.trace(() -> "FAULT the controllers go on from " + entries + " entries");
+    List<NodeId> stopped = running().stream().map(SimNode::id).toList();
+    stopped.forEach(id -> world.machine(id).crash());
+    register.acceptLoss(entries);
+    oracle.overridden(ShardSet.range(0, shape.shards()));
+    shiftTimeOfDay(Duration.ofMinutes(1));
+    stopped.forEach(this::start);
+  }
+
+  public void shiftTimeOfDay(Duration by) {
+    timeOfStart = timeOfStart.plus(by);
+  }
+
+  Instant timeOfDay() {
+    return timeOfStart.plusNanos(world.nanos());
+  }
+
+  private void committed(Ledger ledger) {
+    for (Group group : ledger.groups().list()) {
+      if (group.view() > committed.revision() && isJustOverridden(group)) {
+        oracle.overridden(group.shards());
+      }
+    }
+    committed = ledger.groups();
+    oracle.setAwaitingCopies(
+        ShardSet.unionOf(
+            committed.list().stream().filter(g -> g.versionedEpoch() != g.epoch()).toList(),
+            Group::shards));
+  }
+
   /** The node's process, unless it is down. */
   public @Nullable SimNode node(NodeId id) {
     return world.machine(id).isUp() ? nodes.get(id) : null;
@@ -147,6 +202,11 @@ public final class SimCluster {
       rule.lift();
       isolated.remove(id);
     };
+  }
+
+  /** A start can leave seats so too, but only while the override has brought no majority back. */
+  private static boolean isJustOverridden(Group group) {
+    return group.overridden() && group.servingCount() == 0;
   }
 
   boolean isForRestore() {

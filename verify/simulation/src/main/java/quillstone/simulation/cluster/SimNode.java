@@ -139,7 +139,14 @@ public final class SimNode {
       cluster.prepare(store, searcher);
       Replica replica =
           Replica.start(
-              loop, boot.network(), boot.disk(), store, control, shape.replication(), meters);
+              loop,
+              cluster::timeOfDay,
+              boot.network(),
+              boot.disk(),
+              store,
+              control,
+              shape.replication(),
+              meters);
       control.reportFitnessFrom(() -> new Fitness(false, replica.status().silentPeers()));
       SearchLeaf.start(loop, boot.network(), replica, searcher, meters);
       data = new Data(replica, loop, store, searcher);

@@ -42,10 +42,25 @@ final class Disks {
   }
 
   void backUp(NodeId node) {
+    backups.computeIfAbsent(node, _ -> new ArrayList<>()).add(copyOf(node));
+  }
+
+  /** Stops the node and empties its disk. The action restarts it on the disk that it had. */
+  Runnable takeOut(NodeId node) {
+    cluster.world().machine(node).crash();
+    Backup real = copyOf(node);
+    wipe(node);
+    return () -> {
+      cluster.world().trace(() -> "FAULT " + node + " gets its earlier disk back");
+      cluster.world().machine(node).crash();
+      rollBack(node, real);
+      cluster.start(node);
+    };
+  }
+
+  private Backup copyOf(NodeId node) {
     Ledger ledger = cluster.register().ledger();
-    var backup =
-        new Backup(drive(node).snapshot(), ledger == null ? 0 : ledger.groups().revision());
-    backups.computeIfAbsent(node, _ -> new ArrayList<>()).add(backup);
+    return new Backup(drive(node).snapshot(), ledger == null ? 0 : ledger.groups().revision());
   }
 
   void wipe(NodeId node) {
@@ -63,10 +78,12 @@ final class Disks {
 
   void rollBack(NodeId node) {
     List<Backup> own = backups.get(node);
-    if (own == null) {
-      return;
+    if (own != null) {
+      rollBack(node, dice.oneOf(own.getLast(), dice.among(own)));
     }
-    Backup backup = dice.oneOf(own.getLast(), dice.among(own));
+  }
+
+  private void rollBack(NodeId node, Backup backup) {
     if (mayLose(node, isKnownToBeOld(node, backup))) {
       logs.diskChanged(node);
       drive(node).restore(backup.snapshot());

@@ -88,6 +88,10 @@ public final class Nemesis {
     return weather == Weather.ONE_BAD_NODE && !node.equals(victim);
   }
 
+  Disks disks() {
+    return disks;
+  }
+
   public boolean filledADisk() {
     return durations.containsKey(Fault.FULL_DISK);
   }

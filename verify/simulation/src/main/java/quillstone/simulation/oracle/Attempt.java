@@ -11,11 +11,19 @@ import quillstone.model.document.Write;
 /** One write that a client sent, and what has become of it. Moments are the oracle's own count. */
 final class Attempt {
   final Write write;
-  final Version floorAtStart;
-  private final long started;
+  final long started;
   private final int placeInRequest;
   private long ended = Long.MAX_VALUE;
+
+  /** The first override since it began, and the first since it was answered. */
+  private long overriddenAt = Long.MAX_VALUE;
+
+  private long leftOutAt = Long.MAX_VALUE;
+  Version floorAtStart;
   @Nullable Outcome outcome;
+
+  /** Whether copies were left out while it was under way, so that it may outrank their numbers. */
+  boolean ranWhileAwaitingCopies;
 
   /** Known once it is acknowledged or, for a put, once any replica holds it. */
   @Nullable Version version;
@@ -30,6 +38,12 @@ final class Attempt {
   void end(long moment, Outcome answer) {
     ended = moment;
     outcome = answer;
+  }
+
+  void overridden(long moment) {
+    overriddenAt = Math.min(overriddenAt, moment);
+    leftOutAt = ended < moment ? Math.min(leftOutAt, moment) : leftOutAt;
+    floorAtStart = Version.NONE;
   }
 
   boolean refused() {
@@ -61,8 +75,8 @@ final class Attempt {
         && (external == 0 || external == change.version().external());
   }
 
-  /** Whether this write must stay below the other, which got the given version. */
-  boolean mustStayBelow(Attempt other, Version otherVersion) {
+  /** Whether this write, at its version, must stay below the other at that one's. */
+  boolean mustStayBelow(Version own, Attempt other, Version otherVersion) {
     boolean earlier = precedesInRequest(other) || ended < other.started;
     if (write.restored() && other.write.isPlain()) {
       return true;
@@ -71,8 +85,17 @@ final class Attempt {
       // A backup's copy yields, even to a write that it did not see.
       return earlier && acknowledged();
     }
+    if (leftOutAt < other.started && write.action() != Action.TAKEDOWN) {
+      // It may have been left out, and then only its number can beat a write that names one.
+      return other.write.isPlain() || own.external() <= otherVersion.external();
+    }
+    if (overriddenAt < other.ended) {
+      return false;
+    }
     boolean outranks =
-        write.action() == Action.TAKEDOWN || write.externalVersion() > otherVersion.external();
+        write.action() == Action.TAKEDOWN
+            || write.externalVersion() > otherVersion.external()
+            || (write.isPlain() && ranWhileAwaitingCopies && !other.write.isPlain());
     return earlier && (acknowledged() || !outranks);
   }
 

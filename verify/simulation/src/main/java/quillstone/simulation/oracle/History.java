@@ -31,6 +31,8 @@ final class History {
   private final List<Attempt> attempts = new ArrayList<>();
   private final NavigableMap<Version, Change> versions = new TreeMap<>();
   private Version floor = Version.NONE;
+  private long overriddenAt;
+  private boolean awaitingCopies;
 
   History(Key key) {
     this.key = key;
@@ -60,7 +62,27 @@ final class History {
 
   Attempt begin(Write write, long moment, int placeInRequest) {
     attempts.add(new Attempt(write, moment, placeInRequest, floor));
+    attempts.getLast().ranWhileAwaitingCopies = awaitingCopies;
     return attempts.getLast();
+  }
+
+  void overridden(long moment) {
+    overriddenAt = moment;
+    floor = Version.NONE;
+    attempts.forEach(attempt -> attempt.overridden(moment));
+  }
+
+  boolean wasOverriddenAfter(long moment) {
+    return overriddenAt > moment;
+  }
+
+  void setAwaitingCopies(boolean awaiting) {
+    awaitingCopies = awaiting;
+    if (awaiting) {
+      attempts.stream()
+          .filter(a -> a.outcome == null)
+          .forEach(a -> a.ranWhileAwaitingCopies = true);
+    }
   }
 
   /** Checks a write that has just been answered. */
@@ -73,13 +95,13 @@ final class History {
     }
   }
 
-  void found(Change change, Version floorAtStart) {
+  void found(Change change, Version floorAtStart, long began) {
     saw(change);
     if (floorAtStart.isAbove(change.version())) {
       throw LINEARIZABLE_GET.broken(
           "GET gave " + Describe.change(change) + ", which is below " + floorAtStart);
     }
-    raiseFloor(change.version());
+    raiseFloor(change.version(), began);
   }
 
   void saw(Change change) {
@@ -109,7 +131,9 @@ final class History {
     Version version = written.head().version();
     Version before = attempt.floorAtStart;
     boolean conflicts =
-        write.externalVersion() != 0 && write.externalVersion() <= before.external();
+        write.externalVersion() != 0
+            && visibleFrom(before).stream()
+                .allMatch(seen -> write.externalVersion() <= seen.version().external());
     if (write.action() != Action.TAKEDOWN && (conflicts || !version.isAbove(before))) {
       throw WRITES_KEEP_THEIR_ORDER.broken(attempt + " began after " + before + " was safe");
     }
@@ -132,7 +156,7 @@ final class History {
             .noneMatch(seen -> seen.head().live() == written.wasLive())) {
       throw LINEARIZABLE_GET.broken(attempt + " is wrong about what it replaced: " + before);
     }
-    raiseFloor(version);
+    raiseFloor(version, attempt.started);
   }
 
   private void refused(Attempt attempt, Outcome.Reason reason) {
@@ -156,11 +180,13 @@ final class History {
         versions.keySet().stream()
             .filter(cause)
             .findFirst()
-            .orElseThrow(() -> REFUSALS_ARE_TRUE.broken("nothing explains " + attempt)));
+            .orElseThrow(() -> REFUSALS_ARE_TRUE.broken("nothing explains " + attempt)),
+        attempt.started);
   }
 
-  private void raiseFloor(Version version) {
-    if (version.isAbove(floor)) {
+  /** An answer that was on its way at an override binds no more than an earlier one. */
+  private void raiseFloor(Version version, long began) {
+    if (!wasOverriddenAfter(began) && version.isAbove(floor)) {
       floor = version.takenDown() ? TAKEN_DOWN : version;
     }
   }
@@ -212,7 +238,7 @@ final class History {
     for (Attempt other : attempts) {
       Version below = other.version;
       if (below != null && !below.takenDown() && change.version().isAbove(below)) {
-        authors.removeIf(author -> author.mustStayBelow(other, below));
+        authors.removeIf(author -> author.mustStayBelow(change.version(), other, below));
         if (authors.isEmpty()) {
           throw WRITES_KEEP_THEIR_ORDER.broken(
               Describe.change(change) + " overrides the later " + other + " at " + below);

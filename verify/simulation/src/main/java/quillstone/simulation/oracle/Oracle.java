@@ -25,11 +25,13 @@ import quillstone.model.search.Search;
 public final class Oracle {
   private final int shardCount;
   private final Map<String, History> histories = new LinkedHashMap<>();
+  private ShardSet awaitingCopies = ShardSet.EMPTY;
   private long moment;
 
   /** What was safe at one moment. */
   public final class Floors {
     private final Map<String, Version> byId = new LinkedHashMap<>();
+    private final long taken = moment;
 
     private Floors() {
       histories.forEach((id, history) -> byId.put(id, history.floor()));
@@ -64,7 +66,9 @@ public final class Oracle {
     }
 
     private Version of(String id) {
-      return byId.getOrDefault(id, Version.NONE);
+      return history(id).wasOverriddenAfter(taken)
+          ? Version.NONE
+          : byId.getOrDefault(id, Version.NONE);
     }
   }
 
@@ -74,6 +78,25 @@ public final class Oracle {
 
   public Floors floors() {
     return new Floors();
+  }
+
+  /**
+   * The operator has given up what these shards had. From here on only later answers bind, but
+   * whatever comes back must still keep its order against them.
+   */
+  public void overridden(ShardSet shards) {
+    moment++;
+    histories.values().stream()
+        .filter(history -> shards.contains(history.key().shard()))
+        .forEach(history -> history.overridden(moment));
+  }
+
+  /** Names the shards in which a write without a version outranks every external one. */
+  public void setAwaitingCopies(ShardSet shards) {
+    awaitingCopies = shards;
+    histories
+        .values()
+        .forEach(history -> history.setAwaitingCopies(shards.contains(history.key().shard())));
   }
 
   /** A change has reached some replica, from where it may spread. */
@@ -109,7 +132,7 @@ public final class Oracle {
       for (int i = 0; i < ids.size(); i++) {
         String id = ids.get(i);
         if (outcomes.get(i) instanceof Outcome.Found(Change change)) {
-          history(id).found(change, floors.of(id));
+          history(id).found(change, floors.of(id), floors.taken);
         }
       }
     };
@@ -133,6 +156,12 @@ public final class Oracle {
   }
 
   private History history(String id) {
-    return histories.computeIfAbsent(id, _ -> new History(Key.of(id, shardCount)));
+    return histories.computeIfAbsent(id, this::newHistory);
+  }
+
+  private History newHistory(String id) {
+    var history = new History(Key.of(id, shardCount));
+    history.setAwaitingCopies(awaitingCopies.contains(history.key().shard()));
+    return history;
   }
 }

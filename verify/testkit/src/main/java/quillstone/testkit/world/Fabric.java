@@ -65,6 +65,7 @@ public final class Fabric {
   private final List<Rule> rules = new CopyOnWriteArrayList<>();
   private final List<Consumer<Envelope>> watchers = new CopyOnWriteArrayList<>();
   private Delay latency = Delay.between(100 * Delay.MICROS, 500 * Delay.MICROS);
+  private Predicate<Envelope> expired = _ -> false;
   private double lossShare;
   private double duplicateShare;
   private boolean throughCodecs;
@@ -121,6 +122,11 @@ public final class Fabric {
     return drop(envelope -> envelope.protocol().traffic() == traffic && envelope.to().equals(to));
   }
 
+  /** Names the messages that can no longer arrive, though they are held or carried again. */
+  public void setExpired(Predicate<Envelope> expired) {
+    this.expired = expired;
+  }
+
   /** Lifts every rule, and ends loss and duplication. */
   public void heal() {
     lossShare = 0;
@@ -165,7 +171,7 @@ public final class Fabric {
 
   private void arrive(Envelope envelope) {
     Machine machine = world.machine(envelope.to());
-    if (machine.isUp()) {
+    if (machine.isUp() && !expired.test(envelope)) {
       world.trace(envelope::toString);
       machine.boot().deliver(envelope);
     } else {

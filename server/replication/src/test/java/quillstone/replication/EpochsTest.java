@@ -15,32 +15,45 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.control.shards.Group;
 import quillstone.control.shards.ShardCommand;
-import quillstone.model.cluster.FeatureVersion;
 import quillstone.model.cluster.NodeId;
+import quillstone.model.cluster.ShardSet;
 import quillstone.model.document.Action;
 import quillstone.model.document.Change;
+import quillstone.model.document.Key;
 import quillstone.model.document.Outcome;
+import quillstone.model.document.Stamp;
+import quillstone.model.document.Version;
 import quillstone.model.document.Write;
 import quillstone.model.store.ShardStore;
+import quillstone.replication.FakeControllers.Release;
+import quillstone.replication.message.Exchanges;
+import quillstone.replication.message.Protocols;
 import quillstone.replication.message.Protocols.Return;
 import quillstone.replication.message.Reply;
-import quillstone.testkit.KnownBug;
+import quillstone.replication.message.Request;
+import quillstone.replication.message.Scope;
+import quillstone.testkit.world.Boot;
 
 /** Only c, which is away, has version 5 of some ids when an override goes on from version 1. */
-class RenumberingTest {
+class EpochsTest {
   private static final List<String> IDS = IntStream.range(0, 40).mapToObj(i -> "d" + i).toList();
   private static final long LOOK_UP_NANOS = 400 * MILLIS;
 
   private Trio trio = new Trio(Trio.SMALL);
+  private int senders;
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void onlyAWriteThatNamedALowerNumberYields(boolean isReplaced) {
-    override(true);
+    override();
     trio.mustWrite(Trio.put("d0", "plain"), Trio.delete("d1"), Trio.put("d2", "third", 3));
     trio.mustWrite(Trio.put("d3", "third", 3), Trio.put("d3", "plain"), Trio.put("d4", "sixth", 6));
     trio.mustWrite(Trio.put("new", "plain"), Trio.takedown("d5"));
@@ -50,10 +63,10 @@ class RenumberingTest {
     for (NodeId node : members) {
       assertThat(List.of("d0", "d1", "d2", "d3", "d4", "d6", "new"))
           .map(id -> shown(trio.heldBy(node, id)))
-          .containsExactly("plain 5", " 5", "fifth 5", "plain 5", "sixth 6", "fifth 5", "plain 5");
+          .containsExactly("plain 1", " 1", "fifth 5", "plain 3", "sixth 6", "fifth 5", "plain 0");
       assertThat(trio.heldBy(node, "d5").action()).isEqualTo(Action.TAKEDOWN);
     }
-    assertThat(trio.write(Trio.put("d1", "fifth", 5))).isInstanceOf(Outcome.Refused.class);
+    assertThat(trio.write(Trio.put("d2", "third", 3))).isInstanceOf(Outcome.Refused.class);
     trio.mustWrite(Trio.put("d1", "sixth", 6));
     assertThat(shown(trio.get("d1"))).isEqualTo("sixth 6");
   }
@@ -61,7 +74,7 @@ class RenumberingTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void noWriteIsUndoneWhileTheCopyIsMergedIn(boolean isReplaced) {
-    override(true);
+    override();
     if (isReplaced) {
       replaceC();
     }
@@ -77,13 +90,13 @@ class RenumberingTest {
     }
 
     awaitPooled();
-    assertThat(IDS).map(id -> shown(trio.get(id))).containsOnly("round59 5");
+    assertThat(IDS).map(id -> shown(trio.get(id))).containsOnly("round59 1");
   }
 
   @Test
   void norIsOneWhoseLookUpOverlapsThatOfTheLeftOutVersion() {
     trio.stores = this::withLateLookUps;
-    override(true);
+    override();
     replaceC();
     var fetched =
         trio.world
@@ -99,12 +112,12 @@ class RenumberingTest {
 
     assertThat(trio.world.await(outcomes)).hasOnlyElementsOfType(Outcome.Written.class);
     awaitPooled();
-    assertThat(IDS).map(id -> shown(trio.get(id))).containsOnly(" 5");
+    assertThat(IDS).map(id -> shown(trio.get(id))).containsOnly(" 1");
   }
 
   @Test
   void aReadOfOneReplicaWithEachVersionShowsThePlainWrite() {
-    override(true);
+    override();
     trio.world.fabric().cut(C, A);
     trio.world.fabric().cut(A, C);
     // The others cannot follow c, which recovers from b.
@@ -121,12 +134,12 @@ class RenumberingTest {
         .map(node -> shown(trio.heldBy(node, "d0")))
         .containsExactly("plain 1", "fifth 5");
 
-    assertThat(shown(trio.get("d0"))).isEqualTo("plain 5");
+    assertThat(shown(trio.get("d0"))).isEqualTo("plain 1");
   }
 
   @Test
-  void aReplicaThatHasRenumberedOneWriteTakesTheNextFromItsPeers() {
-    override(true);
+  void aReplicaThatHadTheHigherNumberTakesLaterWritesFromItsPeers() {
+    override();
     trio.mustWrite(Trio.put("d0", "plain"), Trio.put("d1", "plain"));
     trio.world.fabric().drop(e -> e.from().equals(C) && isFollowed(e.message()));
     trio.start(C);
@@ -139,20 +152,112 @@ class RenumberingTest {
     assertThat(shown(trio.heldBy(A, "d0"))).isEqualTo("later 1");
     assertThat(List.of("d0", "d1"))
         .map(id -> shown(trio.heldBy(C, id)))
-        .containsExactly("later 5", " 5");
+        .containsExactly("later 1", " 1");
   }
 
-  @Test
-  @KnownBug("replaced-node-undoes-a-delete-made-after-an-override")
-  void aPlainWriteAlsoStaysIfTheOverrideWasNotRecorded() {
-    trio = Trio.heldBack();
-    override(false);
+  @ParameterizedTest
+  @EnumSource(names = {"WITHOUT_A_RECORD_OF_OVERRIDES", "WITHOUT_EPOCHS"})
+  void aPlainWriteAlsoStaysIfTheOverrideWasGivenBeforeTheUpgrade(Release release) {
+    trio = Trio.of(release);
+    override(release == Release.WITHOUT_EPOCHS);
+    trio.upgrade(A, B);
+    trio.awaitServing(A, B);
     trio.mustWrite(Trio.delete("d0"));
-    trio.controllers.setFeatureVersion(FeatureVersion.LATEST);
 
     bringBackC(false);
 
+    assertThat(shown(trio.get("d0"))).isEqualTo(" 1");
+    assertThat(shown(trio.get("d1"))).isEqualTo("fifth 5");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void soDoesOneThatAnEarlierReleaseStoredAsProvisional(boolean isReplaced, boolean isFirstUp) {
+    trio = Trio.of(Release.WITHOUT_EPOCHS);
+    override();
+    storeProvisional("d0", "plain");
+    storeProvisional("d1", "");
+    storeProvisional("d2", "plain");
+    trio.mustWrite(Trio.put("d2", "third", 3));
+    storeProvisional("d3", "plain");
+    trio.mustWrite(Trio.put("d3", "sixth", 6));
+    if (isReplaced) {
+      replaceC();
+    }
+
+    trio.upgrade(isFirstUp ? C : A);
+    trio.world.runFor(SECONDS);
+    Stream.of(A, B, D, C).filter(node -> !trio.machine(node).isUp()).forEach(trio::start);
+    trio.world.runFor(10 * SECONDS);
+    awaitPooled();
+
+    for (NodeId node : List.of(A, B, isReplaced ? D : C)) {
+      assertThat(List.of("d0", "d1", "d2", "d3"))
+          .map(id -> shown(trio.heldBy(node, id)))
+          .containsExactly("plain 5", " 5", "fifth 5", "sixth 6");
+    }
+  }
+
+  @Test
+  void aBackupsCopyWithoutANumberYieldsEvenToWhatWasLeftOut() {
+    override();
+    trio.mustWrite(Trio.put("new", "restored").asRestored());
+
+    bringBackC(false);
+
+    assertThat(shown(trio.get("new"))).isEqualTo("fifth 5");
+  }
+
+  @Test
+  void aWriteIsRefusedIfItCannotRankAboveWhatItRead() {
+    store(new Change(key("d0"), new Version(false, 0, new Stamp(1_000, 1, 1)), new byte[] {'x'}));
+
+    assertThat(trio.write(Trio.delete("d0")))
+        .isInstanceOfSatisfying(
+            Outcome.Refused.class, refused -> assertThat(refused.detail()).contains("later view"));
+    trio.mustWrite(Trio.takedown("d0"));
+  }
+
+  @Test
+  void itTakesANewStampIfThatHelps() {
+    long view = trio.groups().getFirst().view();
+    store(new Change(key("d0"), new Version(false, 0, new Stamp(view, 900, 1)), new byte[] {'x'}));
+
+    trio.mustWrite(Trio.delete("d0"));
+
     assertThat(trio.get("d0").action()).isEqualTo(Action.DELETE);
+  }
+
+  @Test
+  void aVersionKeepsTheCountOfFieldsOfItsWrite() {
+    trio.mustWrite(Trio.put("d0", "text").withFields(7));
+
+    assertThat(trio.heldBy(A, "d0").version().fields()).isEqualTo(7);
+  }
+
+  private void storeProvisional(String id, String text) {
+    var stamp = new Stamp(trio.groups().getFirst().view(), 1, 0x9e3779L << 40);
+    store(new Change(key(id), new Version(false, 1, stamp), text.getBytes(UTF_8)));
+  }
+
+  /** Sends it to the replicas as it is, as another coordinator would. */
+  private void store(Change change) {
+    Boot boot = trio.world.machine("sender" + ++senders).start();
+    var placement = new Placement(boot.loop(), trio.controllers);
+    Group group = trio.groups().get(placement.indexOf(change.key().shard()));
+    var _ =
+        new Exchanges(boot.loop(), boot.network(), placement, Protocols.TO_COORDINATOR)
+            .open(
+                group.members(),
+                new Scope(group.view(), ShardSet.of(change.key().shard())),
+                () -> new Request.Store(List.of(change), false),
+                (_, _) -> {});
+    trio.world.runFor(SECONDS);
+    trio.world.machine("sender" + senders).crash();
+  }
+
+  private static Key key(String id) {
+    return Key.of(id, ALL.size());
   }
 
   private ShardStore withLateLookUps(ShardStore store) {
@@ -174,6 +279,10 @@ class RenumberingTest {
   private static boolean isFollowed(Object message) {
     return message instanceof Return(_, Reply reply)
         && (reply instanceof Reply.Followed || reply instanceof Reply.Scanned);
+  }
+
+  private void override() {
+    override(/* remembered= */ true);
   }
 
   private void override(boolean remembered) {

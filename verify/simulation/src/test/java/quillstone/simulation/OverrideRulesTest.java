@@ -1,0 +1,209 @@
+package quillstone.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static quillstone.simulation.Script.A;
+import static quillstone.simulation.Script.B;
+import static quillstone.simulation.Script.C;
+import static quillstone.simulation.Script.D;
+import static quillstone.simulation.Script.SHARD;
+import static quillstone.simulation.Script.X;
+import static quillstone.simulation.Script.any;
+import static quillstone.simulation.Script.carrying;
+import static quillstone.simulation.Script.to;
+import static quillstone.testkit.world.Delay.MILLIS;
+import static quillstone.testkit.world.Delay.SECONDS;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import quillstone.control.shards.ShardCommand;
+import quillstone.model.document.Action;
+import quillstone.model.document.Outcome;
+import quillstone.model.document.Write;
+import quillstone.replication.message.Request;
+import quillstone.testkit.world.Drive;
+
+/** Why each rule about epochs is there. The operator trusts A, which has missed a write. */
+class OverrideRulesTest {
+  private final Script script = new Script();
+
+  @Test
+  void aDeleteStaysThoughAHigherVersionComesBack() {
+    script.acknowledge(script.put(1));
+    Runnable returnOfC = overrideWithout(script.put(5));
+    script.acknowledge(script.delete());
+
+    bringBack(returnOfC);
+
+    assertThat(script.get().action()).isEqualTo(Action.DELETE);
+  }
+
+  @Test
+  void soItDoesIfThatIsOnADiskOfWhichNoRecordIsLeft() {
+    script.acknowledge(script.put(1));
+    Drive.Snapshot real = overrideWithoutTheDiskOfC(script.put(5));
+    script.acknowledge(script.delete());
+
+    script.restart(C, () -> script.drive(C).restore(real));
+    script.healAndRecover();
+
+    assertThat(script.get().action()).isEqualTo(Action.DELETE);
+  }
+
+  @Test
+  void suchADiskIsHandedOverEvenIfItsNodeHasLostItsSeat() {
+    script.acknowledge(script.put());
+    Drive.Snapshot real = overrideWithoutTheDiskOfC(script.takedown());
+    script.cluster.destroy(Script.E);
+    script.beginMove(C, D);
+    script.await(() -> !script.group().concerns(C));
+    script.crash(C);
+    script.drive(C).restore(real);
+
+    script.cluster.start(C);
+    script.world.runFor(10 * SECONDS);
+
+    assertThat(script.get().action()).isEqualTo(Action.TAKEDOWN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOldVersionThatIsReplayedYieldsToTheRedactionThatWasLeftOut(boolean isSecondOverride) {
+    if (isSecondOverride) {
+      bringBack(overrideWithout(script.put()));
+    }
+    Write redaction = script.put(5);
+    Runnable returnOfC = overrideWithout(redaction);
+    script.acknowledge(script.put(3));
+
+    bringBack(returnOfC);
+
+    assertThat(script.get().body()).isEqualTo(redaction.body());
+  }
+
+  @Test
+  void aHigherVersionBeatsADeleteThatASecondOverrideLeftOut() {
+    script.acknowledge(script.put(1));
+    bringBack(overrideWithout(script.put(2)));
+    Runnable returnOfC = overrideWithout(script.delete());
+    Write later = script.put(6);
+    script.acknowledge(later);
+
+    bringBack(returnOfC);
+
+    assertThat(script.get().body()).isEqualTo(later.body());
+  }
+
+  @Test
+  void aVersionedWriteFollowsThePlainOneThatItRead() {
+    var _ = overrideWithout(script.put(1));
+    script.acknowledge(script.delete());
+    Write later = script.put(2);
+
+    script.acknowledge(later);
+
+    assertThat(script.get().body()).isEqualTo(later.body());
+  }
+
+  @Test
+  void onceAllIsHandedOverAPlainWriteThatWasGivenUpOnYieldsAgain() {
+    bringBack(overrideWithout(script.put(1)));
+    script.strandOn(C, script.put());
+    script.fabric.drop(any(Request.FromCoordinator.class).or(to(C)));
+    Write later = script.put(2);
+    script.acknowledge(later);
+
+    script.healAndRecover();
+
+    assertThat(script.get().body()).isEqualTo(later.body());
+  }
+
+  @Test
+  void aWriteThatWasStampedBeforeTheOverrideIsNotAcknowledgedAfterIt() {
+    Write slow = script.put();
+    var held = script.fabric.drop(carrying(slow));
+    var outcomes = script.client(X).write(List.of(slow), 60 * SECONDS);
+    script.world.runFor(100 * MILLIS);
+    var _ = overrideWithout(script.put(5));
+
+    held.lift();
+
+    assertThat(script.world.await(outcomes).getFirst()).isInstanceOf(Outcome.Unknown.class);
+  }
+
+  @Test
+  void aSecondLossFromOneCopyOutranksTheFirstThoughNobodyWhoKnewThatIsThere() {
+    script.acknowledge(script.put(1));
+    int copy = script.cluster.register().length();
+    acceptLoss(copy);
+    for (int i = 0; i < 5; i++) {
+      script.restart(B);
+    }
+    script.healAndRecover();
+    Drive.Snapshot ofA = script.drive(A).snapshot();
+    Drive.Snapshot ofB = script.drive(B).snapshot();
+    script.acknowledge(script.put(5));
+    script.world.runFor(SECONDS);
+    Runnable returnOfC = script.cluster.keepAway(C);
+    List.of(A, B).forEach(script::crash);
+    script.drive(A).restore(ofA);
+    script.drive(B).restore(ofB);
+    List.of(A, B).forEach(script.cluster::start);
+    acceptLoss(copy);
+    script.acknowledge(script.delete());
+
+    bringBack(returnOfC);
+
+    assertThat(script.get().action()).isEqualTo(Action.DELETE);
+  }
+
+  @Test
+  void ifTheClockHasGoneBackTheNodesMemoryDoesThat() {
+    int copy = script.cluster.register().length();
+    acceptLoss(copy);
+    script.acknowledge(script.put(5));
+    script.cluster.shiftTimeOfDay(Duration.ofDays(-1000));
+    acceptLoss(copy);
+
+    script.acknowledge(script.delete());
+
+    assertThat(script.get().action()).isEqualTo(Action.DELETE);
+  }
+
+  /** Only C, which stays away until the returned action runs, has the write afterwards. */
+  private Runnable overrideWithout(Write write) {
+    script.world.runFor(SECONDS);
+    script.crash(A);
+    script.acknowledge(write);
+    Runnable returnOfC = script.cluster.keepAway(C);
+    script.restartEmpty(B);
+    script.restart(A);
+    var trust = new ShardCommand.Trust(SHARD, A, 0, true);
+    script.world.await(script.cluster.node(X).control().submit(trust, SECONDS));
+    script.await(() -> script.serves(A) && script.serves(B));
+    return returnOfC;
+  }
+
+  /** C has run on an empty disk since, and handed that over. Gives its real one. */
+  private Drive.Snapshot overrideWithoutTheDiskOfC(Write write) {
+    Runnable returnOfC = overrideWithout(write);
+    Drive.Snapshot real = script.drive(C).snapshot();
+    script.drive(C).wipe();
+    bringBack(returnOfC);
+    return real;
+  }
+
+  private void bringBack(Runnable returnOfC) {
+    returnOfC.run();
+    script.await(() -> script.group().leftOut().isEmpty());
+    script.healAndRecover();
+  }
+
+  private void acceptLoss(int copy) {
+    script.cluster.acceptLoss(copy);
+    script.await(() -> script.serves(A) && script.serves(B));
+    script.world.runFor(SECONDS);
+  }
+}
